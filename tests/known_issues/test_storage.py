@@ -1,15 +1,11 @@
 """Open bugs of stores and backups."""
 
-from contextlib import closing
-
 import pytest
 
 from soapstone.controller import commands
 from soapstone.protocol import messages
 from tests.simulation.test_abandoned_uploads import record_messages, start_hung_backup
 from tests.simulation.world import World, build_node
-from tests.storage.test_compaction import SmallDisk, run_service_rounds
-from tests.support.stores import ServedStore
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="AbortUploads is not repeated")
@@ -24,14 +20,3 @@ def test_the_uploads_of_a_job_that_was_deleted_without_nodes_are_aborted():
     world.add_node(build_node("new"))
     world.queue.run_for(30)
     assert aborts
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart ends the compaction")
-def test_replaced_links_are_freed_after_a_restart(tmp_path, monkeypatch):
-    with closing(ServedStore(tmp_path / "store")) as served:
-        served.apply_fence(1)
-        disk = SmallDisk(served, monkeypatch)
-        run_service_rounds(disk, monkeypatch, [True])
-    with closing(ServedStore(tmp_path / "store")) as disk.served:
-        run_service_rounds(disk, monkeypatch, [False] * 3)
-        assert disk.count_used_bytes() < disk.initial_bytes

@@ -105,7 +105,6 @@ def run_service_rounds(disk, monkeypatch, full_states):
         service._compact_logs()
         service._requests.put(None)
         service._apply_requests()
-    return service
 
 
 @pytest.mark.parametrize("pinned_steps", [(), (4,)])
@@ -115,9 +114,31 @@ def test_replaced_links_are_freed_after_the_disk_has_recovered(
 ):
     disk = SmallDisk(open_store("a", 1), monkeypatch, pinned_steps)
     disk.total_bytes = disk.initial_bytes + free_chunk_count * 12 * 10_000
-    service = run_service_rounds(disk, monkeypatch, [True, False, False, False])
+    run_service_rounds(disk, monkeypatch, [True, False, False, False])
     assert disk.count_used_bytes() < disk.initial_bytes
-    assert not service._compacting_job_ids and not disk.served.losses
+    assert not disk.served.list_files("compacting") and not disk.served.losses
+    disk.assert_readable()
+    disk.served = open_store("a")
+    disk.assert_readable()
+
+
+@pytest.mark.parametrize("restarts_node", [False, True])
+@pytest.mark.parametrize("pinned_steps", [(), (4,)])
+@pytest.mark.parametrize("free_chunk_count", [2, 100])
+def test_replaced_links_are_freed_after_a_restart(
+    open_store, monkeypatch, restarts_node, pinned_steps, free_chunk_count
+):
+    disk = SmallDisk(open_store("a", 1), monkeypatch, pinned_steps)
+    disk.total_bytes = disk.initial_bytes + free_chunk_count * 12 * 10_000
+    run_service_rounds(disk, monkeypatch, [True])
+    if restarts_node:
+        disk.served = open_store("a")
+    disk.served.apply_fence(2)
+    run_service_rounds(disk, monkeypatch, [False])
+    disk.retain = build_retain(2, disk.retain.confirmed.key, disk.retain.pinned)
+    run_service_rounds(disk, monkeypatch, [False] * 3)
+    assert disk.count_used_bytes() < disk.initial_bytes
+    assert not disk.served.list_files("compacting") and not disk.served.losses
     disk.assert_readable()
     disk.served = open_store("a")
     disk.assert_readable()

@@ -20,6 +20,7 @@ from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, verify_links
 from soapstone.storage.disk import can_punch_holes, punch_hole
 from soapstone.storage.errors import ReplayError, StoreError
+from soapstone.storage.job_files import JobFiles
 from soapstone.storage.ledger import SegmentId
 from soapstone.storage.replay_check import connect_to_replayer, replay_in_child
 from soapstone.storage.segment import ChunkEntry
@@ -141,12 +142,14 @@ def _count_saved_bytes(chain: list[StoredChunk], retain: Retain) -> int:
     return freed_bytes - chain[0].entry.links[0].byte_count
 
 
-def _write_snapshots(store: ChunkStore, retain: Retain) -> None:
+def _write_snapshots(store: ChunkStore, job: JobFiles, retain: Retain) -> None:
     """Write as many snapshots as fit, for the longest chains first."""
     with ExitStack() as stack:
         child = None
         for logged in _select_fitting_chains(store, retain):
             child = child or stack.enter_context(connect_to_replayer())
+            with store.disk.track_call():
+                job.set_compacting(True)
             try:
                 _write_segment(store, retain, child, logged.segment_id, logged.chains)
             except StoreError:
@@ -200,15 +203,21 @@ def compact_logs(store: ChunkStore, retain: Retain, writes_snapshots: bool = Tru
     """Do one round for the job of `retain`, and return whether `retain` can free more links.
 
     A round deletes what the previous one has replaced, so that running reads can end first.
-    Unless `writes_snapshots`, it does only that.
+    Unless `writes_snapshots`, it does only that, and the last such round clears `is_compacting`.
     """
+    if (job := store.jobs.get(retain.job_id)) is None:
+        return False
+    was_applied = job.ledger.is_applied(retain)
     has_deleted = False
     try:
         has_deleted = _delete_compacted_segments(store, retain)
         if not has_deleted:
             _free_replaced_links(store, retain)
             if writes_snapshots:
-                _write_snapshots(store, retain)
+                _write_snapshots(store, job, retain)
     except (StoreError, OSError) as error:
         logger.warning("the redo log of job %s is not compacted: %s", retain.job_id, error)
+    if not (has_deleted or writes_snapshots) and was_applied and job.ledger.is_applied(retain):
+        with store.disk.track_call():
+            job.set_compacting(False)
     return has_deleted

@@ -18,6 +18,7 @@ from soapstone.storage.segment import ChunkEntry, SegmentIndex
 logger = logging.getLogger(__name__)
 
 _CORRUPT_CHUNKS_NAME = "corrupt_chunks"
+_COMPACTION_MARKER_NAME = "compacting"
 
 
 class JobFiles:
@@ -27,7 +28,8 @@ class JobFiles:
     `suspect_chunks` were corrupt before a restart, and stay unlisted until a read has passed.
     Unless it `is_complete`, the directory or its record could not be read, and it is unfenced.
     `record_lock` is held while the record is written. `retained_keys` are the states of the last
-    `Retain` that has been applied, including its deletions.
+    `Retain` that has been applied, including its deletions. While it `is_compacting`, the directory
+    may have links that a compaction has replaced by snapshots.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -49,6 +51,7 @@ class JobFiles:
         self.retained_keys: set[StateKey] = set()
         self.unopened_segments: list[SegmentId] = []
         self.partial_paths = [path for path in paths if path.suffix == ".partial"]
+        self.is_compacting = directory / _COMPACTION_MARKER_NAME in paths
         for path in paths:
             if segment_id := segment.parse_file_name(path.name):
                 self._open_segment(segment_id)
@@ -94,6 +97,16 @@ class JobFiles:
         """Stop listing a segment. Its file stays."""
         del self.entries[segment_id]
         self.ledger.remove_segment(segment_id)
+
+    def set_compacting(self, is_compacting: bool) -> None:
+        """Keep `is_compacting` in an empty file. The next segment's fsync makes that durable."""
+        self.is_compacting = is_compacting
+        path = self.directory / _COMPACTION_MARKER_NAME
+        with suppress(OSError):
+            if is_compacting:
+                path.touch(0o600)
+            else:
+                path.unlink()
 
     def record_corruption(self, segment_id: SegmentId, number: int) -> None:
         """Remember a corrupt chunk. If the line is lost, the scrub finds the chunk again."""

@@ -52,6 +52,11 @@ class Ledger:
         """Return whether `generation` may write, be acknowledged and delete."""
         return generation == self.record.generation != 0
 
+    def is_applied(self, retain: Retain) -> bool:
+        """Return whether `record` has the generation and the confirmed checkpoint of `retain`."""
+        is_confirmed = self.record.confirmed == retain.confirmed
+        return is_confirmed and self.accepts_generation(retain.generation)
+
     def is_foreign(self, fence: Fence) -> bool:
         """Return whether the stored job is another one than that of `fence`, with the same id.
 
@@ -153,10 +158,7 @@ class Ledger:
 
         Return None if `retain` is not applied, or if damage may make any other copy necessary.
         """
-        is_applied = self.record.confirmed == retain.confirmed
-        if self._unreadable_segments or not (
-            is_applied and self.accepts_generation(retain.generation)
-        ):
+        if self._unreadable_segments or not self.is_applied(retain):
             return None
         keys = {s.key for s, numbers in self._listed_chunks.items() if chunk_number in numbers}
         chains = [self.find_chain(key, chunk_number) for key in keys if not retain.is_obsolete(key)]

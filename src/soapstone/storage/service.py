@@ -124,7 +124,6 @@ class StoreService:
         self._latest_retains: dict[str, Retain] = {}
         self._failed_retains: dict[str, Retain] = {}
         self._stuck_job_ids: set[str] = set()
-        self._compacting_job_ids: set[str] = set()
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
         self._discard_lock = threading.Lock()
         self._are_copies_cancelled = threading.Event()
@@ -248,12 +247,10 @@ class StoreService:
         disk = self.store.disk
         for retain in list(self._latest_retains.values()):
             is_full = time.monotonic() < disk.filled_at + COMPACTION_SECONDS or disk.lacks_space()
-            if is_full or retain.job_id in self._compacting_job_ids:
-                self._compacting_job_ids.add(retain.job_id)
-                if compact_logs(self.store, retain, writes_snapshots=is_full):
-                    self._requests.put((retain, lambda message: None))
-                elif not is_full:
-                    self._compacting_job_ids.remove(retain.job_id)
+            job = self.store.jobs.get(retain.job_id)
+            is_due = job is not None and (is_full or job.is_compacting)
+            if is_due and compact_logs(self.store, retain, writes_snapshots=is_full):
+                self._requests.put((retain, lambda message: None))
 
     def _apply_requests(self) -> None:
         for request, reply in iter(self._requests.get, None):
