@@ -141,6 +141,7 @@ def test_a_replay_outlasts_the_timeout_while_its_reads_progress(stores, monkeypa
 
 def test_a_reader_hears_from_a_store_that_checks_a_long_chain(stores, monkeypatch):
     monkeypatch.setattr("soapstone.storage.keepalive.KEEPALIVE_SECONDS", 0.0)
+    monkeypatch.setattr(replayer, "KEEPALIVE_SECONDS", TIMEOUT_SECONDS)  # None for the start.
     states = generate_states({0: 1})
     key = LoggedTraining(states).write_chains(stores, 30)
     counts = []

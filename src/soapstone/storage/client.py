@@ -42,6 +42,7 @@ class StateReader:
     Replaying a chain with gradients imports Numba.
 
     A holder is asked to replay a chain itself if it failed here, or with `checks_replay`, at once.
+    Each keepalive of that replay calls `on_keepalive`.
     """
 
     def __init__(
@@ -50,7 +51,9 @@ class StateReader:
         secret: str | ReadCredential,
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
         checks_replay: bool = False,
+        on_keepalive: Callable[[], None] = lambda: None,
     ) -> None:
+        self._on_keepalive = on_keepalive
         self._checks_replay = checks_replay
         self.progress_count = 0
         self.digests: dict[int, str] = {}
@@ -225,6 +228,7 @@ class StateReader:
         for _ in numbers:
             while connection.receive(messages.ChainChecked).is_pending:
                 self.progress_count += 1
+                self._on_keepalive()
 
     def _receive_chunk(
         self,

@@ -34,9 +34,12 @@ def copy_chunks(
         store.disk.transferred_bytes += sum(chunk.entry.byte_count for chunk in chain)
         return bool(chain) and all(map(store.reader.verify_chunk, chain))
 
+    def count_progress() -> None:
+        store.disk.transferred_bytes += 1  # The controller abandons a copy if this stays constant.
+
     store.reader.restore_indexes(job_id)
     with StateReader(
-        request.source, secret, store.disk.timeout_seconds, request.checks_replay
+        request.source, secret, store.disk.timeout_seconds, request.checks_replay, count_progress
     ) as reader:
         numbers = [number for number in reader.chunk_numbers if not has_valid_copy(number)]
         if not numbers:

@@ -4,39 +4,70 @@ A reader's report alone drops nothing, because its own CPU or memory may be at f
 runs in a child process, because it imports Numba.
 """
 
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, suppress
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 
 import numpy as np
 
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link
-from soapstone.storage.keepalive import Keepalive
+from soapstone.storage.keepalive import KEEPALIVE_SECONDS, Keepalive
 from soapstone.storage.messages import ChainChecked, CheckChains
-from soapstone.storage.replay import replay_links
+from soapstone.storage.replay import load_replay_kernel, replay_links
+from soapstone.storage.replayer import MAX_START_SECONDS, receive_reply
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.child_process import connect_to_child, connect_to_parent
 from soapstone.transport.connection import Connection
 
 
-def check_chains(store: ChunkStore, request: CheckChains, reader: Connection) -> None:
-    """Drop the first entry of each chain that twice replays to the same wrong digest.
+class ChainChecker:
+    """Serves the requests for one job of `store` in turn, each with a child process."""
 
-    `reader` gets an answer after each chain. The check continues if its connection fails.
-    """
-    on_read = Keepalive(reader, ChainChecked(is_pending=True)).send_if_due
-    with connect_to_replayer() as child:
-        for number in request.numbers:
-            if chain := store.find_chain(request.job_id, request.key, number):
-                check_chain(store, child, chain, on_read)
-            with suppress(OSError):
-                reader.send(ChainChecked())
+    def __init__(self, store: ChunkStore) -> None:
+        self._store = store
+        self._lock = threading.Lock()
+        self._progress_count = 0
+
+    def serve_request(self, reader: Connection, request: CheckChains) -> None:
+        """Drop the first entry of each chain that twice replays to the same wrong digest.
+
+        `reader` gets an answer after each chain. The check continues if its connection fails.
+        """
+        send_keepalive = Keepalive(reader, ChainChecked(is_pending=True)).send_if_due
+
+        def report_progress() -> None:
+            self._progress_count += 1
+            send_keepalive()
+
+        with self._hold_lock(send_keepalive), connect_to_replayer(report_progress) as child:
+            for number in request.numbers:
+                if chain := self._store.find_chain(request.job_id, request.key, number):
+                    check_chain(self._store, child, chain, report_progress)
+                with suppress(OSError):
+                    reader.send(ChainChecked())
+
+    @contextmanager
+    def _hold_lock(self, on_progress: Callable[[], None]) -> Iterator[None]:
+        """Pass on only the running request's progress, so that readers time out if it hangs."""
+        progress_count = self._progress_count
+        while not self._lock.acquire(timeout=KEEPALIVE_SECONDS):
+            if progress_count != self._progress_count:
+                progress_count = self._progress_count
+                on_progress()
+        try:
+            yield
+        finally:
+            self._lock.release()
 
 
-def connect_to_replayer() -> AbstractContextManager[Connection]:
-    """Start a child process that replays chains."""
-    return connect_to_child(__name__)
+@contextmanager
+def connect_to_replayer(on_wait: Callable[[], None] = lambda: None) -> Iterator[Connection]:
+    """Start a child process that replays chains, and call `on_wait` until it has its kernel."""
+    with connect_to_child(__name__) as child:
+        receive_reply(child, MAX_START_SECONDS, on_wait)
+        yield child
 
 
 def check_chain(
@@ -89,5 +120,13 @@ def _serve_store(connection: Connection) -> None:
                 connection.send_buffers([values.data.cast("B")])
 
 
+def _run_child(connection: Connection) -> None:
+    """The first message says that the child is ready."""
+    load_replay_kernel()
+    with suppress(OSError):
+        connection.send(None)
+    _serve_store(connection)
+
+
 if __name__ == "__main__":
-    _serve_store(connect_to_parent())
+    _run_child(connect_to_parent())

@@ -108,9 +108,9 @@ class Replayer:
                 self._child = self._child_resources.enter_context(self._start_child())
                 is_forked = self._start_child is not start_interpreter
                 start_seconds = store.disk.timeout_seconds if is_forked else MAX_START_SECONDS
-                _receive_reply(self._child, start_seconds, on_wait)
+                receive_reply(self._child, start_seconds, on_wait)
             self._child.send(request)
-            return _receive_reply(self._child, store.disk.timeout_seconds, on_wait)
+            return receive_reply(self._child, store.disk.timeout_seconds, on_wait)
         except OSError as error:
             self._close_child()
             if isinstance(error, TimeoutError):
@@ -128,7 +128,7 @@ def _get_digest(chain: Sequence[StoredChunk]) -> str:
     return chain[-1].entry.links[-1].digest
 
 
-def _receive_reply(
+def receive_reply(
     child: Connection, timeout_seconds: float, on_wait: Callable[[], None]
 ) -> str | None:
     """The timeout is for silence: the child sends True while its reads make progress.

@@ -23,7 +23,7 @@ from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.deletion_barrier import DeletionBarrier
 from soapstone.storage.errors import StoreError
-from soapstone.storage.replay_check import check_chains
+from soapstone.storage.replay_check import ChainChecker
 from soapstone.storage.replayer import ChildFactory, Replayer, start_interpreter
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
 from soapstone.storage.store import ChunkStore
@@ -69,7 +69,7 @@ class StoreServer:
         self._user_connections = UserConnections()
         self._unauthenticated: dict[Connection, None] = {}  # Oldest first.
         self._handshake_lock = threading.Lock()
-        self._replay_locks: dict[tuple[str, bool], threading.Lock] = {}
+        self._chain_checkers: dict[tuple[str, bool], ChainChecker] = {}
         self._is_closed = False
         self._clock_offset_seconds = math.inf  # No credential is valid before the first `Ping`.
         self._thread = threading.Thread(target=self._accept_connections, name="store", daemon=True)
@@ -168,8 +168,9 @@ class StoreServer:
             _send_zeros(connection, request.byte_count)
             return
         if isinstance(request, messages.CheckChains):
-            with self._replay_locks.setdefault((request.job_id, bool(identity)), threading.Lock()):
-                check_chains(self._store, request, connection)
+            checker_key = request.job_id, bool(identity)
+            checker = self._chain_checkers.setdefault(checker_key, ChainChecker(self._store))
+            checker.serve_request(connection, request)
             return
         for number in request.numbers:
             if identity:  # A reader can make one request last for any time.
