@@ -37,3 +37,20 @@ space [after each segment](kept-steps-fill-disk.md#after-a-stall), so that heart
 **Cost and limits.** On such disks, the start waits for the running copies and one heartbeat.
 
 **Tests.** `test_a_run_waits_for_the_report_of_space_that_a_copy_took` in `tests/simulation/test_copy_placement.py`.
+
+## Unequal chunks, and other jobs
+
+**Found by.** Reading, and reproduced in the simulation.
+
+**How it showed.** A run started on a holder without room for its step. A finished job's copies took the space of a running job's next step, although
+another disk had room.
+
+**Cause.** A holder's share of a step was estimated from its number of chunks, which in `test_small_disks.py` is 10% too low for one pair. Copies reserved
+only their own job's step.
+
+**Fix.** A plan's outline has each owner's bytes. A stopped job also reserves the steps of running jobs, and takes that space only if no other disk has room.
+
+**Cost and limits.** Plans that an earlier release stored keep the estimate. Copies reserve nothing for another job that is paused, and a running job's
+copies nothing for other jobs. A start waits only for its own job's copies. Those jobs then meet a full disk, as with any other file.
+
+**Tests.** `test_a_holder_of_few_large_chunks_...` and `test_a_finished_job_takes_the_space_...` in `tests/simulation/test_copy_placement.py`.

@@ -2,8 +2,9 @@
 
 **Found by.** Reading, in search of a second "No space left on device" that `tests/faults/test_small_disks.py` had shown under load.
 
-**Symptom.** On a disk with room for the plan's peak, a write failed and the job restarted. With a delay in each `fdatasync`, that test
-fails so, and the full disk has three steps. CPU load alone did not repeat the original failure, so this cause of it is likely and not proven.
+**Symptom.** On a disk with room for the plan's peak, a write failed and the job restarted. With 0.5 s added to each `fdatasync` of the nodes,
+that test failed so in one of two runs, and with the fix in none of four. CPU load alone did not repeat the original failure in 36 runs, so this cause of it is
+likely and not proven.
 
 **Cause.** A plan has room for two steps. Workers compute step N + 1 while step N is stored, so they can write it just after that commit.
 A store deletes step N - 1 only after it has received and fsynced the commit, and nothing ordered the write after that.

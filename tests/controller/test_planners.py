@@ -54,6 +54,7 @@ def test_a_given_plan_is_used_and_repaired_once_it_has_lost_a_node(job):
     first, adapted, refused, repaired = asyncio.run(request_plans())
     owned = sorted(chunk for ranges in first.owned_chunks for chunk in iterate_chunks(ranges))
     assert owned == list(range(len(build_graph(job).chunks)))
+    assert sum(first.owned_bytes) == first.state_bytes and min(first.owned_bytes) > 0
     assert (adapted.nodes, adapted.owned_chunks) == (("x", "y", "z"), first.owned_chunks)
     assert refused.is_input_error
     assert set(repaired.nodes) <= {"a", "b"}

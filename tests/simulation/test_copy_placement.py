@@ -15,6 +15,7 @@ from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import messages
 from soapstone.protocol.ranges import count_chunks
 from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation import training
 from tests.simulation.test_archive import wait_for_archive
 from tests.simulation.test_scenarios import (
     finish_job,
@@ -347,3 +348,50 @@ def test_a_run_waits_for_the_report_of_space_that_a_copy_took(delayed_types):
     for name in holders:
         free_fraction = 1.5 - count_stored_chunks(name) / CHUNK_COUNT
         assert free_fraction >= count_chunks(machine.run.holdings[name]) / CHUNK_COUNT
+
+
+def test_a_holder_of_few_large_chunks_gets_the_space_of_its_next_step(monkeypatch):
+    """By its number of chunks, node0 would have room for the step."""
+    plan_job = training.plan_job
+
+    def plan_large_chunks(request, generator):
+        outline = plan_job(request, generator)
+        owned_bytes = tuple(STATE_BYTES - 2 if name == "node0" else 1 for name in outline.nodes)
+        return replace(outline, owned_bytes=owned_bytes)
+
+    monkeypatch.setattr(training, "plan_job", plan_large_chunks)
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
+    world.agents["node2"].kill()
+    world.wait_for_status(job_id, "paused")
+    key, disk = get_latest_key(world, job_id), world.agents["node0"].store.disk
+    world.run_until(lambda: len(disk.list_valid_chunks(job_id, key)) == CHUNK_COUNT)
+    limit_disk(world, "node0", job_id, int(1.95 * STATE_BYTES))
+    world.queue.run_for(1)
+    world.restart_node("node2", is_wiped=True)
+    machine = world.coordinator.jobs[job_id]
+    world.run_until(lambda: machine.run is not None)
+    held_count = count_chunks(machine.run.holdings["node0"])
+    assert len(disk.list_valid_chunks(job_id, key)) == held_count < CHUNK_COUNT
+
+
+@pytest.mark.parametrize("node_count", [3, 4])
+def test_a_finished_job_takes_the_space_of_a_running_job_only_if_no_disk_has_more(
+    monkeypatch, node_count
+):
+    monkeypatch.setattr("soapstone.controller.replication.placement.MAX_MARGIN_BYTES", 1)
+    world = World(seed=1, node_count=0)
+    for name in ("node0", "node1"):
+        world.add_node(build_node(name))
+    finished_id = start_job(world, last_step=8, checkpoint=Checkpoint(keep_latest=0))
+    finish_job(world, finished_id)
+    for index in range(2, node_count):
+        world.add_node(build_node(f"node{index}"))
+    world.queue.run_for(5)
+    running_id = world.submit_job(training.build_job(100_000), "running")
+    world.wait_for_status(running_id, "running", 3)
+    count_free_bytes = limit_disk(world, "node2", finished_id, STATE_BYTES + 10)
+    world.agents.pop("node1").kill()
+    world.queue.run_for(30)
+    assert world.get_status(finished_id).copy_count == 2
+    assert (count_free_bytes() > STATE_BYTES) == (node_count == 4)

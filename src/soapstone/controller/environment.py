@@ -80,7 +80,8 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
     which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
     `running` plan, rebalanced for the same speeds, and `unbalanced_step_seconds` is that of the
-    same plan with its first schedule.
+    same plan with its first schedule. `owned_bytes` divides `state_bytes` among `nodes`, and is
+    empty in a plan that an earlier release stored.
     """
 
     plan: bytes
@@ -89,6 +90,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     owned_chunks: tuple[ChunkRanges, ...]
     chunk_count: int
     state_bytes: int
+    owned_bytes: tuple[int, ...] = ()
     log_bytes: int = 0
     step_seconds: float
     running_step_seconds: float | None = None

@@ -153,7 +153,7 @@ class Recovery:
         run = Run(self.context, survey.generation, outline, partners)
         if not self.replicas.repair.is_free_space_known(run.holdings):
             return BlockedReason("starting", "waiting for copies that take the next step's space")
-        if not self.replicas.trimming.free_disk_space(run.placement, outline.state_bytes):
+        if not self.replicas.trimming.free_disk_space(run.placement, run.step_bytes):
             return BlockedReason("starting", "moving copies to free disk space for the next step")
         return run, self._build_start(outline)
 

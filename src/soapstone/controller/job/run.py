@@ -49,7 +49,7 @@ class Run:
     `step` is the last step that the workers were told to build on. `nodes` are the workers and
     the holders. `start_seconds` is the time that the workers took to load. `busy_seconds` is a
     moving average of each worker's compute time in a step. The first fault ends the run; the
-    job then raises its generation.
+    job then raises its generation. `step_bytes` is the size of a full step on each holder.
     """
 
     def __init__(
@@ -72,9 +72,16 @@ class Run:
             name: (name, partners[name]) if name in partners else () for name in outline.nodes
         }
         spans: dict[str, list[tuple[int, int]]] = defaultdict(list)
-        for name, chunks in zip(outline.nodes, outline.owned_chunks, strict=True):
+        held_sizes: Counter[str] = Counter()
+        sizes = outline.owned_bytes or tuple(map(count_chunks, outline.owned_chunks))
+        for name, chunks, size in zip(outline.nodes, outline.owned_chunks, sizes, strict=True):
             for holder in self._holders[name]:
                 spans[holder] += chunks
+                held_sizes[holder] += size
+        total_size = max(1, sum(sizes))
+        self.step_bytes = {
+            name: outline.state_bytes * size // total_size for name, size in held_sizes.items()
+        }
         self.holdings = {name: merge_ranges(ranges) for name, ranges in spans.items()}
         self.placement = build_placement(self.holdings, outline.chunk_count)
         self.encoded_placement = compress_value(self.placement)
@@ -92,10 +99,7 @@ class Run:
         """Start a worker on every node of the plan."""
         self.step = self.start_step = start.step
         self._start = start
-        self._context.membership.step_bytes[self._context.job_id] = {
-            name: self.outline.state_bytes * count_chunks(chunks) // self.outline.chunk_count
-            for name, chunks in self.holdings.items()
-        }
+        self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
         for index, name in enumerate(self.outline.nodes):
             message = messages.StartWorker(
                 job_id=self._context.job_id,

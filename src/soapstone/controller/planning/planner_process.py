@@ -68,11 +68,14 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
 def outline_plan(job: Job, plan: Plan) -> PlanOutline:
     """Compress `plan`, and extract what the controller needs from it."""
     spans: list[list[tuple[int, int]]] = [[] for _ in plan.nodes]
-    start = 0
+    graph = build_graph(job)
+    start, owned_bytes = 0, [0] * len(plan.nodes)
     for chunk_count, node_index in plan.owners:
         spans[node_index].append((start, start + chunk_count))
+        for chunk in graph.chunks[start : start + chunk_count]:
+            owned_bytes[node_index] += STATE_BYTES_PER_ELEMENT * chunk.region.element_count
         start += chunk_count
-    parameter_count = build_graph(job).parameter_count
+    parameter_count = graph.parameter_count
     return PlanOutline(
         plan=compress_broadcast(plan),
         nodes=plan.nodes,
@@ -80,6 +83,7 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
         owned_chunks=tuple(merge_ranges(ranges) for ranges in spans),
         chunk_count=start,
         state_bytes=STATE_BYTES_PER_ELEMENT * parameter_count,
+        owned_bytes=tuple(owned_bytes),
         log_bytes=get_log_bytes_per_element(plan.snapshot_interval) * parameter_count,
         step_seconds=plan.predicted.step_seconds,
     )

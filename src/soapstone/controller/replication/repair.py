@@ -87,7 +87,7 @@ class Repair:
     ) -> None:
         self._context = context
         self._survey = survey
-        self._count_reserved_bytes = count_reserved_bytes
+        self._count_own_reserved_bytes = count_reserved_bytes
         self._full_targets: set[str] = set()
         self._exhausted_targets: set[str] = set()
         self._failed_targets: set[str] = set()
@@ -197,6 +197,13 @@ class Repair:
             self._send_copies(stored, copies, lambda target: 0)
             self._reserve_taken_at |= dict.fromkeys(copies, self._context.environment.get_time())
         return bool(copies)
+
+    def _count_reserved_bytes(self, target: Member) -> int:
+        """Only a stopped job reserves other jobs' steps, since only it may take reserved space."""
+        own_bytes = self._count_own_reserved_bytes(target)
+        if self._is_job_running():
+            return own_bytes
+        return own_bytes + self._context.membership.sum_step_bytes()[target.disk_name]
 
     def _is_job_running(self) -> bool:
         return self._context.writer.desired.state in ("starting", "running")

@@ -1,6 +1,6 @@
 """Deletes copies beyond the two that a chunk needs, and a first step that was never committed."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping, Set
 from typing import NamedTuple
 
@@ -11,7 +11,7 @@ from soapstone.controller.replication.repair import Copy, start_copy
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey
 from soapstone.protocol.messages import ChunksDiscarded, CopyFinished, DiscardChunks, Holding
-from soapstone.protocol.ranges import ChunkRanges, count_chunks, merge_ranges, subtract_ranges
+from soapstone.protocol.ranges import ChunkRanges, merge_ranges, subtract_ranges
 from soapstone.protocol.record import FINAL_STATES
 
 MAX_ROUND_COUNT = 4
@@ -106,21 +106,16 @@ class Trimming:
         if self._due_at is not None and now >= self._due_at:
             self._start_round()
 
-    def free_disk_space(self, target: Placement, state_bytes: int) -> bool:
-        """Return whether a run that stores its steps of `state_bytes` at `target` may start.
+    def free_disk_space(self, target: Placement, step_bytes: Mapping[str, int]) -> bool:
+        """Return whether a run that stores `step_bytes`, by holder, at `target` may start.
 
         The copies of a stopped job may have taken the space of the next step. A holder that lacks
         it first gives up the chunks that `target` assigns to others, in one round for each state.
         """
-        chunk_counts: Counter[str] = Counter()
-        for shard in target:
-            chunk_counts.update(dict.fromkeys(shard.holders, count_chunks(shard.chunks)))
         step = self._context.writer.desired.step
         discarding = {name for name, key in self._discards if self._moved_keys or key.step == step}
-        if self._is_moving or discarding & chunk_counts.keys():
+        if self._is_moving or discarding & step_bytes.keys():
             return False
-        chunk_bytes = COPY_COUNT * state_bytes / chunk_counts.total()
-        step_bytes = {name: int(count * chunk_bytes) for name, count in chunk_counts.items()}
         members = self._context.membership.members
         full_nodes = {n for n in step_bytes if members[n].heartbeat.free_disk_bytes < step_bytes[n]}
         for stored in self._context.writer.desired.list_checkpoints() if full_nodes else ():
