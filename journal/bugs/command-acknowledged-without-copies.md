@@ -20,5 +20,6 @@ over after a restore; it was not built. `train` and `local` wait only for their 
 **Cost.** With fewer than two hosts that can store, `submit`, `update`, `pause`, `resume`, `cancel`, `delete`, lasting pins and unpins, and changes of accounts,
 reservations and quarantines end with an error, although most have taken effect.
 
-**Test.** `tests/controller/test_command_copies.py`, `test_a_submission_waits_for_absent_hosts` in `tests/simulation/test_restore_copies.py`, and for what remains
+**Test.** `tests/controller/test_command_copies.py`, `tests/controller/test_cancel_restore.py`,
+`test_a_submission_waits_for_absent_hosts` in `tests/simulation/test_restore_copies.py`, and for what remains
 `tests/known_issues/test_restore.py`.

@@ -131,6 +131,27 @@ class Agent(Process):
                 values[chunk] = next((value for value in reads if value is not None), None)
         return None if None in values.values() else values
 
+    def build_heartbeat(self):
+        return messages.Heartbeat(
+            worker=self.worker and self.worker.describe_progress(),
+            free_disk_bytes=self.node.disk_bytes,
+            store_progress_count=self.store.progress_count,
+            store_error="the disk is failing" if self.store.disk.is_failing else None,
+        )
+
+    def build_join(self):
+        return messages.Join(
+            versions=VERSIONS,
+            node=self.node,
+            disk_id=self.store.disk.disk_id,
+            store_address=(self.name, 1),
+            job_ids=tuple(self.store.disk.records),
+            draining=self.draining,
+            registry=self.store.disk.registry,
+            miscomputation=self.store.disk.miscomputation,
+            is_from_version_1=self.store.disk.is_from_version_1,
+        )
+
     def _copy_chunks(self, session, request):
         def report_result(is_stored):
             if session is self.session:
@@ -169,13 +190,7 @@ class Agent(Process):
         if self.session is None:
             self._join_controller()
         else:
-            heartbeat = messages.Heartbeat(
-                worker=self.worker and self.worker.describe_progress(),
-                free_disk_bytes=self.node.disk_bytes,
-                store_progress_count=self.store.progress_count,
-                store_error="the disk is failing" if self.store.disk.is_failing else None,
-            )
-            self.send(heartbeat)
+            self.send(self.build_heartbeat())
         self.schedule(timeouts.heartbeat_seconds, self._run_timer)
 
     def _join_controller(self):
@@ -188,18 +203,7 @@ class Agent(Process):
         if controllers:
             self.session = Session(self, self.queue.random.choice(controllers))
             self._heard_at = self.queue.now
-            join = messages.Join(
-                versions=VERSIONS,
-                node=self.node,
-                disk_id=self.store.disk.disk_id,
-                store_address=(self.name, 1),
-                job_ids=tuple(self.store.disk.records),
-                draining=self.draining,
-                registry=self.store.disk.registry,
-                miscomputation=self.store.disk.miscomputation,
-                is_from_version_1=self.store.disk.is_from_version_1,
-            )
-            self.send(join)
+            self.send(self.build_join())
 
 
 class Worker(Process):

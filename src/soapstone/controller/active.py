@@ -342,8 +342,11 @@ class ActiveController:
 
         The nodes of an embedded cluster share the metadata's disk, so they add no safety.
         """
+        needs_two_hosts = needs_two_hosts and not self.options.is_embedded
+        if needs_two_hosts:  # A successor that knew fewer hosts would not wait for two.
+            await self._maintenance.store_new_nodes()
         await self.wait_until(partial(is_stored, False))
-        if not is_stored(needs_two_hosts and not self.options.is_embedded):
+        if not is_stored(needs_two_hosts):
             raise MetadataUnavailableError(
                 f"{subject} has taken effect, but a restore of the metadata could undo it, so it "
                 "is not acknowledged until two hosts can store it, or `drain` has given up the "

@@ -60,6 +60,7 @@ class MetadataMaintenance:
         self._block_mirror = block_mirror
         self._run_for_job = run_for_job
         self._stored_nodes = dict(coordinator.membership.known)
+        self._node_write_lock = asyncio.Lock()
 
     def list_loops(self) -> list[Coroutine[Any, Any, None]]:
         """Return the coroutines to run until the term ends."""
@@ -73,6 +74,12 @@ class MetadataMaintenance:
             self._delete_unused_blocks_forever(),
             self._pack_history_forever(),
         ]
+
+    async def store_new_nodes(self) -> None:
+        """Return once a successor would know every joined node, unless some are awaited."""
+        new_names = self._coordinator.membership.known.keys() - self._stored_nodes.keys()
+        if new_names and not self._coordinator.restoration.is_awaiting_nodes:
+            await self._store_changed_nodes()
 
     async def _compare_replicas(self) -> None:
         """A member with writes that the majority lacks differs in the term or its revision."""
@@ -90,6 +97,12 @@ class MetadataMaintenance:
             restoration = self._coordinator.restoration
             if restoration.is_awaiting_nodes:  # A successor would take a new node for a wiped one.
                 continue
+            await self._store_changed_nodes()
+            if not (hosts := restoration.get_node_hosts()).items() <= self._host_file.hosts.items():
+                await asyncio.to_thread(self._host_file.add_hosts, hosts)
+
+    async def _store_changed_nodes(self) -> None:
+        async with self._node_write_lock:
             known = self._coordinator.membership.known
             changed = [
                 node for name, node in known.items() if self._stored_nodes.get(name) is not node
@@ -99,8 +112,6 @@ class MetadataMaintenance:
                     CallKind.OTHER, self._metadata.write_nodes, self._term, changed
                 )
                 self._stored_nodes |= {node.name: node for node in changed}
-            if not (hosts := restoration.get_node_hosts()).items() <= self._host_file.hosts.items():
-                await asyncio.to_thread(self._host_file.add_hosts, hosts)
 
     async def _compact_forever(self) -> None:
         while True:
