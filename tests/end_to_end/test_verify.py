@@ -12,9 +12,11 @@ from tests.support.commands import (
     write_job_file,
 )
 
-# Step 7 is wrong on whichever node claims its micro-batches, until a check blames the first node in
-# step 10. `node` is an index in the plan, which the verifying node has too.
+# Step 7 is wrong on every node, because a rebalanced schedule can move all micro-batches to either,
+# until a check blames the first node in step 10. `node` is an index in the plan, which the
+# verifying node has too, so the marker identifies the blamed node by its zygote's process id.
 DEFECTIVE_CORE = """
+import os
 from pathlib import Path
 
 from soapstone.failpoints import set_failpoint
@@ -26,9 +28,11 @@ is_wrong = False
 
 def begin_step(step, node, **_):
     global is_wrong
+    if marker_path.exists() and marker_path.read_text() == str(os.getppid()):
+        marker_path.with_name("reused").touch()
     is_wrong = step == 7 and not marker_path.exists()
     if (step, node) == (10, 0) and not marker_path.exists():
-        marker_path.touch()
+        marker_path.write_text(str(os.getppid()))
         raise MiscomputationError("core 0 gave two results")
 
 
@@ -56,6 +60,7 @@ def test_verify_names_the_step_that_a_quarantined_node_miscomputed(tmp_path):
     assert "quarantined: core 0 gave two results" in result.stdout
     assert "the first wrong step is step 7" in result.stderr
     assert not (output / "model").exists()
+    assert not (tmp_path / "reused").exists(), "the quarantined node computed a step"
 
     result = run_command("verify", output, "--from-step", 6, "--to-step", 6)
     assert "steps 5 to 6 were recomputed" in result.stdout
