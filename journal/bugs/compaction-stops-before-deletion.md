@@ -16,8 +16,9 @@ and has therefore punched the holes. The rules for what may be deleted are uncha
 **After a restart.** The list of those jobs was at first in memory, and a round for an outdated generation did nothing and ended them. A restart
 of the node or the job between two rounds thus left the log. Now the empty file `compacting` in the job's directory precedes the first snapshot,
 and only a last round under the store's current generation and commit removes it. Deleting at every start was rejected, because it
-would run on all healthy stores. The rounds still need the controller's list of retained steps: if an ended job is archived while the node is down,
-they wait until the controller next loads that job.
+would run on all healthy stores. The rounds need the controller's list of retained steps, so inventories report the file,
+and the controller then loads an archived job.
 
 **Test.** `test_replaced_links_are_freed_after_the_disk_has_recovered`, `test_replaced_links_are_freed_after_a_restart` and
-`test_a_recovered_disk_gets_no_more_snapshots` in `tests/storage/test_compaction.py`.
+`test_a_recovered_disk_gets_no_more_snapshots` in `tests/storage/test_compaction.py`;
+`test_a_store_that_restarts_during_a_compaction_...` in `tests/simulation/test_archive.py`.

@@ -11,7 +11,7 @@ from soapstone.controller.metadata import archive
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.queue import accounts, reports, reservations
-from soapstone.protocol import specification_blobs
+from soapstone.protocol import messages, specification_blobs
 from soapstone.protocol.record import Origin, Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
@@ -99,6 +99,31 @@ def test_a_takeover_and_node_restarts_write_nothing_about_archived_jobs(world):
     assert statuses == [(job_id, "finished", 2) for job_id in job_ids]
     summary = world.controllers[-1].listing.build_summary()
     assert (summary.job_counts, summary.is_counted) == ({"finished": 3}, True)
+
+
+def test_a_store_that_restarts_during_a_compaction_gets_the_retained_steps(world, monkeypatch):
+    (job_id,) = archive_jobs(world, 1)
+    name = list_holders(world, job_id)[0]
+    agent_type, retained_ids = type(world.agents[name]), set()
+    send, receive = agent_type.send, agent_type.receive
+
+    def send_message(agent, message):
+        if isinstance(message, messages.Inventories):
+            inventories = tuple(replace(item, is_compacting=True) for item in message.inventories)
+            message = replace(message, inventories=inventories)
+        send(agent, message)
+
+    def receive_message(agent, session, message):
+        if isinstance(message, messages.Retain) and agent.node.name == name:
+            retained_ids.add(message.job_id)
+        receive(agent, session, message)
+
+    monkeypatch.setattr(agent_type, "send", send_message)
+    monkeypatch.setattr(agent_type, "receive", receive_message)
+    world.restart_node(name)
+    world.queue.run_for(20)
+    assert retained_ids == {job_id}
+    wait_for_archive(world)
 
 
 def test_pages_have_every_job_once_while_the_index_is_read(world):

@@ -133,6 +133,7 @@ def test_replaced_links_are_freed_after_a_restart(
     run_service_rounds(disk, monkeypatch, [True])
     if restarts_node:
         disk.served = open_store("a")
+    assert disk.served.store.read_inventory(disk.retain.job_id).is_compacting
     disk.served.apply_fence(2)
     run_service_rounds(disk, monkeypatch, [False])
     disk.retain = build_retain(2, disk.retain.confirmed.key, disk.retain.pinned)

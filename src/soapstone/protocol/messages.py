@@ -281,6 +281,7 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     highest key of all `Retain` messages. `holdings` may have several entries for a key.
     The store's `manifest` is included unless the fence's lineage has its `manifest_version`.
     `prepared` is the checkpoint of the last `PrepareCommit`, unless a `Retain` has settled it.
+    A store that `is_compacting` needs a `Retain` to free the links that its snapshots replace.
     """
 
     store_generation: int
@@ -289,6 +290,7 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     manifest_version: int | None = None
     manifest: Manifest | None = None
     prepared: Checkpoint | None = None
+    is_compacting: bool = False
 
 
 class ReadInventories(Message, frozen=True, kw_only=True):

@@ -120,7 +120,7 @@ class ChunkStore(Catalog):
             job = self.jobs.get(fence.job_id)
             if job is None or job.ledger.is_foreign(fence):
                 return Ledger(StoreRecord()).build_inventory(fence)
-            return job.ledger.build_inventory(fence)
+            return replace(job.ledger.build_inventory(fence), is_compacting=job.is_compacting)
 
     def read_inventory(self, job_id: str) -> Inventory:
         """Return what is stored for `job_id`, without a change."""

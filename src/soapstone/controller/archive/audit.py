@@ -115,7 +115,7 @@ class ArchiveAudit:
 
 def _matches_entry(name: str, inventory: Inventory, entry: ArchiveEntry) -> bool:
     """Return whether node `name` has the chunks of `entry`, and nothing newer or obsolete."""
-    if inventory.store_generation > entry.generation:
+    if inventory.store_generation > entry.generation or inventory.is_compacting:
         return False
     if inventory.manifest_version != entry.version:  # The first release wrote no manifest.
         return False
