@@ -193,3 +193,20 @@ def test_an_http_pattern_ignores_repeated_slashes(tmp_path, file_server):
 def test_a_caret_negates_a_set(tmp_path, pattern, expected):
     write_files(tmp_path, "train", "val", "^", "[^v")
     assert [Path(url).name for url in expand_pattern(f"{tmp_path}/{pattern}")] == expected
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [
+        ("[!0].bin", ["1.bin"]),
+        ("?.bin", ["0.bin", "1.bin"]),
+        ("a?.bin", ["a0.bin"]),
+        ("a[0].bin", ["a[0].bin"]),
+        ("0.bin?signature", ["0.bin?signature"]),
+        ("0.bin?part[]=1", ["0.bin?part[]=1"]),
+    ],
+)
+def test_an_http_glob_needs_no_asterisk(tmp_path, file_server, pattern, expected):
+    write_files(tmp_path, "0.bin", "1.bin", "a0.bin", "a[0].bin")
+    urls = expand_pattern(f"{file_server.url}/{pattern}")
+    assert urls == [f"{file_server.url}/{name}" for name in expected]

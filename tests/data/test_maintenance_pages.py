@@ -1,12 +1,13 @@
-"""A server's maintenance page is never taken for a text file or a tokenizer file."""
+"""A server's maintenance page is never taken for an input file."""
 
 import itertools
 
 import pytest
 
 from soapstone.data.files import read_file
+from soapstone.data.fingerprints import Check, freeze_file
 from soapstone.data.tokenize import tokenize_files
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import DataUnavailableError, InputError
 from tests.support.file_server import serve_directory
 
 PAGE = "<!DOCTYPE html>\n<html><h1>Down for maintenance</h1></html>"
@@ -58,3 +59,13 @@ def test_a_page_is_no_tokenizer_file(server):
     redirect_requests(server, range(MAX_REQUEST_COUNT))
     with pytest.raises(InputError, match=r"chat_template\.jinja.*HTML page"):
         read_file(f"{server.url}/chat_template.jinja")
+
+
+@pytest.mark.parametrize("media_type", ["text/plain", "application/json"])
+def test_a_short_message_in_place_of_tokens_pauses_the_job(tmp_path, server, media_type):
+    (tmp_path / "tokens.bin").write_bytes(bytes(100))
+    server.get_headers = dict
+    file = freeze_file(f"{server.url}/tokens.bin", Check.FULL)
+    server.override_answer = lambda _: (200, b'"maintenance"', {"Content-Type": media_type})
+    with pytest.raises(DataUnavailableError, match="a page of 13 bytes"):
+        file.read(0, 4)

@@ -4,6 +4,7 @@ import errno
 import functools
 import glob
 import json
+import mimetypes
 import os
 import posixpath
 import re
@@ -38,6 +39,7 @@ _HTML_START = re.compile(
     re.IGNORECASE | re.DOTALL,
 )
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
+_MAX_ERROR_MESSAGE_BYTES = 4096
 _ABSENT_STATUSES = (400, 404, 410)
 _DENIAL_STATUSES = (400, 403, 405, 410, 501)
 _ABSENT_NAME_PREFIX = "soapstone-absent-"
@@ -244,8 +246,10 @@ def is_glob(pattern: str) -> bool:
     """Return whether `pattern` has wildcards, and is not itself the name of a file."""
     if is_http_url(pattern):
         location, _, query = pattern.partition("?")
-        if "*" not in (location if "=" in query else pattern):
+        if not glob.has_magic("".join((location if "=" in query else pattern).split("/")[3:])):
             return False
+        if location.endswith("/") and exists(pattern):  # The server may ignore the query.
+            return read_status(pattern).may_be_error_page
     return glob.has_magic(pattern) and not exists(pattern.removeprefix("file://"))
 
 
@@ -433,7 +437,7 @@ class FileStatus(NamedTuple):
 
     `version` changes with every write, but a copy or an editor can keep it: the modification time
     of a local file, or the ETag or modification time of a remote one. With `may_be_error_page`, a
-    server answered with HTML, or with a redirect to text, as it does during maintenance.
+    server answered with HTML, a short message or a redirect to text, as it does during maintenance.
     """
 
     size_bytes: int
@@ -477,9 +481,17 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
     media_type = entry.get("mimetype")
     may_be_error_page = media_type == "text/html" or (
         media_type in ("text/plain", "application/json")
-        and normalize_url(entry.get("url", path)) != normalize_url(path)
+        and (
+            normalize_url(entry.get("url", path)) != normalize_url(path)
+            or _may_be_error_message(path, media_type, entry["size"])
+        )
     )
     return FileStatus(entry["size"], next(versions, None), None, may_be_error_page)
+
+
+def _may_be_error_message(url: str, media_type: str, size_bytes: int) -> bool:
+    expected_type, _ = mimetypes.guess_type(remove_query(url))
+    return size_bytes <= _MAX_ERROR_MESSAGE_BYTES and media_type != expected_type
 
 
 def read_modification_time(url: str) -> float | None:
