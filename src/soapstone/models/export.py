@@ -31,6 +31,8 @@ _DTYPE_CODES = {"float32": "F32", "bfloat16": "BF16", "float16": "F16"}
 _FLOAT_KEYS = ("initializer_range", "layer_norm_eps", "layer_norm_epsilon", "rms_norm_eps")
 """Transformers 5 refuses an integer in these keys."""
 
+# With these defaults for its calls, Transformers 5 may fail to load or run a model.
+_BREAKING_SETTINGS = (("return_dict", False), ("output_attentions", True))
 _NON_NULL_KEYS = ("layer_types", *NEUTRAL_VALUES)
 """Training takes their null for an absent key, but Transformers fails or builds another model."""
 
@@ -92,6 +94,7 @@ def is_exported_alike(first: dict[str, Any], second: dict[str, Any]) -> bool:
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
     kept = {k: value for k, value in config.items() if value is not None or k not in _NON_NULL_KEYS}
     kept = {key: value for key, value in kept.items() if has_loadable_type(key, value)}
+    kept = {key: value for key, value in kept.items() if (key, value) not in _BREAKING_SETTINGS}
     kept |= {key: float(kept[key]) for key in _FLOAT_KEYS if kept.get(key) is not None}
     model = parse_architecture(config)
     metadata = {"architectures": [model.class_name], "dtype": dtype, "torch_dtype": dtype}
