@@ -135,3 +135,17 @@ def test_an_excerpt_is_found_across_the_blocks_of_a_scan(corpus, tmp_path, monke
     hashes = np.frombuffer(files[1].file.excerpt_hashes, excerpts.HASH_DTYPE)
     assert excerpts.find_excerpts(hashes, files) == dict.fromkeys(hashes.tolist(), (1, 1))
     assert (len(hashes), hashes[0]) == (32, 3668881747686879488)  # Stored jobs have these values.
+
+
+@pytest.mark.parametrize(("prompt_length", "answer_length"), [(400, 200), (400, 20), (3000, 300)])
+def test_only_the_text_between_prompts_identifies_a_file(
+    corpus, tmp_path, prompt_length, answer_length
+):
+    old, other = (draw_short_documents(seed, answer_length)[:100] for seed in (0, 1))
+    prompt = range(prompt_length)
+    write_shards(tmp_path, "a", old, separator=prompt)
+    origin = corpus.resolve_job({"": "a"}), 5
+    write_shards(tmp_path, "e", old[::-1], separator=prompt)
+    check_new_epoch_is_required(corpus, "e", origin)
+    write_shards(tmp_path, "e", other, separator=prompt)
+    corpus.resolve_job({"": "e"}, origin=origin)
