@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.membership import Member, Membership
+from soapstone.controller.queue.admission import DiskDemand, find_disk_shortages
 from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.controller.replication import retention
@@ -107,6 +108,17 @@ def test_a_cold_start_waits_for_slow_nodes_and_a_failover_does_not_wait_for_dead
     assert measure_start_seconds([0.5] * 4, expected_node_count=4, is_failover=True) == 0.5
     assert measure_start_seconds([0.5] * 3, expected_node_count=4, is_failover=True) == 1.5
     assert measure_start_seconds([0.5]) == 5
+
+
+@pytest.mark.parametrize(("share_bytes", "free_bytes"), [(10, 1000), (1000, 10), (1000, 0)])
+def test_a_joined_node_has_the_free_space_of_its_disk_not_its_share(share_bytes, free_bytes):
+    membership = Membership(SimpleNamespace(get_time=lambda: 0.0), Timeouts())
+    node = replace(build_node("a"), disk_bytes=share_bytes)
+    join = Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1))
+    membership.add_member(replace(join, free_disk_bytes=free_bytes))
+    demand = DiskDemand("job", unwritten_bytes=100, has_started=False, has_nodes=True)
+    shortages = find_disk_shortages([demand], list(membership.members.values()))
+    assert ("job" in shortages) == (free_bytes < 100)
 
 
 def test_an_exclusion_doubles_when_the_node_fails_again():

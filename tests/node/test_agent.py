@@ -117,6 +117,7 @@ def test_join_describes_the_node_and_sigterm_ends_it(controller):
     node = session.join.node
     assert (node.name, node.rack, node.cores, node.memory_bytes) == ("a", "r", 1, 1 << 30)
     assert node.loopback and node.gflops_per_core > 0 and node.disk_write_mb_s > 0
+    assert session.join.free_disk_bytes > 0
     heartbeat = session.receive(messages.Heartbeat)
     assert 10 << 20 < heartbeat.memory_bytes < 1 << 30 and heartbeat.store_error is None
     (zygote,) = process.children()

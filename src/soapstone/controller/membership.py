@@ -151,7 +151,8 @@ class Membership:
         if now - self._last_join_at >= self._timeouts.settle_seconds:
             self._first_join_at = now
         self._last_join_at = now
-        heartbeat = Heartbeat(free_disk_bytes=join.node.disk_bytes)
+        free_bytes = join.node.disk_bytes if join.free_disk_bytes is None else join.free_disk_bytes
+        heartbeat = Heartbeat(free_disk_bytes=free_bytes)
         self.members[join.node.name] = Member(
             join, now, now, set(join.job_ids), heartbeat, now, block_ids=set(join.block_ids)
         )

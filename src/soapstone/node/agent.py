@@ -150,6 +150,7 @@ class _Agent:
                 job_ids=store.list_job_ids(),
                 registry=self._service.manifests.registry,
                 is_from_version_1=store.identity.is_from_version_1,
+                free_disk_bytes=store.disk.free_bytes,
                 block_ids=tuple(self._service.manifests.block_ids),
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_cluster_file=self._cluster_file.is_stored,

@@ -81,6 +81,7 @@ class Join(Message, frozen=True, kw_only=True):
     `registry` is the content of the last `StoreRegistry`, and `block_ids` lists the stored blocks.
     `miscomputation` is the last report of that kind that a worker of the node has ever sent.
     A directory that `is_from_version_1` is no empty disk, even without a `registry` or a job.
+    `free_disk_bytes` holds until the first `Heartbeat`, and defaults to `node.disk_bytes`.
     """
 
     versions: Versions
@@ -99,6 +100,7 @@ class Join(Message, frozen=True, kw_only=True):
     block_ids: tuple[str, ...] = ()
     miscomputation: "WorkerFailed | None" = None
     is_from_version_1: bool = False
+    free_disk_bytes: int | None = None
 
 
 class Welcome(Message, frozen=True, kw_only=True):
