@@ -726,3 +726,42 @@ def test_only_a_backup_of_the_lost_steps_is_suspect_after_they_are_trained_again
     assert ancestry.find_inherited_suspicion(lost_ancestors, verdicts, None) is not None
     ancestors = list_step_ancestors(world, job_id, 20)
     assert ancestry.find_inherited_suspicion(ancestors, verdicts, None) is None
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_quarantine_that_lists_a_job_covers_the_steps_that_return(world, is_deleted):
+    job_id = start_job(world, min_step=5, wrong_steps=[14])
+    backup = pause_and_snapshot(world, job_id)
+    world.wait_for_status(job_id, min_step=16)
+    kill_nodes(world, ["node0"])
+    finish_job(world, job_id)
+    ancestors = list_step_ancestors(world, job_id, 30)
+    if is_deleted:
+        delete_job(world, job_id)
+    kill_nodes(world, holders := ["node1", "node2"])
+    restore_metadata(world, backup, is_detected=True)
+    world.restart_node("node0", is_wiped=True)
+    set_drained(world.coordinator, holders, True)
+    world.run_until(lambda: world.coordinator.restoration.is_complete)
+    quarantine_node(world)
+    assert world.coordinator.queue.registry.quarantines["node0"].suspect_steps[0].last_step < 14
+    restart_nodes(world, holders)
+    set_drained(world.coordinator, holders, False)
+    if is_deleted:
+        world.run_until(lambda: job_id in world.coordinator.deleted)
+        verdicts = world.coordinator.verdicts.by_job_id
+        assert ancestry.find_inherited_suspicion(ancestors, verdicts, None).steps == (1, 30)
+    else:
+        assert world.wait_for_status(job_id, "failed").wrong_step == 14
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_forgotten_node_with_an_empty_disk_may_have_computed(world, is_first):
+    job_id = train_parent(world)
+    kill_nodes(world, list(world.agents))
+    restore_metadata(world, {}, is_detected=True)
+    for name in sorted(world.agents, reverse=not is_first):
+        world.restart_node(name, is_wiped=name == "node0")
+        world.queue.run_for(5)
+    quarantine_node(world)
+    assert world.wait_for_status(job_id, "failed").wrong_step == 14

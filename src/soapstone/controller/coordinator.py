@@ -172,7 +172,8 @@ class Coordinator:
         name, timeouts = join.node.name, self.timeouts
         if name in self._departed:
             self._rejoined.add(name)
-        if name not in self.membership.known and join.registry is None:  # It has never computed.
+        is_known = name in self.membership.known or name in self.restoration.reports.reported_hosts
+        if not is_known and join.registry is None:  # It has never computed.
             self.membership.checks.clean_times[name] = self.environment.get_unix_time()
         if join.miscomputation is not None:
             self._joined_reports[name] = join.miscomputation

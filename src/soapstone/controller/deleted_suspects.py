@@ -51,5 +51,6 @@ def _iterate_bounds(entry: ArchiveEntry, steps: DeletedSteps, registry: Registry
             continue
         if (listed := quarantine.find_suspect_steps(entry.job_id)) is not None:
             yield from (listed.first_step, listed.last_step)
-        elif steps.nodes is None or name in steps.nodes:
+        is_unlisted = steps.nodes is None or (listed is None and name in steps.nodes)
+        if is_unlisted and quarantine.is_unchecked(steps.committed_at):
             yield from (steps.first_step, steps.last_step)

@@ -45,6 +45,7 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
         )
     machine.forget_faults()
     source_step = source.stored.step if source else record.start_step
+    machine.writer.record_command("pins")
     resumes_job = resumes_job and step == record.step
     machine.apply_restart(machine.recomputer.start("rebuild", source_step, step, resumes_job))
 

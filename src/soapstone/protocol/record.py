@@ -152,7 +152,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     with `ancestors`; if one of those is wrong, `wrong_step` is `get_origin_step`. A tombstone has
     `deleted_steps` for later quarantines, unless it is of version 2 or a restore has recreated it.
 
-    `request_count` and `request_ids` are the job's `RequestLog`.
+    `request_count` and `request_ids` are the job's `RequestLog`. `retained_at` is the Unix time of
+    the last command that needs the job to exist. No earlier deletion is repeated after a restore.
     """
 
     job_id: str
@@ -200,6 +201,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     deleted_steps: DeletedSteps | None = None
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
+    retained_at: float = 0.0
 
     @property
     def owner(self) -> str:

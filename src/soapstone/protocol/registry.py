@@ -69,8 +69,11 @@ class Quarantine(msgspec.Struct, frozen=True):
 
     def may_concern(self, job_id: str, committed_at: float) -> bool:
         """Return whether a job whose last commit was at `committed_at` may have suspect steps."""
-        is_recent = self.unchecked_since is not None and committed_at >= self.unchecked_since
-        return is_recent or self.find_suspect_steps(job_id) is not None
+        return self.is_unchecked(committed_at) or self.find_suspect_steps(job_id) is not None
+
+    def is_unchecked(self, committed_at: float) -> bool:
+        """Return whether a commit at `committed_at` may be suspect without being listed."""
+        return self.unchecked_since is not None and committed_at >= self.unchecked_since
 
     def find_suspect_steps(self, job_id: str) -> SuspectSteps | None:
         """Return the suspect steps of the job `job_id`, if it has any."""

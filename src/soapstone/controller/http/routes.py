@@ -204,6 +204,8 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
             commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
             commands.update_job(machine, specification, sizing)
+        else:
+            machine.writer.record_command("settings")
 
     previous_id = machine.record.specification_id
     apply_job_command(active, request, machine, replace_specification)

@@ -60,6 +60,10 @@ class Participation:
             range(min(r.start for r in ranges), max(r.stop for r in ranges)) if ranges else unknown
         )
 
+    def get_adopted_steps(self) -> range:
+        """Return the steps from the first to the last whose nodes are not known."""
+        return self.get_possible_steps(_UNKNOWN_NODE)
+
     def list_nodes(self, first_step: int, last_step: int) -> list[str]:
         """Return the nodes that may have computed a step from `first_step` to `last_step`."""
         return [
@@ -72,7 +76,7 @@ class Participation:
         """Return what the job's tombstone keeps about its steps."""
         record = self._writer.desired
         committed_at = record.latest.checkpoint.row.committed_at if record.latest else 0.0
-        is_unknown = self.get_possible_steps(_UNKNOWN_NODE)
+        is_unknown = self.get_adopted_steps()
         is_named = not is_unknown and len(self._spans) <= MAX_TOMBSTONE_NODE_COUNT
         nodes = tuple(self._spans) if is_named else None
         return DeletedSteps(record.start_step + 1, record.step, committed_at, nodes)

@@ -18,13 +18,19 @@ if TYPE_CHECKING:
 def find_suspect_steps(
     machine: "JobMachine", name: str, quarantine: Quarantine
 ) -> SuspectSteps | None:
-    """Return the steps of the job that the `quarantine` of node `name` makes suspect."""
+    """Return the steps of the job that the `quarantine` of node `name` makes suspect.
+
+    A range that it lists has none of the steps that the job has adopted since.
+    """
     record = machine.record
-    if (listed := quarantine.find_suspect_steps(record.job_id)) is not None:
-        return listed
+    listed = quarantine.find_suspect_steps(record.job_id)
     row = record.latest.checkpoint.row if record.latest else None
-    if row is None or not quarantine.may_concern(record.job_id, row.committed_at):
-        return None
+    if row is None or not quarantine.is_unchecked(row.committed_at):
+        return listed
+    if listed is not None:
+        adopted = machine.participation.get_adopted_steps()
+        bounds = (listed.first_step, listed.last_step, *adopted[:1], *adopted[-1:])
+        return SuspectSteps(record.job_id, min(bounds), max(bounds))
     steps = machine.participation.get_possible_steps(name)
     return SuspectSteps(record.job_id, steps[0], steps[-1]) if steps else None
 

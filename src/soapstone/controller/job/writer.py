@@ -75,6 +75,14 @@ class RecordWriter:
             due_version=None,
         )
 
+    def record_command(self, kind: VersionKind) -> None:
+        """Make a command that needs the job outrank all earlier ones, even if it changes nothing.
+
+        A restored record may lack the opposite command, or a deletion, which an absent node has.
+        """
+        self.update(retained_at=max(self.desired.retained_at, self._environment.get_unix_time()))
+        self.add_version(kind)
+
     def start_versioning(self) -> None:
         """Add the version that is due, now that the record has everything that the stores know."""
         self.is_versioning = True

@@ -65,7 +65,7 @@ def remove_account(coordinator: Coordinator, name: str) -> None:
     for job_id, machine in coordinator.jobs.items():
         if machine.record.user == name and machine.record.state not in FINAL_STATES:
             raise InputError(f"job {job_id} of user {name} has not ended; cancel it first")
-    if name in coordinator.queue.registry.accounts:
+    if is_valid_name(name):  # A restored registry may lack an account that an absent node has.
         _store_account(coordinator, name, None)
         _forget_user(coordinator, name)
 
@@ -113,9 +113,14 @@ def _forget_user(coordinator: Coordinator, name: str) -> None:
     queue.update_registry(reservations=reservations)
 
 
+def is_valid_name(name: str) -> bool:
+    """Return whether an account or a reservation can have `name`."""
+    return _NAME.fullmatch(name) is not None
+
+
 def check_new_entry(kind: str, name: str, names: Collection[str], max_count: int) -> None:
     """Raise InputError if `name` is invalid, or would be one too many beside `names`."""
-    if not _NAME.fullmatch(name):
+    if not is_valid_name(name):
         raise InputError(f"{kind} name {name!r} does not match {_NAME.pattern}")
     if name not in names and len(names) >= max_count:
         raise InputError(f"the cluster has the maximum of {max_count} {kind}s")

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from soapstone.controller.coordinator import Coordinator
-from soapstone.controller.queue.accounts import check_new_entry, find_account
+from soapstone.controller.queue.accounts import check_new_entry, find_account, is_valid_name
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.registry import (
     MAX_RESERVATION_COUNT,
@@ -32,12 +32,15 @@ def set_reservation(coordinator: Coordinator, name: str, reservation: Reservatio
                 f"with reservation {name}, {count} nodes would be reserved at once, but the "
                 f"cluster has {node_count}"
             )
-    coordinator.queue.update_registry(reservations=reservations)
+    coordinator.queue.update_registry([f"reservation/{name}"], reservations=reservations)
 
 
 def remove_reservation(coordinator: Coordinator, name: str) -> None:
-    """Remove the reservation `name`, if it exists."""
-    coordinator.queue.update_registry(reservations=_list_other_reservations(coordinator, name))
+    """Remove the reservation `name`, also if only the copy of an absent node has it."""
+    keys = [f"reservation/{name}"] if is_valid_name(name) else []
+    coordinator.queue.update_registry(
+        keys, reservations=_list_other_reservations(coordinator, name)
+    )
 
 
 def set_drained(coordinator: Coordinator, names: Iterable[str], is_drained: bool) -> None:

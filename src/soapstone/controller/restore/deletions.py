@@ -1,6 +1,8 @@
 """Repeats the deletions of jobs that restored metadata has forgotten."""
 
 from collections.abc import Iterable
+from math import inf
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from soapstone.controller.archive.entries import build_deleted_record
@@ -40,7 +42,13 @@ class Deletions:
     def record_tombstone(self, record: JobRecord) -> None:
         """Add the deletion of `record`, which is durable, to the registry."""
         known = self._coordinator.queue.registry.deleted_jobs
-        now = self._coordinator.environment.get_unix_time()
+        if any(
+            (item.job_id, item.submitted_at) == (record.job_id, record.submitted_at)
+            and not _is_superseded(item, record)
+            for item in known
+        ):
+            return
+        now = max(self._coordinator.environment.get_unix_time(), record.retained_at)
         deleted_at = max(now, known[-1].deleted_at + 1e-6) if known else now
         self._extend_registry([build_deletion(deleted_at, record.submitted_at, record)])
 
@@ -50,7 +58,8 @@ class Deletions:
 
     def schedule_deletions(self, deletions: Iterable[Deletion]) -> None:
         """Apply `deletions` at the next `advance`, unless their jobs have tombstones."""
-        self._due |= {item.key: item for item in deletions}
+        for item in deletions:
+            self._due[item.key] = max(item, self._due.get(item.key, item), key=_get_deletion_time)
 
     def find_unread_nodes(self) -> set[str]:
         """Return the members whose logs may have deletions that no registry has any more."""
@@ -88,12 +97,14 @@ class Deletions:
         """Return those of `deletions` that the registry has gained."""
         queue = self._coordinator.queue
         known = queue.registry.deleted_jobs
-        known_keys = {(item.job_id, item.submitted_at) for item in known}
-        unknown = [item for item in deletions if (item.job_id, item.submitted_at) not in known_keys]
-        newest = tuple(sorted((*known, *unknown))[-MAX_DELETION_COUNT:])
+        by_job = {
+            (item.job_id, item.submitted_at): item
+            for item in sorted((*deletions, *known), key=attrgetter("deleted_at"))
+        }
+        newest = tuple(sorted(by_job.values())[-MAX_DELETION_COUNT:])
         if newest != known:
             queue.update_registry(deleted_jobs=newest)
-        return sorted(set(unknown).intersection(newest))
+        return sorted(set(newest).difference(known))
 
     def _try_delete_job(self, deletion: Deletion, has_all_jobs: bool) -> bool:
         """Return False while the job is being looked up, in the archive or on the nodes."""
@@ -105,7 +116,12 @@ class Deletions:
         if not coordinator.archive.load_job(job_id):
             return False
         if (machine := coordinator.jobs.get(job_id)) is not None:
-            if format_sort_key(machine.record.submitted_at, job_id) == deletion.key:
+            if format_sort_key(machine.record.submitted_at, job_id) != deletion.key:
+                return True
+            machine.replicas.fence_stores()  # Before the job does, and acts on its old record.
+            if coordinator.restoration.is_awaiting_nodes or not machine.replicas.survey.is_complete:
+                return False  # A manifest may have a later command.
+            if not _is_superseded(deletion, machine.record):
                 self._repeat_deletion(machine, deletion)
             return True
         if has_all_jobs and job_id not in coordinator.restoration.unknown_job_ids:
@@ -119,16 +135,32 @@ class Deletions:
         """The restored record may lack later steps and verdicts, so the tombstone takes neither."""
         verdicts, writer = self._coordinator.verdicts, machine.writer
         known = verdicts.by_job_id.get(deletion.job_id)
+
+        def is_examined(quarantine_id: tuple[str, float]) -> bool:
+            return quarantine_id[1] < _get_deletion_time(deletion)
+
         machine.restart("cancelled", None)
         self._coordinator.delete_job(deletion.job_id)
         writer.update(
             deleted_steps=None,
+            quarantine_ids=tuple(filter(is_examined, machine.record.quarantine_ids)),
+            unrelated_quarantines=tuple(filter(is_examined, machine.record.unrelated_quarantines)),
             wrong_step=deletion.wrong_step,
             suspect_steps=deletion.suspect_steps or (known.suspect_steps if known else None),
         )
         verdicts.publish_verdict(writer.desired)
         verdicts.update_deleted_job(writer.desired)
         writer.flush()
+
+
+def _get_deletion_time(deletion: Deletion) -> float:
+    """A deletion without a time is the copy of a tombstone, which no command can follow."""
+    return deletion.deleted_at or inf
+
+
+def _is_superseded(deletion: Deletion, record: JobRecord) -> bool:
+    """Return whether restored metadata has accepted a command on the job after `deletion`."""
+    return _get_deletion_time(deletion) < record.retained_at
 
 
 def build_deletion(

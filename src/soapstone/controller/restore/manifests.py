@@ -84,6 +84,7 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         pins=_merge_pins(writer, stored, is_descendant),
         lineage=merge_lineages(record.lineage, stored.lineage),
         settings_version=stored_version if is_later else own_version,
+        retained_at=max(record.retained_at, stored.retained_at),
         **changes,
     )
     if record.is_recomputing and not writer.desired.is_recomputing:

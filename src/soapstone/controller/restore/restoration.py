@@ -288,6 +288,8 @@ class Restoration:
         for machine in coordinator.jobs.values():
             with machine.isolate_errors():
                 machine.apply_restart(adopt_remaining_changes(machine))
+        for name in self.reports.find_empty_nodes():  # It may have joined before another named it.
+            coordinator.membership.checks.clean_times.pop(name, None)
         self.evidence.is_awaiting_nodes = False
         self.evidence.corrupt_nodes.clear()
         self._audit_deadline = now + coordinator.timeouts.startup_seconds

@@ -1,0 +1,124 @@
+"""A command that only one node has stored undoes no later one when that returns after a restore."""
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.controller.queue import accounts, reservations
+from soapstone.protocol.api import PinRequest
+from soapstone.protocol.identity import OPERATOR
+from soapstone.protocol.registry import Account, Limits, Reservation
+from tests.simulation.test_descendants import archive_jobs, delete_job, load_job
+from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
+from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
+from tests.simulation.test_suspect_steps import start_job
+from tests.simulation.world import World
+
+HOLDERS = ("node1", "node2")
+
+
+@pytest.fixture
+def world():
+    return World(seed=1, node_count=3, stores_registry=True)
+
+
+@pytest.fixture
+def job_id(world):
+    """A cancelled job with the pin `best`, of which node0 has only the manifest."""
+    world.queue.run_for(3)
+    reservations.set_drained(world.coordinator, ["node0"], True)
+    job_id = start_job(world, min_step=12)
+    world.run_command(commands.pin_step, job_id, "best", PinRequest(10))
+    world.run_command(commands.cancel_job, job_id)
+    reservations.set_drained(world.coordinator, ["node0"], False)
+    world.queue.run_for(3)
+    return job_id
+
+
+def lose_command(world, command):
+    """Store `command` on node0 alone, restore without that node, and return the snapshot."""
+    snapshot = dict(world.store.entries)
+    kill_nodes(world, HOLDERS)
+    command()
+    world.queue.run_for(3)
+    kill_nodes(world, ["node0"])
+    restore_metadata(world, snapshot, is_detected=True)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(10)
+    return snapshot
+
+
+def restart_absent_node(world):
+    world.queue.run_for(3)
+    restart_nodes(world, ["node0"])
+    world.queue.run_for(10)
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+@pytest.mark.parametrize("is_metadata_lost", [False, True])
+def test_only_a_deletion_after_the_resume_applies(
+    world, job_id, monkeypatch, is_archived, is_metadata_lost
+):
+    snapshot = lose_command(world, lambda: delete_job(world, job_id))
+    snapshot = {} if is_metadata_lost else snapshot
+    world.run_command(commands.resume_job, job_id)
+    if is_archived:
+        archive_jobs(world, monkeypatch)
+    restart_absent_node(world)
+    finish_job(world, job_id)
+
+    restore_metadata(world, snapshot, is_detected=True)  # Every node has the deletion now.
+    world.queue.run_for(20)
+    assert load_job(world, job_id).record.step == 30
+
+    delete_job(world, job_id)
+    restore_metadata(world, snapshot, is_detected=True)
+    world.queue.run_for(20)
+    world.run_until(lambda: world.coordinator.archive.load_job(job_id))
+    assert job_id in world.coordinator.deleted
+
+
+def test_a_second_deletion_outranks_the_resume_in_the_snapshot(world, job_id):
+    lose_command(world, lambda: delete_job(world, job_id))
+    world.run_command(commands.resume_job, job_id)
+    restart_absent_node(world)
+    finish_job(world, job_id)
+    snapshot = dict(world.store.entries)
+    delete_job(world, job_id)
+    restore_metadata(world, snapshot)
+    world.run_until(lambda: job_id in world.coordinator.deleted)
+
+
+def test_a_deletion_applies_after_a_later_cancel(world, job_id):
+    lose_command(world, lambda: delete_job(world, job_id))
+    world.run_command(commands.cancel_job, job_id)
+    restart_absent_node(world)
+    assert job_id in world.coordinator.deleted
+
+
+def test_a_repeated_pin_outranks_an_earlier_unpin(world, job_id):
+    lose_command(world, lambda: world.run_command(commands.unpin_step, job_id, "best"))
+    world.run_command(commands.pin_step, job_id, "best", PinRequest(10))
+    restart_absent_node(world)
+    assert "best" in list_pins(world, job_id)
+
+
+def test_a_repeated_cancel_outranks_an_earlier_resume(world, job_id):
+    lose_command(world, lambda: world.run_command(commands.resume_job, job_id))
+    world.run_command(commands.cancel_job, job_id)
+    restart_absent_node(world)
+    assert world.get_status(job_id).state == "cancelled"
+
+
+def test_a_removal_outranks_an_earlier_account_and_reservation(world):
+    def add_entries():
+        accounts.add_account(world.coordinator, "user", Account("0" * 64, Limits()))
+        reservation = Reservation(users=(OPERATOR,), node_count=1, starts_at=0.0)
+        reservations.set_reservation(world.coordinator, "night", reservation)
+
+    world.queue.run_for(3)
+    lose_command(world, add_entries)
+    accounts.remove_account(world.coordinator, "user")
+    reservations.remove_reservation(world.coordinator, "night")
+    restart_absent_node(world)
+    registry = world.coordinator.queue.registry
+    assert (registry.accounts, registry.reservations) == ({}, {})
