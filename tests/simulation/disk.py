@@ -74,6 +74,8 @@ class Store:
                 ledger.add_segment(segment_id, values, *disk.logged[segment_id])
 
     def fence(self, fence):
+        if fence.job_id in self._ledgers and self._ledgers[fence.job_id].is_foreign(fence):
+            self._remove_job(fence.job_id)
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
         if (record := ledger.decide_fence(fence)) and not self.disk.is_failing:
             ledger.record = self.disk.records[fence.job_id] = record
@@ -171,6 +173,9 @@ class Store:
 
     def delete_job(self, job_id):
         self._world.checker.check_job_deletion(job_id)
+        self._remove_job(job_id)
+
+    def _remove_job(self, job_id):
         for table in (self._ledgers, self.disk.records, self.disk.segments, self.disk.manifests):
             table.pop(job_id, None)
         self.disk.rows.pop(job_id, None)

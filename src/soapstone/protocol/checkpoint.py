@@ -47,6 +47,11 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     skip_steps: tuple[tuple[int, int], ...] = ()
     used_seconds: float = 0.0
 
+    def supersedes(self, other: "Checkpoint") -> bool:
+        """Return whether a restore had lost `other`, and this is another result of its step."""
+        is_different = self.key.step == other.key.step and self.row.digest != other.row.digest
+        return is_different and self.row.committed_at > other.row.committed_at
+
 
 class Shard(msgspec.Struct, frozen=True, array_like=True):
     """Chunks that have the same holders (node names)."""

@@ -154,6 +154,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     `request_count` and `request_ids` are the job's `RequestLog`. `retained_at` is the Unix time of
     the last command that needs the job to exist. No earlier deletion is repeated after a restore.
+    While it `has_unchecked_pins`, adopted pins have yet to be compared with the history.
     """
 
     job_id: str
@@ -202,6 +203,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
     retained_at: float = 0.0
+    has_unchecked_pins: bool = False
 
     @property
     def owner(self) -> str:

@@ -67,6 +67,8 @@ class Ledger:
             return True
         if latest is None:
             return False
+        if confirmed is not None and latest.supersedes(confirmed):
+            return True
         if any(
             stored.key == latest.key and stored.row.digest != latest.row.digest
             for stored in filter(None, (confirmed, self.record.prepared))

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
@@ -40,11 +41,13 @@ class Replicas:
     trimming: Trimming
 
     def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
-        self.is_adopting = context.writer.desired.missing_rows is not None
+        record = context.writer.desired
+        self.is_adopting = record.missing_rows is not None or record.has_unchecked_pins
         self.has_adopted_manifest = False
         self.reported_step = -1
         self.partial_manifests: list[Manifest] = []
         self._was_unconfirmed = False
+        self._checked_digests: set[str] = set()
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
         self._is_new = context.writer.confirmed is None
@@ -119,6 +122,7 @@ class Replicas:
         self.unlisted_steps = UnlistedSteps(self._context, self.survey)
         self.manifests = ManifestPublisher(self._context, self.survey)
         self.missing_rows = MissingRows(self._context, self.survey)
+        self.digests = CommittedDigests(self._context)
         self.rows = RowPublisher(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
@@ -137,7 +141,7 @@ class Replicas:
         is_blocked = self._context.rollback.is_awaiting_nodes or self.is_unconfirmed
         if self.survey.is_complete and (has_started or self._is_new) and not is_blocked:
             self.missing_rows.advance()
-            if not self.missing_rows.is_reading:
+            if not self.missing_rows.is_reading and self._check_adopted_pins():
                 self._remove_released_pins()
                 self.is_adopting = False
                 self._context.writer.start_versioning()
@@ -149,6 +153,22 @@ class Replicas:
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
             self.trimming.advance()
+
+    def _check_adopted_pins(self) -> bool:
+        """Drop the pins whose digests the history contradicts. Return False while reading it."""
+        writer = self._context.writer
+        for pin in writer.desired.pins if writer.desired.has_unchecked_pins else ():
+            step, digest = pin.stored.step, pin.stored.checkpoint.row.digest
+            if digest in self._checked_digests:
+                continue
+            if not self.digests.prepare_step(step):
+                return False
+            if self.digests.get_digest(step) in (None, digest):
+                self._checked_digests.add(digest)
+            else:
+                writer.update(pins=tuple(other for other in writer.desired.pins if other != pin))
+        writer.update(has_unchecked_pins=False)
+        return True
 
     def _remove_released_pins(self) -> None:
         """Manifests omit pins with a lifetime, so only a missing step shows their release."""
@@ -225,7 +245,17 @@ class Replicas:
     def adopt_manifest(self, manifest: Manifest) -> None:
         """Merge a store's `manifest`, whose version the record lacks, into the record."""
         self.has_adopted_manifest = True
-        merge_manifest(self._context.writer, manifest)
+        writer = self._context.writer
+        previous = writer.desired
+        merge_manifest(writer, manifest)
+        known_digests = {item.checkpoint.row.digest for item in previous.list_checkpoints()}
+        if any(
+            item.step <= previous.step and item.checkpoint.row.digest not in known_digests
+            for item in writer.desired.list_checkpoints()
+        ):
+            writer.update(has_unchecked_pins=True)
+            self.is_adopting = True
+            self.revoke_verification()
         if manifest.record.latest is not None:
             self.adopt_checkpoint(manifest.record.latest.checkpoint)
 
@@ -235,7 +265,8 @@ class Replicas:
             return
         writer = self._context.writer
         record, step = writer.desired, checkpoint.key.step
-        if step > record.step:  # A rebuilt step has its row already.
+        is_rebuilt = record.latest and record.latest.checkpoint.row.digest == checkpoint.row.digest
+        if step > record.step or not is_rebuilt:  # A rebuilt step has its row already.
             writer.append_row(checkpoint.row)
         if step > record.step + 1:
             first_step = record.missing_rows[0] if record.missing_rows else record.step + 1
@@ -246,7 +277,11 @@ class Replicas:
 
     def _is_ahead(self, checkpoint: Checkpoint | None) -> bool:
         latest = self._context.writer.desired.latest
-        return checkpoint is not None and (latest is None or checkpoint.key > latest.checkpoint.key)
+        if checkpoint is None or latest is None:
+            return checkpoint is not None
+        return checkpoint.key > latest.checkpoint.key and not latest.checkpoint.supersedes(
+            checkpoint
+        )
 
     def _is_found(self, checkpoint: Checkpoint) -> bool:
         if checkpoint.key.generation == self.survey.generation:

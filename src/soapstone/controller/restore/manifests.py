@@ -198,6 +198,8 @@ def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) ->
         if other.stored.step != pin.stored.step:
             name = f"{pin.name}-{other.stored.step}"
             pins |= {pin.name: pin, name: replace(other, name=name)}
+        elif pin.stored.checkpoint.row.digest != other.stored.checkpoint.row.digest:
+            pins[pin.name] = pin  # The other is of a history that a restore has lost.
         else:  # A later generation has rebuilt the step, because the earlier copies were lost.
             pins[pin.name] = max(pin, other, key=_rank_pin)
     return tuple(sorted(pins.values(), key=lambda pin: pin.stored.step))

@@ -1,0 +1,80 @@
+"""Holders return with miscomputed steps that a restore has lost, and that were trained again."""
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.protocol.api import PinRequest, VerifyRequest
+from tests.simulation import test_descendants as descendants
+from tests.simulation.test_late_nodes import restart_nodes
+from tests.simulation.test_restore import finish_job, list_digests, list_pins
+from tests.simulation.test_suspect_steps import start_job
+from tests.simulation.world import World, build_node
+
+HOLDERS = ("node0", "node1", "node2")
+
+
+@pytest.fixture
+def world():
+    return World(seed=1, node_count=3, stores_registry=True)
+
+
+def train_to_step(world, job_id, step):
+    world.wait_for_status(job_id, min_step=step)
+    world.run_command(commands.pause_job, job_id)
+    world.queue.run_for(3)
+
+
+def train_twice(world, lost_step, new_step):
+    """The lost history has higher generations, a pin of step 16, and is wrong from step 14."""
+    job_id = start_job(world, min_step=5, wrong_steps=[14])
+    snapshot = descendants.pause_and_snapshot(world, job_id)
+    for command in (commands.pause_job, commands.resume_job) * 20:
+        world.run_command(command, job_id)
+    world.wait_for_status(job_id, min_step=16)
+    world.run_command(commands.pin_step, job_id, "best", PinRequest())
+    train_to_step(world, job_id, lost_step)
+    descendants.restore_without_holders(world, snapshot)
+    descendants.accept_restored_step(world, job_id)
+    world.checker.records.clear()
+    world.add_node(build_node("second"))
+    world.queue.run_for(3)
+    rebuild_job(world.coordinator.jobs[job_id])
+    train_to_step(world, job_id, new_step)
+    return job_id
+
+
+@pytest.mark.parametrize("lost_step", [25, 30])
+@pytest.mark.parametrize("event", [None, "archive", "failover"])
+def test_no_state_of_the_lost_history_is_adopted(world, monkeypatch, lost_step, event):
+    job_id = train_twice(world, lost_step, 30)
+    expected = list_digests(world, job_id)
+    if event == "archive":
+        descendants.archive_jobs(world, monkeypatch)
+
+    def kill_at_adoption(puts):
+        world.checker.check_transaction(puts)
+        if "best" in list_pins(world, job_id):
+            world.store.on_change = world.checker.check_transaction
+            world.controllers[-1].kill()
+
+    if event == "failover":
+        world.store.on_change = kill_at_adoption
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(20)
+    finish_job(world, job_id)
+    assert list_digests(world, job_id) == expected
+    world.checker.check_history(job_id)
+    for stored in world.checker.records[job_id].list_checkpoints():
+        assert world.checker.count_copies(job_id, stored.checkpoint.key) >= 2
+
+
+def test_verify_does_not_start_from_a_kept_step_of_a_longer_lost_history(world):
+    job_id = train_twice(world, 30, 20)
+    step = world.get_status(job_id).step
+    restart_nodes(world, HOLDERS)
+    world.wait_for_status(job_id, min_step=30)
+    world.miscompute = lambda name, step: 0
+    world.queue.run_for(5)
+    world.run_command(verify_job, job_id, VerifyRequest(from_step=21))
+    assert world.wait_for_status(job_id, "failed").wrong_step == step + 1 == 21
