@@ -11,7 +11,10 @@ counted as the record's descendant. Removing an absent account or reservation, a
 **Fix.** Those commands always add a version. Commands that need the job also set `retained_at`, and no earlier deletion is repeated. Such a deletion stays in the
 registry, so deletions now wait for the manifests, and a later deletion of the job replaces it.
 
+**Failed attempt.** With the versions in `commands.py`, a refused update got one too. The simulation also gained writes that the routes make anyway, and one
+schedule test reached 18 of its 20 verifications (171 instead of 184 in 800 seeds, without a broken promise). The routes now add the version after the command.
+
 **Cost.** A repeated command writes a manifest. A job whose deletion was acknowledged stays too, if it was used again while all nodes that knew of that were
 absent. `cancel`, `unpin`, `verify` and exports keep no job. The comparison uses the controllers' clocks. Version 3 of the metadata has one more field.
 
-**Test.** `tests/simulation/test_unacknowledged_commands.py`.
+**Test.** `tests/simulation/test_unacknowledged_commands.py` and `tests/controller/test_command_versions.py`.

@@ -1,4 +1,7 @@
-"""A command that only one node has stored undoes no later one when that returns after a restore."""
+"""A command that only one node has stored undoes no later one when that returns after a restore.
+
+tests/controller/test_command_versions.py shows that the routes call `record_command` as here.
+"""
 
 import pytest
 
@@ -47,6 +50,11 @@ def lose_command(world, command):
     return snapshot
 
 
+def resume_job(world, job_id):
+    world.run_command(commands.resume_job, job_id)
+    load_job(world, job_id).writer.record_command("settings")
+
+
 def restart_absent_node(world):
     world.queue.run_for(3)
     restart_nodes(world, ["node0"])
@@ -60,7 +68,7 @@ def test_only_a_deletion_after_the_resume_applies(
 ):
     snapshot = lose_command(world, lambda: delete_job(world, job_id))
     snapshot = {} if is_metadata_lost else snapshot
-    world.run_command(commands.resume_job, job_id)
+    resume_job(world, job_id)
     if is_archived:
         archive_jobs(world, monkeypatch)
     restart_absent_node(world)
@@ -79,7 +87,7 @@ def test_only_a_deletion_after_the_resume_applies(
 
 def test_a_second_deletion_outranks_the_resume_in_the_snapshot(world, job_id):
     lose_command(world, lambda: delete_job(world, job_id))
-    world.run_command(commands.resume_job, job_id)
+    resume_job(world, job_id)
     restart_absent_node(world)
     finish_job(world, job_id)
     snapshot = dict(world.store.entries)
@@ -90,21 +98,21 @@ def test_a_second_deletion_outranks_the_resume_in_the_snapshot(world, job_id):
 
 def test_a_deletion_applies_after_a_later_cancel(world, job_id):
     lose_command(world, lambda: delete_job(world, job_id))
-    world.run_command(commands.cancel_job, job_id)
+    load_job(world, job_id).writer.record_command("settings", needs_job=False)
     restart_absent_node(world)
     assert job_id in world.coordinator.deleted
 
 
 def test_a_repeated_pin_outranks_an_earlier_unpin(world, job_id):
     lose_command(world, lambda: world.run_command(commands.unpin_step, job_id, "best"))
-    world.run_command(commands.pin_step, job_id, "best", PinRequest(10))
+    load_job(world, job_id).writer.record_command("pins")
     restart_absent_node(world)
     assert "best" in list_pins(world, job_id)
 
 
 def test_a_repeated_cancel_outranks_an_earlier_resume(world, job_id):
     lose_command(world, lambda: world.run_command(commands.resume_job, job_id))
-    world.run_command(commands.cancel_job, job_id)
+    load_job(world, job_id).writer.record_command("settings", needs_job=False)
     restart_absent_node(world)
     assert world.get_status(job_id).state == "cancelled"
 

@@ -169,12 +169,10 @@ def update_job(
         raise InputError(f"{key}: the content of {file.url} has changed since submission")
     check_skip_steps(machine.job, specification.job, machine.record.step)
     has_new_skips = _has_new_skips(machine, specification.job)
-    if has_new_checkpoints := specification.job.checkpoint != machine.job.checkpoint:
-        check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
-    machine.writer.record_command("settings")
     if specification == machine.specification:
         return
-    if has_new_checkpoints:
+    if specification.job.checkpoint != machine.job.checkpoint:
+        check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
         pins = retention.pin_listed_steps(machine.job, specification.job, machine.record)
         machine.writer.update(pins=pins)
     reschedule_backups(machine.writer, machine.job, specification.job)
@@ -197,7 +195,6 @@ def update_job(
 
 def pause_job(machine: JobMachine) -> None:
     """Stop training until `resume_job`."""
-    machine.writer.record_command("settings")
     if machine.is_active:
         machine.writer.update(is_held=True)
         machine.restart("paused", "paused by a user")
@@ -211,7 +208,6 @@ def resume_job(machine: JobMachine) -> None:
     record = machine.record
     if record.wrong_step is not None:
         raise InputError(f"job {record.job_id} cannot continue: {record.stop_reason}")
-    machine.writer.record_command("settings")
     if record.is_recomputing:
         machine.recomputer.resume_afterwards()
     if not machine.is_active and record.state != "finished":
@@ -223,7 +219,6 @@ def resume_job(machine: JobMachine) -> None:
 
 def cancel_job(machine: JobMachine) -> None:
     """End the job at its last committed step."""
-    machine.writer.add_version("settings")  # A restored record may lack an earlier `resume`.
     if machine.record.state not in FINAL_STATES:
         machine.restart("cancelled", "cancelled by a user")
 
@@ -273,8 +268,6 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
         raise InputError(f"job {record.job_id} needs an explicit --step, since {reason}")
     pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
     machine.writer.update(pins=pins)
-    if lifetime_seconds is None:
-        machine.writer.record_command("pins")
     machine.pin_timers.renew_pin(name, machine.context.environment.get_time())
 
 

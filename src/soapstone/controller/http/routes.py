@@ -204,8 +204,7 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
             commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
             commands.update_job(machine, specification, sizing)
-        else:
-            machine.writer.record_command("settings")
+        machine.writer.record_command("settings")
 
     previous_id = machine.record.specification_id
     apply_job_command(active, request, machine, replace_specification)
@@ -280,6 +279,7 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
         if command == "resume":
             commands.check_resume_limits(active.coordinator, machine)
         JOB_COMMANDS[command](machine)
+        machine.writer.record_command("settings", needs_job=command != "cancel")
 
     apply_job_command(active, request, machine, apply_command)
     active.coordinator.membership.may_start_workers |= command == "resume"
@@ -306,9 +306,13 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
     pin_request, name = await read_body(request, api.PinRequest), request.match_info["name"]
     machine = await find_served_job(active, request)
     await active.wait_until(lambda: active.coordinator.verdicts.update_with_ancestors(machine))
-    apply_job_command(
-        active, request, machine, lambda: commands.pin_step(machine, name, pin_request)
-    )
+
+    def add_pin() -> None:
+        commands.pin_step(machine, name, pin_request)
+        if pin_request.lifetime_seconds is None:
+            machine.writer.record_command("pins")
+
+    apply_job_command(active, request, machine, add_pin)
     await confirm_and_report(active, machine, needs_two_hosts=pin_request.lifetime_seconds is None)
     await active.wait_until(lambda: machine.replicas.survey.is_complete)
     survey = machine.replicas.survey

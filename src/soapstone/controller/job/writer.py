@@ -75,12 +75,15 @@ class RecordWriter:
             due_version=None,
         )
 
-    def record_command(self, kind: VersionKind) -> None:
-        """Make a command that needs the job outrank all earlier ones, even if it changes nothing.
+    def record_command(self, kind: VersionKind, needs_job: bool = True) -> None:
+        """Make a user's command outrank all earlier ones, even if it changes nothing.
 
-        A restored record may lack the opposite command, or a deletion, which an absent node has.
+        A restored record may lack the opposite command, which an absent node has. One that
+        `needs_job` also outranks a deletion.
         """
-        self.update(retained_at=max(self.desired.retained_at, self._environment.get_unix_time()))
+        if needs_job:
+            unix_time = self._environment.get_unix_time()
+            self.update(retained_at=max(self.desired.retained_at, unix_time))
         self.add_version(kind)
 
     def start_versioning(self) -> None:

@@ -119,8 +119,8 @@ class Deletions:
             if format_sort_key(machine.record.submitted_at, job_id) != deletion.key:
                 return True
             machine.replicas.fence_stores()  # Before the job does, and acts on its old record.
-            if coordinator.restoration.is_awaiting_nodes or not machine.replicas.survey.is_complete:
-                return False  # A manifest may have a later command.
+            if not self._has_all_manifests(machine):
+                return False
             if not _is_superseded(deletion, machine.record):
                 self._repeat_deletion(machine, deletion)
             return True
@@ -130,6 +130,14 @@ class Deletions:
             )
             coordinator.verdicts.reexamine_tombstones()
         return has_all_jobs
+
+    def _has_all_manifests(self, machine: JobMachine) -> bool:
+        """Return whether no awaited store can have a command that followed the deletion."""
+        restoration, survey = self._coordinator.restoration, machine.replicas.survey
+        is_pending = restoration.is_awaiting_nodes and (
+            survey.unanswered or restoration.reports.find_absent_nodes()
+        )
+        return survey.is_complete and not is_pending
 
     def _repeat_deletion(self, machine: JobMachine, deletion: Deletion) -> None:
         """The restored record may lack later steps and verdicts, so the tombstone takes neither."""
