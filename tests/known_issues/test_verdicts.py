@@ -25,3 +25,14 @@ def test_a_backup_of_a_returned_and_verified_step_is_not_suspect():
     _, ancestors = descendants.verify_returned_steps(world)
     verdicts = world.coordinator.verdicts.by_job_id
     assert ancestry.find_inherited_suspicion(ancestors, verdicts, None) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ancestor names no cluster")
+def test_a_quarantine_reaches_the_backup_of_a_job_that_a_restore_has_lost():
+    world = World(seed=1, node_count=3, stores_registry=True)
+    world.queue.run_for(3)
+    snapshot = dict(world.store.entries)
+    ancestors = descendants.list_step_ancestors(world, descendants.train_parent(world), 20)
+    descendants.restore_without_holders(world, snapshot)
+    descendants.quarantine_node(world)
+    assert ancestry.find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)

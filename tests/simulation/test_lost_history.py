@@ -3,12 +3,13 @@
 import pytest
 
 from soapstone.controller import commands
+from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from tests.simulation import test_descendants as descendants
 from tests.simulation.test_late_nodes import restart_nodes
 from tests.simulation.test_restore import finish_job, list_digests, list_pins
-from tests.simulation.test_suspect_steps import start_job
+from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.simulation.world import World, build_node
 
 HOLDERS = ("node0", "node1", "node2")
@@ -78,3 +79,29 @@ def test_verify_does_not_start_from_a_kept_step_of_a_longer_lost_history(world):
     world.queue.run_for(5)
     world.run_command(verify_job, job_id, VerifyRequest(from_step=21))
     assert world.wait_for_status(job_id, "failed").wrong_step == step + 1 == 21
+
+
+@pytest.mark.parametrize("is_accepted_first", [False, True])
+def test_a_later_quarantine_reaches_the_descendants_of_lost_steps(world, is_accepted_first):
+    job_id = start_job(world, min_step=5)
+    snapshot = descendants.pause_and_snapshot(world, job_id)
+    stored_ancestors = descendants.list_step_ancestors(world, job_id, 5)
+    finish_job(world, job_id)
+    lost_ancestors = descendants.list_step_ancestors(world, job_id, 30)
+    descendants.restore_without_holders(world, snapshot)
+
+    def find_suspicion(ancestors):
+        return find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+
+    if is_accepted_first:
+        descendants.accept_restored_step(world, job_id)
+        assert find_suspicion(lost_ancestors) is None
+        world.controllers[-1].kill()
+        world.queue.run_for(10)
+    quarantine_node(world)
+    if not is_accepted_first:
+        descendants.accept_restored_step(world, job_id)
+    world.run_command(commands.cancel_job, job_id)
+    descendants.clear_suspect_steps(world, job_id)
+    assert find_suspicion(lost_ancestors).steps == (6, 30)
+    assert find_suspicion(stored_ancestors) is None

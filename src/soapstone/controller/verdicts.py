@@ -8,6 +8,7 @@ from itertools import chain
 from typing import TYPE_CHECKING
 
 from msgspec.msgpack import decode
+from msgspec.structs import replace
 
 from soapstone.controller.archive.entries import build_tombstone
 from soapstone.controller.deleted_suspects import suspect_deleted_jobs
@@ -18,7 +19,7 @@ from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry, format_sort_key
 from soapstone.protocol.record import JobRecord, get_origin_step
-from soapstone.protocol.registry import Registry, Verdict, limit_verdicts
+from soapstone.protocol.registry import LostSteps, Registry, Verdict, limit_verdicts
 from soapstone.spec.job import Ancestor
 
 if TYPE_CHECKING:
@@ -61,6 +62,7 @@ class VerdictTracker:
         while self._applied != (notices := self._get_notices()):
             self._applied = notices
             self._unexamined_ids = None
+            self._suspect_lost_steps()
             for machine in list(self._coordinator.jobs.values()):
                 self.update_job(machine)
         self._examine_archive()
@@ -131,6 +133,18 @@ class VerdictTracker:
             lost = self._select_lost_verdicts(record, known) if known else {}
             self._store_verdicts({**lost, record.job_id: verdict})
 
+    def record_lost_steps(self, record: JobRecord) -> None:
+        """Have quarantines cover the steps after those of `record`, which exports may have."""
+        key = format_sort_key(record.submitted_at, record.job_id)
+        earlier = self.by_job_id.get(key, Verdict(record.submitted_at))
+        first_step = record.step + 1
+        since = record.latest.checkpoint.row.committed_at if record.latest else record.submitted_at
+        if (known := earlier.lost_steps) is not None:
+            first_step, since = min(first_step, known.first_step), min(since, known.since)
+        lost_steps = LostSteps(first_step, record.last_step, since)
+        lost_at = self._coordinator.environment.get_unix_time()
+        self._store_verdicts({key: replace(earlier, lost_at=lost_at, lost_steps=lost_steps)})
+
     def _select_lost_verdicts(self, record: JobRecord, known: Verdict) -> dict[str, Verdict]:
         """Return the part of `known` on steps that `record` lacks after a restore, by sort key.
 
@@ -148,7 +162,18 @@ class VerdictTracker:
         steps = (min(bounds), max(bounds)) if bounds else None
         wrong_step = wrong_step or earlier.wrong_step
         lost_at = self._coordinator.environment.get_unix_time()
-        return {key: Verdict(known.submitted_at, wrong_step, None, steps, lost_at=lost_at)}
+        return {key: replace(earlier, wrong_step=wrong_step, suspect_steps=steps, lost_at=lost_at)}
+
+    def _suspect_lost_steps(self) -> None:
+        for key, verdict in self.by_job_id.items():
+            if (lost := verdict.lost_steps) is not None and any(
+                quarantine.is_unchecked(verdict.lost_at or 0.0)
+                for _, quarantine in self._registry.list_quarantines(lost.since)
+                if quarantine.started_at >= lost.since
+            ):
+                bounds = (lost.first_step, lost.last_step, *(verdict.suspect_steps or ()))
+                steps = (min(bounds), max(bounds))
+                self._store_verdicts({key: replace(verdict, suspect_steps=steps, lost_steps=None)})
 
     def _store_verdicts(self, changes: dict[str, Verdict]) -> None:
         self._verdicts = {**self.by_job_id, **changes}

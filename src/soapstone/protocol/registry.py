@@ -92,11 +92,20 @@ class Quarantine(msgspec.Struct, frozen=True):
         return f"quarantined: {self.reason}; since its last clean check it has computed {steps}"
 
 
+class LostSteps(msgspec.Struct, frozen=True, array_like=True):
+    """Steps that a job may have committed since the Unix time `since`, and that no record has."""
+
+    first_step: int
+    last_step: int
+    since: float
+
+
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
     """What a job's record says about its steps, for its descendants. It outlasts the job.
 
     `verified_step` is the newest stored step before `wrong_step`. With `lost_at`, the verdict is on
-    steps that a restore had removed from the record by that Unix time.
+    steps that a restore had removed from the record by that Unix time. Any node may have computed
+    its `lost_steps`.
     """
 
     submitted_at: float
@@ -105,6 +114,7 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
     suspect_steps: tuple[int, int] | None = None
     is_awaiting_verification: bool = False
     lost_at: float | None = None
+    lost_steps: LostSteps | None = None
 
 
 def limit_verdicts(verdicts: dict[str, Verdict]) -> dict[str, Verdict]:

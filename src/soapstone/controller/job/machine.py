@@ -316,8 +316,8 @@ class JobMachine:
     def _step_awaiting_chunks(self) -> None:
         if not self.context.membership.is_settled():
             return
-        source = self.startup.find_source()
-        if not isinstance(source, Source) or source.is_available:
+        source, is_ending = self.startup.find_source(), self.startup.must_end_recomputation()
+        if not isinstance(source, Source) or source.is_available or is_ending:
             self.phase = JobPhase.PREPARING  # The queue grants nodes before the next step.
         elif source.survey.is_complete:
             self.show_state("paused", source.survey.describe_missing(source.stored))
@@ -344,7 +344,7 @@ class JobMachine:
         self.writer.update(controller=self._controller)
 
     def _show_blocked(self, blocked: BlockedReason) -> None:
-        gives_up = blocked.is_missing_chunks and self.recomputer.may_fail_alone
+        gives_up = blocked.is_missing_chunks and self.startup.must_end_recomputation()
         if blocked.state == "failed" or gives_up:
             if self.replicas.is_verified:  # Otherwise the stores may know a later specification.
                 self.fail(blocked.reason, blocked.is_input_error)

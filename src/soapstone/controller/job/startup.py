@@ -32,6 +32,8 @@ class Startup:
         if record.is_recomputing:
             current = self._machine.recomputer.current
             is_verifying = current.purpose == "verify"
+            if current.is_automatic:
+                return self.find_expected_state(current.step)
             return self.find_earlier_state(current.step if is_verifying else current.last_step - 1)
         if record.latest is not None:
             return Source(self._machine.replicas.survey, record.latest)
@@ -53,6 +55,26 @@ class Startup:
                 return Source(parent.replicas.survey, stored)
         reason = f"step {record.start_step} of job {record.origin.job_id} is no longer stored"
         return BlockedReason("failed", reason)
+
+    def find_expected_state(self, max_step: int) -> Source | BlockedReason | None:
+        """Like `find_earlier_state`, but prefer a state with absent holders to a lost one."""
+        source = self.find_earlier_state(max_step)
+        if source is None or _is_expected(source):
+            return source
+        survey = self._machine.replicas.survey
+        checkpoints = self._machine.record.list_checkpoints()
+        sources = (Source(survey, stored) for stored in checkpoints if stored.step <= max_step)
+        return next(filter(_is_expected, sources), source)
+
+    def must_end_recomputation(self) -> bool:
+        """Return whether missing chunks end the recomputation, instead of pausing the job.
+
+        Nobody would repeat an automatic one, so it waits for holders that may return.
+        """
+        recomputer = self._machine.recomputer
+        return recomputer.may_fail_alone and not (
+            recomputer.current.is_automatic and _is_expected(self.find_source())
+        )
 
     def pin_origin(self) -> None:
         """Have the parent keep the step that the job started from, if it still stores that."""
@@ -92,3 +114,10 @@ class Startup:
         self._is_urgent = True
         self.partners.current = run.partners
         return run
+
+
+def _is_expected(source: Source | BlockedReason | None) -> bool:
+    """Return whether `source` is a checkpoint that is complete, or may be once nodes return."""
+    return isinstance(source, Source) and (
+        not source.survey.is_complete or source.survey.may_become_available(source.stored)
+    )

@@ -99,7 +99,7 @@ def start_due_verification(machine: "JobMachine") -> Restart | None:
     first_step, last_step = record.suspect_steps
     kept_steps = sorted(item.step for item in record.list_checkpoints() if item.step < last_step)
     for max_step in (first_step - 1, *kept_steps):
-        source = machine.startup.find_earlier_state(max_step)
+        source = machine.startup.find_expected_state(max_step)
         if not isinstance(source, BlockedReason):
             source_step = source.stored.step if source else record.start_step
             return machine.recomputer.start("verify", source_step, last_step, is_automatic=True)

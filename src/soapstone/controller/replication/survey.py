@@ -197,6 +197,17 @@ class Survey:
         """Return the recorded holders of the chunks of `stored` that have no connected one."""
         return sorted({name for item in self.list_missing_shards(stored) for name in item.holders})
 
+    def may_become_available(self, stored: StoredCheckpoint) -> bool:
+        """Return whether each missing chunk of `stored` has a silent holder that is not drained."""
+        membership = self._context.membership
+        return all(
+            any(
+                name not in membership.members or name in self._fence_sent_at
+                for name in set(shard.holders) - membership.drained
+            )
+            for shard in self.list_missing_shards(stored)
+        )
+
     def describe_missing(self, stored: StoredCheckpoint) -> str:
         """Name the chunks of `stored` that have no connected holder, and their recorded holders."""
         missing = get_missing_chunks(self.get_placement(stored.checkpoint))

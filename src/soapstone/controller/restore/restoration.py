@@ -138,7 +138,9 @@ class Restoration:
 
     def accept_step(self, job_id: str) -> None:
         """Let the unconfirmed job `job_id` continue from its recorded step."""
-        self.evidence.accepted_steps[job_id] = self._coordinator.jobs[job_id].record.step
+        record = self._coordinator.jobs[job_id].record
+        self.evidence.accepted_steps[job_id] = record.step
+        self._coordinator.verdicts.record_lost_steps(record)
 
     def advance(self) -> None:
         """Ask the stores while nodes are awaited, and stop waiting once enough have reported."""
