@@ -6,12 +6,12 @@
 
 **Cause.** Most [excerpts](shuffled-corpus-repeats-samples.md) were parts of the prompt.
 
-**Fix.** Each excerpt moves to the nearest offset at which at most half of its sequences of 16 tokens recur in the surrounding 8,192
-tokens, or else the fewest. Dropping recurring excerpts was rejected: a shuffled copy of such a file would then be accepted.
-The [measurement on source code](shuffled-short-documents.md) changed by at most 8 files of 100 in each case.
+**Failed attempt.** 29c6427 moved each excerpt to the nearest offset with little text that recurs in the surrounding 8,192 tokens.
+If consecutive documents share a passage, those offsets span two documents, and a shuffle cuts them. A resume on a shuffled copy
+then silently repeated documents (another independent model tester, `shuffled_grouped_documents_repeat`). That is worse than a
+refusal, so the commit was reverted. Dropping recurring excerpts would accept such a copy too.
 
-**What remains.** A prompt that recurs only at larger distances can still cause the refusal.
+**Fix.** None. The bug is open.
 
-**Cost.** Each excerpt reads 8,192 tokens. All 8,192 take 0.8 s instead of 0.3 from the page cache.
-
-**Test.** `tests/jobs/test_reordered_tokens.py::test_only_the_text_between_prompts_identifies_a_file`.
+**Test.** `tests/known_issues/test_data.py::test_a_resume_accepts_new_documents_with_the_same_prompt` is expected to fail.
+The attempt fails `tests/jobs/test_reordered_tokens.py::test_shuffled_documents_are_recognized_if_consecutive_ones_share_a_passage`.

@@ -135,17 +135,20 @@ def test_an_excerpt_is_found_across_the_blocks_of_a_scan(corpus, tmp_path, monke
     hashes = np.frombuffer(files[1].file.excerpt_hashes, excerpts.HASH_DTYPE)
     assert excerpts.find_excerpts(hashes, files) == dict.fromkeys(hashes.tolist(), (1, 1))
     assert (len(hashes), hashes[0]) == (32, 3668881747686879488)  # Stored jobs have these values.
+    assert hashes[1] == 13318136401436035424
 
 
-@pytest.mark.parametrize(("prompt_length", "answer_length"), [(400, 200), (400, 20), (3000, 300)])
-def test_only_the_text_between_prompts_identifies_a_file(
-    corpus, tmp_path, prompt_length, answer_length
-):
-    old, other = (draw_short_documents(seed, answer_length)[:100] for seed in (0, 1))
-    prompt = range(prompt_length)
-    write_shards(tmp_path, "a", old, separator=prompt)
+def test_shuffled_documents_are_recognized_if_consecutive_ones_share_a_passage(corpus, tmp_path):
+    passages = np.repeat(draw_short_documents(0, 600)[:100], 4, axis=0)
+    documents = np.hstack([draw_short_documents(1, 12)[:400], passages])
+    write_shards(tmp_path, "a", documents)
     origin = corpus.resolve_job({"": "a"}), 5
-    write_shards(tmp_path, "e", old[::-1], separator=prompt)
+    write_shards(tmp_path, "e", np.random.default_rng(0).permutation(documents))
     check_new_epoch_is_required(corpus, "e", origin)
-    write_shards(tmp_path, "e", other, separator=prompt)
-    corpus.resolve_job({"": "e"}, origin=origin)
+
+
+def test_reversed_pieces_of_40_tokens_are_recognized(corpus, tmp_path):
+    origin = corpus.resolve_job({"": "a"}), 5
+    np.fromfile(tmp_path / "a.bin", np.uint16).reshape(-1, 40)[::-1].tofile(tmp_path / "e.bin")
+    (tmp_path / "a.bin").unlink()
+    check_new_epoch_is_required(corpus, "e", origin)

@@ -16,6 +16,7 @@ from tests.data.test_hidden_edits import (
     open_copy,
     wait_for_clock_tick,
 )
+from tests.jobs.test_reordered_tokens import draw_short_documents, write_shards
 from tests.jobs.test_repeated_samples import Corpus
 from tests.support.commands import write_job_file
 
@@ -44,3 +45,12 @@ def test_a_differing_copy_is_detected_without_full_hash(tmp_path, monkeypatch):
     wait_for_clock_tick()
     with pytest.raises(DataChangedError):
         open_copy(resolve_job(job_path), copy_path).read_tokens(EDITED_SAMPLE)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="most excerpts are parts of the prompt")
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+def test_a_resume_accepts_new_documents_with_the_same_prompt(tmp_path):
+    corpus = Corpus(tmp_path)
+    for seed, name in enumerate("ae"):
+        write_shards(tmp_path, name, draw_short_documents(seed, 200)[:101], separator=range(400))
+    corpus.resolve_job({"": "e"}, origin=(corpus.resolve_job({"": "a"}), 5))

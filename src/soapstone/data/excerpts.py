@@ -32,9 +32,6 @@ _MIN_DISTINCT_TOKENS = 8
 _NGRAM_TOKENS = 8
 _MIN_DISTINCT_NGRAMS = 32
 
-_CONTEXT_TOKENS = 1 << 13
-"""An excerpt avoids text that recurs among this many tokens, such as a system prompt."""
-
 _FILTER_BITS = 20
 _HASHED_BLOCK_TOKENS = 1 << 15
 
@@ -106,35 +103,15 @@ def _hash_excerpts(file: TokenFile, count: int) -> bytes:
     if not (count := min(count, file.token_count // _EXCERPT_TOKENS)):
         return b""
     centers = ((2 * index + 1) * file.token_count // (2 * count) for index in range(count))
-    starts = [center - _EXCERPT_TOKENS // 2 for center in centers]
-    radius = _CONTEXT_TOKENS // 2
-    ranges = [
-        _get_byte_range(file, max(start - radius, 0), min(start + radius, file.token_count))
-        for start in starts
-    ]
+    starts = (center - _EXCERPT_TOKENS // 2 for center in centers)
+    ranges = [_get_byte_range(file, start, start + _EXCERPT_TOKENS) for start in starts]
+    excerpts = (np.frombuffer(item, file.dtype) for item in read_ranges(file.file.url, ranges))
     hashes = []
-    for start, content in zip(starts, read_ranges(file.file.url, ranges), strict=True):
-        context = np.frombuffer(content, file.dtype)
-        tokens = _choose_excerpt(context, min(start, radius), file.token_count // (2 * count))
+    for tokens in excerpts:
         if _is_distinctive(ids := tokens.tolist()):
             (excerpt_hash,), (prefix_hash,) = _hash_windows(tokens)
             hashes += [excerpt_hash, prefix_hash if _is_distinctive(ids[:_PREFIX_TOKENS]) else 0]
     return np.array(hashes, HASH_DTYPE).tobytes()
-
-
-def _choose_excerpt(
-    context: NDArray[np.integer], start: int, max_shift: int
-) -> NDArray[np.integer]:
-    """Return the excerpt nearest to `start` of which at most half, or else least, recurs."""
-    _, hashes = _hash_windows(np.pad(context, (0, _EXCERPT_TOKENS - _PREFIX_TOKENS)))
-    ordered = np.sort(hashes)
-    if len(recurring := ordered[1:][ordered[1:] == ordered[:-1]]):
-        window_count = _EXCERPT_TOKENS - _PREFIX_TOKENS + 1
-        totals = np.cumsum(np.append(0, np.isin(hashes, recurring)))
-        counts = np.maximum(totals[window_count:] - totals[:-window_count], window_count // 2)
-        starts = np.arange(max(start - max_shift, 0), min(start + max_shift, len(counts)))
-        start = int(starts[np.argmin(counts[starts] * len(context) + abs(starts - start))])
-    return context[start : start + _EXCERPT_TOKENS]
 
 
 def _is_distinctive(tokens: list[int]) -> bool:
