@@ -216,3 +216,18 @@ def test_a_renamed_source_with_another_eos_token_id_starts_a_new_epoch(corpus):
         settings = "data.packing=document", f"data.eos_token_id={token_id}"
         job = corpus.resolve_job({"y": "a"}, *settings, origin=origin)
         assert job.mixture.named_epochs == expected
+
+
+def test_a_move_to_an_unused_source_with_a_new_packing_needs_a_new_epoch(corpus):
+    settings = "data.eos_token_id=3", "data.packing=document"
+    tables = (
+        '{name = "x", paths = ["a.bin"]}, '
+        '{name = "y", paths = ["b.bin"], packing = "concatenate", weight = 0}'
+    )
+    overrides = [*settings, "steps=9", "data.paths=[]", f"data.sources=[{tables}]"]
+    origin = resolve_job(corpus.job_path, overrides), 5
+    corpus.resolve_job({"y": "b"}, *settings, origin=origin)
+    with pytest.raises(InputError, match=r"has moved from .*--new-epoch"):
+        corpus.resolve_job({"y": "ab"}, *settings, origin=origin)
+    job = corpus.resolve_job({"y": "ab"}, *settings, origin=origin, starts_new_epoch=True)
+    assert {epoch for epoch, _ in read_targets(job, 10)} == {1}

@@ -66,8 +66,9 @@ def continue_order(
         for name, group in groups.items()
         if layout_changes.get(name) or _has_new_layout(job, origin, group, parts.get(name))
     }
+    new_epoch_names = {name for name in new_layout_names if _has_started(groups[name])}
     repeated_files = find_repeated_files(
-        groups, origin.data, job.data, new_layout_names, may_scan=not starts_new_epoch
+        groups, origin.data, job.data, new_epoch_names, may_scan=not starts_new_epoch
     )
     if repeated_files and not starts_new_epoch:
         raise _build_repetition_error(repeated_files)
