@@ -16,10 +16,13 @@ from tests.support.checkpoints import read_relative_tree, write_constant_model
 from tests.support.commands import write_job_file
 
 
+@pytest.mark.filterwarnings("ignore:.*the tokenizer has settings")
 def test_the_initial_weights_of_another_job_are_accepted_only_if_equal(tmp_path, monkeypatch):
     job = resolve_job(job_path := write_job_file(tmp_path))
     directory = OutputDirectory(tmp_path / "output")
-    write_constant_model(job, directory.model_path, 0.5)
+    files = {"chat_template.jinja": b"old"}
+    write_constant_model(job, directory.model_path, 0.5, tokenizer_files=files)
+    monkeypatch.setattr(PinnedStep, "_collect_tokenizer", Mock(return_value=files))
     child = resolve_job(job_path, ["model.config=", "model.init_from=output/model"])
     client = Mock(get_job={"parent": job, "child": child}.get)
     client.list_jobs.return_value = [Mock(job_id="parent"), Mock(job_id="child")]
@@ -45,4 +48,8 @@ def test_the_initial_weights_of_another_job_are_accepted_only_if_equal(tmp_path,
     write_output(0.5)
     with pytest.raises(InputError, match="of the job child"):
         write_output(0.25)
+    for files in ({"chat_template.jinja": b"new"}, {}):
+        monkeypatch.setattr(PinnedStep, "_collect_tokenizer", Mock(return_value=files))
+        with pytest.raises(InputError, match="of the job child"):
+            write_output(0.5)
     assert read_state() == expected

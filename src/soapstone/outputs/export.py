@@ -21,7 +21,12 @@ from soapstone.jobs.compare import list_changes
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
-from soapstone.models.export_layout import has_weights, is_backup, list_weight_paths
+from soapstone.models.export_layout import (
+    ANCESTORS_NAME,
+    has_weights,
+    is_backup,
+    list_export_entries,
+)
 from soapstone.optimizer.state import sum_digests
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.protection import check_export_directory, check_initial_weights
@@ -52,9 +57,12 @@ def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
             check_initial_weights(directory, status.job_id, job)
 
 
-def _has_same_weights(first: Path, second: Path) -> bool:
-    names = {path.name for directory in (first, second) for path in list_weight_paths(directory)}
-    equal_names, _, _ = filecmp.cmpfiles(first, second, names, shallow=False)
+def _is_same_export(old: Path, new: Path) -> bool:
+    """The ancestors may differ, because a second submission of a job has another id."""
+    names = {str(path.relative_to(new)) for path in new.rglob("*") if path.is_file()}
+    names |= {path.name for path in list_export_entries(old, new) if path.is_file()}
+    names.discard(ANCESTORS_NAME)
+    equal_names, _, _ = filecmp.cmpfiles(old, new, names, shallow=False)
     return set(equal_names) == names
 
 
@@ -117,7 +125,7 @@ class PinnedStep:
         self._write_model(directory, dtype, self._collect_tokenizer(directory))
 
     def write_final_model(self, directory: OutputDirectory) -> None:
-        """Write the locked `directory`'s model. Equal weights that a job starts from stay."""
+        """Write the locked `directory`'s model. An equal one that a job starts from stays."""
         path = directory.model_path
         check_export_directory(path, self.job, is_full_state=False)
         try:
@@ -125,8 +133,8 @@ class PinnedStep:
         except InputError:
             copy_path = directory.path / _COMPARED_MODEL_NAME
             try:
-                self._write_model(copy_path, "float32", {})
-                if not _has_same_weights(path, copy_path):
+                self._write_model(copy_path, "float32", self._collect_tokenizer(path))
+                if not _is_same_export(path, copy_path):
                     raise
             finally:
                 shutil.rmtree(copy_path, ignore_errors=True)
