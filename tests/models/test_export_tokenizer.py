@@ -200,3 +200,16 @@ def test_an_export_may_gain_rope_keys_after_submission(overrides):
     for edit in ({"rope_scaling": {"type": "linear", "factor": 4.0}}, {"eos_token_id": 7}):
         path.write_text(json.dumps(config | edit))
         assert resolve_fine_tuning(*overrides, previous=stored).model.config.items() >= edit.items()
+
+
+def test_an_added_rope_key_counts_if_an_override_changes_its_default():
+    path = write_checkpoint() / "config.json"
+    scaling = {"rope_type": "llama3", "factor": 4, "low_freq_factor": 1, "high_freq_factor": 4}
+    config = json.loads(path.read_text()) | {"rope_scaling": scaling}
+    config.pop("rope_parameters", None)
+    path.write_text(json.dumps(config))
+    override = "model.overrides.max_position_embeddings=9999"
+    stored = resolve_fine_tuning(override)
+    scaling["original_max_position_embeddings"] = config["max_position_embeddings"]
+    path.write_text(json.dumps(config))
+    assert resolve_fine_tuning(override, previous=stored).model.config["rope_scaling"] == scaling

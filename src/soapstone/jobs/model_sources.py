@@ -121,21 +121,25 @@ def _read_model_again(sources: dict[str, str], file: JobFile, pinned: Model) -> 
             if "config" in sources and exists(sources["config"]):
                 raise
             warn_user(f"continuing from the stored state, although {error}")
-    model = replace(model, config=_choose_base_config(model, pinned), base_config=None)
-    model = override_model(model, file.model.overrides)
+    model = _ignore_export_changes(model, pinned, file.model.overrides)
     generation_config = find_generation_config(pinned) or model.generation_config
     return replace(model, sources=sources, generation_config=generation_config)
 
 
-def _choose_base_config(model: Model, pinned: Model) -> dict[str, Any]:
-    """Return the config of `model` before overrides, without the changes of a repeated export."""
+def _ignore_export_changes(model: Model, pinned: Model, overrides: dict[str, Any]) -> Model:
+    """Return `model` without the changes that a repeated export has made to its config."""
     config = dict(model.base_config or model.config)
     pinned_config = pinned.base_config or pinned.config
     if _ATTENTION_KEY not in pinned_config:
         config.pop(_ATTENTION_KEY, None)
-    if config == pinned_config or not model.weights:
-        return config
-    return pinned_config if is_exported_alike(config, pinned_config) else config
+    model = override_model(replace(model, config=config, base_config=None), overrides)
+    if config == pinned_config or not model.weights or not is_exported_alike(config, pinned_config):
+        return model
+    with suppress(InputError):  # An override may change a default that only one config states.
+        kept = override_model(replace(model, config=pinned_config, base_config=None), overrides)
+        if is_exported_alike(model.config, kept.config):
+            return kept
+    return model
 
 
 def _read_tokenizer_again(model: Model, pinned: Model, is_same_job: bool) -> Model:
