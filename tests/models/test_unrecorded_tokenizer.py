@@ -91,3 +91,14 @@ def test_an_older_corpus_shows_a_rename_that_a_new_entry_hides(tmp_path, change)
         (directory / "notes.txt").touch()
     expected = {} if change == "rename" else FILES
     assert collect_tokenizer(job, submitted_at=submitted_at) == expected
+
+
+def test_a_renamed_corpus_directory_does_not_exclude_the_tokenizer(tmp_path):
+    job = build_tiny_job(data_directory := tmp_path / "project/data")
+    job = replace(job, model=replace(job.model, tokenizer=str(tmp_path / "project/tokenizer")))
+    (tmp_path / "corpus").mkdir()
+    (tmp_path / "corpus" / Path(job.data.files[0].file.url).name).write_bytes(bytes(100))
+    submitted_at = prepare_projects(tmp_path)
+    data_directory.rename(tmp_path / "old")
+    (tmp_path / "corpus").rename(data_directory)
+    assert collect_tokenizer(job, submitted_at=submitted_at) == FILES

@@ -34,14 +34,20 @@ def may_have_changed(directory: str, unix_time: float, job: Job) -> bool:
         return False
     paths = [Path(directory, name) for name in list_tokenizer_files(directory)]
     change_times = [status.st_ctime for path in paths for status in (path.stat(), path.lstat())]
-    for path in (Path(directory), *Path(directory).parents) if paths else ():
-        status = path.lstat()
-        # A new entry sets both times of a directory, and a rename only its change time.
-        if path.is_symlink() or status.st_ctime_ns != status.st_mtime_ns:
-            change_times.append(status.st_ctime)
+    directories = (Path(directory), *Path(directory).parents) if paths else ()
+    if any(_was_renamed(path, unix_time) for path in directories):
+        return True
     inputs = [*job.model.weights[:1], *(item.file for item in job.data.files[:1])]
     return any(change_time > unix_time for change_time in change_times) or any(
         _shows_renamed_parent(file, Path(directory), unix_time) for file in inputs
+    )
+
+
+def _was_renamed(directory: Path, unix_time: float) -> bool:
+    """A new entry sets both times of a directory, and a rename only its change time."""
+    status = directory.lstat()
+    return status.st_ctime > unix_time and (
+        directory.is_symlink() or status.st_ctime_ns != status.st_mtime_ns
     )
 
 
@@ -53,6 +59,8 @@ def _shows_renamed_parent(file: InputFile, directory: Path, unix_time: float) ->
     path = Path(file.url)
     shared_parents = (parent for parent in path.parents[:-1] if directory.is_relative_to(parent))
     with suppress(OSError, SoapstoneError):
+        if any(_was_renamed(parent, unix_time) for parent in path.parents):
+            return False  # That explains `file`, and the caller examines the shared parents.
         # A rename sets the change times of the directory and of its new parent.
         times = (min(p.lstat().st_ctime, p.parent.stat().st_ctime) for p in shared_parents)
         if any(time > unix_time for time in times):
