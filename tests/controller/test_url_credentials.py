@@ -9,7 +9,7 @@ from soapstone.client import Client
 from soapstone.controller import status
 from soapstone.controller.http.redaction import redact_urls
 from soapstone.data import roots
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import DataUnavailableError, InputError
 from soapstone.spec.job import InputFile
 from tests.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
@@ -65,6 +65,8 @@ def test_a_refusal_shows_credentials_only_to_operators(tmp_path):
 
 def test_a_node_lists_the_data_roots_without_passwords(monkeypatch):
     monkeypatch.setattr(roots, "_process_roots", ("https://ada:pass word@host/a@b", "/data"))
-    for check in (roots.check_access, lambda url: roots.check_redirect(ROOT, url)):
-        with pytest.raises(SoapstoneError, match=r"\(https://REDACTED@host/a@b, /data\)"):
-            check(URL)
+    expected = r"\(https://REDACTED@host/a@b, /data\)"
+    with pytest.raises(InputError, match=expected):
+        roots.check_access(URL)
+    with pytest.raises(DataUnavailableError, match=expected):
+        roots.check_redirect(ROOT, URL)
