@@ -210,3 +210,23 @@ def test_an_http_glob_needs_no_asterisk(tmp_path, file_server, pattern, expected
     write_files(tmp_path, "0.bin", "1.bin", "a0.bin", "a[0].bin")
     urls = expand_pattern(f"{file_server.url}/{pattern}")
     assert urls == [f"{file_server.url}/{name}" for name in expected]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"), [("a?", "a0"), ("a?*", "a0"), ("b?.txt", "b0.txt")]
+)
+def test_a_question_mark_with_matches_starts_no_query(tmp_path, file_server, pattern, expected):
+    write_files(tmp_path, "a", "a0", "b/c", "b0.txt")
+    assert expand_pattern(f"{file_server.url}/{pattern}") == [f"{file_server.url}/{expected}"]
+
+
+@pytest.mark.parametrize("status", [200, 401, 403, 404, 503])
+def test_a_query_needs_no_listing_unless_that_fails_transiently(tmp_path, file_server, status):
+    write_files(tmp_path, "a")
+    file_server.override_answer = lambda request: request.path == "/" and (status, b"<p>Hi</p>", {})
+    url = f"{file_server.url}/a?signature"
+    if status == 503:
+        with pytest.raises(InputError, match="503"):
+            expand_pattern(url)
+    else:
+        assert expand_pattern(url) == [url]

@@ -69,3 +69,25 @@ def test_a_short_message_in_place_of_tokens_pauses_the_job(tmp_path, server, med
     server.override_answer = lambda _: (200, b'"maintenance"', {"Content-Type": media_type})
     with pytest.raises(DataUnavailableError, match="a page of 13 bytes"):
         file.read(0, 4)
+
+
+@pytest.mark.parametrize(
+    ("name", "target", "content"),
+    [
+        ("a.txt", "status", "<meta><p>Down"),
+        ("a.txt", "page.html", "Down"),
+        ("a.html", "page.html", PAGE),
+    ],
+)
+def test_a_redirect_to_another_html_page_is_refused(tmp_path, server, name, target, content):
+    (tmp_path / target).write_text(content)
+    redirect_requests(server, range(MAX_REQUEST_COUNT), f"/{target}")
+    with pytest.raises(InputError, match="HTML page"):
+        tokenize_files([f"{server.url}/{name}"], "bytes", tmp_path / "a.bin")
+
+
+def test_plain_text_may_start_with_an_html_tag(tmp_path, server):
+    (tmp_path / "README.md").write_text(text := "<h1>Project</h1>")
+    server.get_headers = lambda: {"Content-Type": "text/plain"}
+    result = tokenize_files([f"{server.url}/README.md"], "bytes", tmp_path / "a.bin")
+    assert result.token_count == len(text) + 1

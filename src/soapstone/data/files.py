@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 from urllib.parse import quote, unquote, urlsplit
 
 from soapstone.data.globbing import DirectoryEntry, match_segments, split_pattern
@@ -35,7 +35,8 @@ MAX_SMALL_FILE_BYTES = 1 << 28
 _PERCENT_ESCAPE = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
 _INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
 _HTML_START = re.compile(
-    rb"(?:\xef\xbb\xbf)?(?>\s|<!--.*?-->|<\?xml.*?>)*+<(?:!doctype html|html|head|body|title|h1)\b",
+    rb"(?:\xef\xbb\xbf)?(?>\s|<!--.*?-->|<\?xml.*?>)*+"
+    rb"<(?:!doctype html|html|head|body|title|h1|meta|div|style|script)\b",
     re.IGNORECASE | re.DOTALL,
 )
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
@@ -250,7 +251,21 @@ def is_glob(pattern: str) -> bool:
             return False
         if location.endswith("/") and exists(pattern):  # The server may ignore the query.
             return read_status(pattern).may_be_error_page
+        if "?" in pattern and "=" not in query and _has_listed_matches(pattern):
+            return True
     return glob.has_magic(pattern) and not exists(pattern.removeprefix("file://"))
+
+
+def _has_listed_matches(pattern: str) -> bool:
+    """A server may have no listings, but a transient failure must not change the selection."""
+    try:
+        return bool(list_matches(pattern))
+    except InputError as error:
+        cause = error.__cause__ and error.__cause__.__cause__
+        is_denied = getattr(cause, "status", None) in (*_DENIAL_STATUSES, HTTPStatus.UNAUTHORIZED)
+        if is_denied or type(cause) is OSError:  # `parse_listing` has refused the page.
+            return False
+        raise
 
 
 def expand_pattern(pattern: str) -> list[str]:
@@ -392,13 +407,12 @@ def _list_empty_segment(filesystem: Any, prefix: str) -> list[DirectoryEntry]:
     return list(entries.values())
 
 
-def refuse_html_page(url: str, content: bytes, remedy: str = "") -> None:
-    """Raise DataUnavailableError if `content` is from a web server, and starts as HTML does."""
-    if is_http_url(url) and _HTML_START.match(content):
-        raise DataUnavailableError(
-            f"cannot read {url}: the server answers with an HTML page, as it may during "
-            f"maintenance{remedy}"
-        )
+def refuse_html_page(url: str, remedy: str = "") -> NoReturn:
+    """Raise DataUnavailableError for an HTML page in place of the file `url`."""
+    raise DataUnavailableError(
+        f"cannot read {url}: the server answers with an HTML page, as it may during "
+        f"maintenance{remedy}"
+    )
 
 
 def read_file(url: str) -> bytes:
@@ -412,8 +426,9 @@ def read_file(url: str) -> bytes:
                 content = bytearray()
                 while len(content) <= MAX_SMALL_FILE_BYTES:
                     if not (block := file.read(BLOCK_BYTES)):
-                        refuse_html_page(url, result := bytes(content))
-                        return result
+                        if is_http_url(url) and _HTML_START.match(content):
+                            refuse_html_page(url)
+                        return bytes(content)
                     content += block
     raise InputError(
         f"{url} is larger than {format_bytes(MAX_SMALL_FILE_BYTES)}, the limit for a config, an "
@@ -438,12 +453,14 @@ class FileStatus(NamedTuple):
     `version` changes with every write, but a copy or an editor can keep it: the modification time
     of a local file, or the ETag or modification time of a remote one. With `may_be_error_page`, a
     server answered with HTML, a short message or a redirect to text, as it does during maintenance.
+    `html_url` is the URL after redirects, if the answer has the media type `text/html`.
     """
 
     size_bytes: int
     version: str | None
     stamp: FileStamp | None = None
     may_be_error_page: bool = False
+    html_url: str | None = None
 
 
 def read_status(url: str) -> FileStatus:
@@ -486,7 +503,8 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
             or _may_be_error_message(path, media_type, entry["size"])
         )
     )
-    return FileStatus(entry["size"], next(versions, None), None, may_be_error_page)
+    html_url = entry.get("url", path) if media_type == "text/html" else None
+    return FileStatus(entry["size"], next(versions, None), None, may_be_error_page, html_url)
 
 
 def _may_be_error_message(url: str, media_type: str, size_bytes: int) -> bool:

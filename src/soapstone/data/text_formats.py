@@ -4,6 +4,7 @@ import codecs
 import re
 from pathlib import PurePosixPath
 from typing import Literal, NamedTuple
+from urllib.parse import unquote, urlsplit
 
 from soapstone.data.files import FileStatus, is_http_url, read_range, read_status, refuse_html_page
 from soapstone.data.roots import is_url
@@ -64,14 +65,29 @@ def detect_encoding(head: bytes) -> str:
     return "utf-16" if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"
 
 
+def _is_unexpected_page(file: TextFile) -> bool:
+    """Return whether a server answers with an HTML page other than one that `file.url` names."""
+    if file.status.html_url is None:
+        return False
+    requested, served = (
+        PurePosixPath(unquote(urlsplit(url).path).lower())
+        for url in (file.url, file.status.html_url)
+    )
+    if requested.suffix in _HTML_SUFFIXES:
+        return served.name not in (requested.name, requested.stem)
+    # Some servers label every file as HTML.
+    text = file.head.decode(detect_encoding(file.head), "replace")
+    return served.suffix in _HTML_SUFFIXES or text.lstrip().startswith("<")
+
+
 def choose_format(
     file: TextFile, given_format: TextFormat | None, has_text_key: bool
 ) -> TextFormat:
     """Return the format of `file`. Refuse a compressed or binary one, even with `given_format`."""
-    url, status, head = file
+    url, _, head = file
     path = PurePosixPath((url.partition("?")[0] if is_url(url) else url).lower())
-    if status.may_be_error_page and path.suffix not in _HTML_SUFFIXES:
-        refuse_html_page(url, head, "; to tokenize that page, download it first")
+    if _is_unexpected_page(file):
+        refuse_html_page(url, "; to tokenize that page, download it first")
     kinds = [kind for kind, signature in _SIGNATURES.items() if re.match(signature, head)]
     if kinds or (given_format is None and path.suffix in _BINARY_SUFFIXES):
         kind = kinds[0] if kinds else path.suffix
