@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from soapstone import client as client_module
 from soapstone.client import Client, ClusterUnavailableError
+from soapstone.controller.quarantine import quarantine_node
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.protocol.registry import Limits
@@ -73,7 +74,8 @@ def test_cancel_unpin_and_delete_take_effect_but_are_acknowledged_only_with_copi
     assert_unacknowledged("POST", "/cancel")
     controller.call_in_loop(add_pins)
     # A pin with `lifetime_seconds` expires if a restore brings it back, so it needs no copies.
-    assert controller.send_request("DELETE", f"/jobs/{job_id}/pins/export")[0] == 200
+    for _ in range(2):
+        assert controller.send_request("DELETE", f"/jobs/{job_id}/pins/export")[0] == 200
     assert controller.call_in_loop(list_pin_names) == ["best", "other"]
     for _ in range(2):  # The repeated request finds no pin, and still needs the copies.
         assert_unacknowledged("DELETE", "/pins/best")
@@ -81,6 +83,16 @@ def test_cancel_unpin_and_delete_take_effect_but_are_acknowledged_only_with_copi
     assert_unacknowledged("DELETE", "")
     client.set_draining(["node0"], True)
     client.delete_job(job_id)
+
+
+def test_a_quarantined_host_is_expected_to_store_a_command(cluster):
+    controller, job_id = cluster
+    controller.client.set_draining(["node0"], False)  # It returns once the nodes are overdue.
+    controller.call_in_loop(lambda active: quarantine_node(active.coordinator, "node0", "wrong"))
+    status, response = controller.send_request("POST", f"/jobs/{job_id}/cancel")
+    assert (status, b"has taken effect" in response) == (503, True)
+    controller.client.set_draining(["node0"], True)
+    assert controller.client.cancel_job(job_id).state == "cancelled"
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.queue import accounts
+from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.registry import Account, Limits, Registry
@@ -97,6 +98,16 @@ def test_a_forgotten_deletion_is_repeated_for_that_job_only(is_resubmitted):
     RegistryMirror(world.coordinator, TOKEN).handle_join(join)
     world.queue.run_for(2)
     assert world.checker.records[job_id].is_deleted != is_resubmitted
+
+
+def test_a_wait_for_nodes_acknowledges_no_pending_command():
+    world = World(seed=1, node_count=2)
+    world.queue.run_for(1)
+    mirror = RegistryMirror(world.coordinator, TOKEN)
+    world.coordinator.restoration.await_nodes(RollbackCause.ROLLBACK)
+    sequence = world.coordinator.queue.registry.sequence
+    assert mirror.is_stored(sequence)
+    assert not mirror.is_stored(sequence, needs_two_hosts=True)
 
 
 def test_a_copy_with_an_invalid_signature_is_ignored(backup, original):

@@ -277,6 +277,9 @@ def unpin_step(machine: JobMachine, name: str) -> None:
     for pin in retention.list_backup_pins(machine.record.pins):
         if pin.name == name:
             record_missing_backup(machine.writer, pin.stored.step)
+    for pin in machine.record.pins:
+        if pin.name == name:
+            machine.pin_timers.record_release(pin)
     machine.writer.update(pins=tuple(pin for pin in machine.record.pins if pin.name != name))
 
 

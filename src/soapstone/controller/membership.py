@@ -116,6 +116,7 @@ class Membership:
         self.members: dict[str, Member] = {}
         self.known = {node.name: node for node in known}
         self.drained: frozenset[str] = frozenset()
+        self.drained_by_operator: frozenset[str] = frozenset()  # Only these may never return.
         self.quarantines: dict[str, Quarantine] = {}
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
@@ -173,6 +174,7 @@ class Membership:
         """Drain the nodes that `registry` lists as drained or quarantined, and no others."""
         previous = self.drained
         self.quarantines = registry.quarantines
+        self.drained_by_operator = frozenset(registry.drained_nodes)
         self.drained = frozenset((*registry.drained_nodes, *registry.quarantines))
         for name in (previous ^ self.drained) & self.members.keys():
             self.members[name].is_drained = name in self.drained

@@ -340,8 +340,8 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
     name = request.match_info["name"]
-    has_lifetime = any(pin.name == name and pin.lifetime_seconds for pin in machine.record.pins)
     apply_job_command(active, request, machine, lambda: commands.unpin_step(machine, name))
+    has_lifetime = name in machine.pin_timers.released_names
     return await confirm_and_report(active, machine, needs_two_hosts=not has_lifetime)
 
 

@@ -181,6 +181,12 @@ class PinTimers:
 
     def __init__(self) -> None:
         self._renewed_at: dict[str, float] = {}
+        self.released_names: list[str] = []
+
+    def record_release(self, pin: Pin) -> None:
+        """Keep in `released_names` the last unpinned names whose pins had a lifetime."""
+        names = [name for name in self.released_names if name != pin.name][-MAX_PIN_COUNT:]
+        self.released_names = [*names, pin.name] if pin.lifetime_seconds else names
 
     def renew_pin(self, name: str, now: float) -> None:
         """Start the lifetime of the pin `name` again."""

@@ -203,7 +203,7 @@ class Survey:
         return all(
             any(
                 name not in membership.members or name in self._fence_sent_at
-                for name in set(shard.holders) - membership.drained
+                for name in set(shard.holders) - membership.drained_by_operator
             )
             for shard in self.list_missing_shards(stored)
         )

@@ -85,7 +85,7 @@ class MissingRows:
     def _may_node_return(self) -> bool:
         membership = self._context.membership
         names = self._context.rollback.reported_hosts.keys() | membership.known.keys()
-        absent_names = names - membership.members.keys() - membership.drained
+        absent_names = names - membership.members.keys() - membership.drained_by_operator
         return bool(absent_names or self._survey.unanswered)
 
     def _request_page(self, page: int) -> bool:

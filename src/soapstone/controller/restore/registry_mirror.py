@@ -47,12 +47,15 @@ class RegistryMirror:
         """Return whether the changes up to `sequence` would survive a restore of the metadata.
 
         While nodes are awaited only `drain` works, and the next restore would void it anyway.
+        A command that `needs_two_hosts` may have begun before the wait.
         """
         if self._durable_registry.sequence < sequence:
             return False
         is_awaiting = self._coordinator.restoration.is_awaiting_nodes
         version = min(sequence, self._signed_sequence)
-        return is_awaiting or self._copies.is_stored(version, needs_two_hosts)
+        return (is_awaiting and not needs_two_hosts) or self._copies.is_stored(
+            version, needs_two_hosts
+        )
 
     def handle_answer(self, name: str, answer: RegistryStored) -> None:
         """Count the `answer` of node `name`."""

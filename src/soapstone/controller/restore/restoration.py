@@ -116,7 +116,7 @@ class Restoration:
         reports = self.reports
         names = reports.find_absent_nodes() - self.abandoned_nodes
         if self._is_upgrade():
-            names -= self._coordinator.membership.drained
+            names -= self._coordinator.membership.drained_by_operator
         empty_names = reports.find_empty_nodes() - self.abandoned_nodes
         if not reports.can_hide_change(names | empty_names):
             names |= reports.find_silent_nodes() - self.abandoned_nodes
@@ -147,7 +147,7 @@ class Restoration:
         coordinator, evidence = self._coordinator, self.evidence
         now = self._environment.get_time()
         is_known = evidence.cause is RollbackCause.ROLLBACK
-        if not is_known and evidence.reporting_nodes - coordinator.membership.drained:
+        if not is_known and evidence.reporting_nodes - coordinator.membership.drained_by_operator:
             self.await_nodes(RollbackCause.ROLLBACK)
         evidence.reporting_nodes.clear()
         self.reports.probe_deadlines = {
@@ -270,7 +270,7 @@ class Restoration:
         if reports.max_node_count < inf or self.evidence.cause is RollbackCause.OUTAGE:
             return False
         if not self.evidence.is_strong:
-            return reports.can_hide_change(names - self._coordinator.membership.drained)
+            return reports.can_hide_change(names - self._coordinator.membership.drained_by_operator)
         return reports.can_hide_change(
             names
             | reports.find_empty_nodes()

@@ -11,7 +11,10 @@ from soapstone.controller.timeouts import Timeouts
 def expects_two_hosts(membership: Membership) -> bool:
     """Return whether the nodes that have joined and are not drained are on two hosts."""
     known = membership.known
-    return count_hosts(known[name] for name in known.keys() - membership.drained) >= COPY_COUNT
+    return (
+        count_hosts(known[name] for name in known.keys() - membership.drained_by_operator)
+        >= COPY_COUNT
+    )
 
 
 def can_add_copy(holders: Iterable[Member], list_candidates: Callable[[], list[Member]]) -> bool:
