@@ -1,5 +1,6 @@
 """The identity of a node's directory, and the lock that admits one process to it."""
 
+import errno
 import logging
 import secrets
 import socket
@@ -8,7 +9,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from soapstone.atomic_files import create_directory, try_lock, write_atomically
+from soapstone.atomic_files import create_directory, sync_path, try_lock, write_atomically
 from soapstone.protocol.versions import STORAGE_VERSION
 from soapstone.spec.errors import InputError
 
@@ -65,14 +66,30 @@ def choose_identity(stored: Identity | None, name: str | None) -> Identity:
     )
 
 
-def save_identity(directory: Path, identity: Identity) -> None:
-    """Write `identity` to the locked `directory`. Raise OSError only if that leaves it none."""
-    path = directory / _FILE_NAME
+def save_identity(directory: Path, identity: Identity) -> bool:
+    """Write `identity` to the locked `directory`, and return whether it is durable.
+
+    Raise OSError only if the directory has none. Else it may hold chunks, which it must serve.
+    """
+    path, content = directory / _FILE_NAME, msgspec.json.encode(identity)
     try:
-        write_atomically(path, msgspec.json.encode(identity))
-    except OSError:
-        if not path.exists():  # Else the disk may hold chunks, which it must serve.
+        write_atomically(path, content)
+    except OSError as error:
+        if not path.exists():
             raise
+        return error.errno in (errno.ENOSPC, errno.EDQUOT) and _overwrite_file(path, content)
+    return True
+
+
+def _overwrite_file(path: Path, content: bytes) -> bool:
+    """Write the JSON `content` in place, which needs no free block. Return whether it is synced."""
+    try:
+        with path.open("r+b") as file:
+            file.write(content.ljust(path.stat().st_size))
+        sync_path(path)
+    except OSError:
+        return False
+    return True
 
 
 def read_identity(directory: Path) -> Identity | None:

@@ -37,10 +37,13 @@ class NodeDirectory:
         """Allow changes, and write the identity, because the cluster has accepted the directory."""
         with self._deferral_lock:
             self.may_be_foreign = False
-        if self._is_identity_deferred:
+        self.save_deferred_identity()
+
+    def save_deferred_identity(self) -> None:
+        """Write `identity` if that is due. Its version makes older releases refuse `path`."""
+        if self._is_identity_deferred and not self.may_be_foreign:
             with self._restore_lock, suppress(OSError):
-                save_identity(self.path, self.identity)
-                self._is_identity_deferred = False
+                self._is_identity_deferred = not save_identity(self.path, self.identity)
 
     def submit_change(self, key: Hashable, change: Callable[[], object]) -> None:
         """Call `change`, or while `may_be_foreign`, defer it in place of any other of `key`."""
@@ -92,7 +95,7 @@ class NodeDirectory:
             stored = read_identity(self.path)
             identity = choose_identity(stored, name)
             if identity != stored and not is_deferred:
-                save_identity(self.path, identity)
+                is_deferred = not save_identity(self.path, identity)
             self._lock_status = os.fstat(lock_file.fileno())
             self._open_files.close()
             self._open_files = stack.pop_all()

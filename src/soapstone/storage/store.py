@@ -96,6 +96,7 @@ class ChunkStore(Catalog):
         with suppress(DiskError):
             with self.disk.track_write():
                 self.directory.check_lock()
+                self.directory.save_deferred_identity()
             self.disk.check_health()
 
     def apply_fence(self, fence: Fence) -> Inventory:
