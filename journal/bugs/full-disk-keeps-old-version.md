@@ -2,7 +2,7 @@
 
 **Found by.** An independent model tester, operator: `operator6/full_disk_upgrade_leaves_old_version`.
 
-**Symptom.** The disks were full during an upgrade, and were freed. The job trained on. The older release then accepted the directories, which it must refuse, and deleted segments.
+**Symptom.** The disks were full during an upgrade, and were freed. The job trained on. The older release then accepted the directories, which it must refuse. Nothing was lost.
 
 **Cause.** A failed write of `identity.json` was ignored, so that the node could serve reads, and counted as done.
 

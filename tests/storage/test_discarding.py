@@ -1,8 +1,11 @@
 """Deletion of surplus copies, and directories that a store must not use or change."""
 
 import errno
+import shutil
 import threading
 from pathlib import Path
+
+import pytest
 
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import DiscardChunks, Fence, Holding
@@ -40,11 +43,45 @@ def test_a_segment_is_rewritten_without_its_surplus_chunks(open_store, states):
     assert served.list_files() == []
 
 
-def test_a_chunk_that_a_later_step_builds_on_stays(open_store, states):
+def fill_disk(monkeypatch):
+    usage = shutil.disk_usage("/")._replace(free=1)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+
+
+def test_surplus_chunks_become_holes_without_room_for_a_rewrite(open_store, states, monkeypatch):
+    served = open_store("a", 1)
+    write_states([served], KEY, states)
+    fill_disk(monkeypatch)
+    is_cancelled = threading.Event()
+    is_cancelled.set()
+    assert discard_numbers(served, KEY, [2], 2) == list(states)
+    assert discard_numbers(served, KEY, [2], 1, is_cancelled) == list(states)
+    assert_readable([served], KEY, states)
+    assert discard_numbers(served, KEY, [2]) == [0, 1, 7]
+    (path,) = served.list_files()
+    assert path.stat().st_blocks * 512 < states.pop(2).weights.nbytes
+    served = open_store("a")
+    assert served.get_holdings() == {KEY: [0, 1, 7]} and not served.losses
+    assert_readable([served], KEY, states)
+
+
+def test_a_read_that_overlaps_a_discard_does_not_list_the_hole(open_store, states, monkeypatch):
+    served = open_store("a", 1)
+    write_states([served], KEY, states)
+    fill_disk(monkeypatch)
+    (chunk,) = served.store.find_chain(JOB_ID, KEY, 1)
+    assert served.store.reader.verify_chunk(chunk, lambda piece: discard_numbers(served, KEY, [1]))
+    assert served.get_holdings() == {KEY: [0, 2, 7]}
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_chunk_that_a_later_step_builds_on_stays(open_store, states, monkeypatch, is_full):
     served = open_store("a", 1)
     training = LoggedTraining(states)
     training.write_chains([served], 1)
     key = training.write_step([served], snapshots=[2])
+    if is_full:
+        fill_disk(monkeypatch)
     assert discard_numbers(served, KEY, states) == [0, 1, 7]
     training.assert_readable([open_store("a")], key)
 

@@ -13,8 +13,9 @@ from soapstone.storage import server
 from soapstone.storage.copying import copy_chunks
 from soapstone.storage.errors import CopySpaceError
 from soapstone.storage.messages import STORE_LABEL
+from soapstone.storage.segment import SegmentWriter
 from soapstone.transport.handshake import CHALLENGE_BYTES, ClientHandshake
-from tests.support.stores import SECRET, build_location, write_states
+from tests.support.stores import SECRET, build_copy, build_location, write_states
 
 
 def test_a_handshake_above_the_limit_ends_only_the_oldest(open_store, monkeypatch):
@@ -46,3 +47,24 @@ def test_a_copy_leaves_space_for_its_index(open_store, states, monkeypatch):
     with pytest.raises(CopySpaceError):
         copy_chunks(target.store, request, SECRET, threading.Event())
     assert target.store.disk.get_error() is None
+
+
+def test_a_copy_counts_the_unwritten_bytes_of_a_concurrent_one(open_store, states, monkeypatch):
+    source, target, states = open_store("a", 1), open_store("b", 2), {1: states[1]}
+    requests = [build_copy([source], StateKey(step, 1), states) for step in (1, 2)]
+    for request in requests:
+        write_states([source], request.source.key, states)
+    usage = shutil.disk_usage("/")._replace(free=2 * source.store.list_chunks()[0].entry.byte_count)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    finish = SegmentWriter.finish
+
+    def copy_and_finish(*arguments):
+        monkeypatch.setattr(SegmentWriter, "finish", finish)
+        with pytest.raises(CopySpaceError):
+            copy_chunks(target.store, requests[1], SECRET, threading.Event())
+        finish(*arguments)
+
+    monkeypatch.setattr(SegmentWriter, "finish", copy_and_finish)
+    for request in requests:
+        copy_chunks(target.store, request, SECRET, threading.Event())
+    assert len(target.get_holdings()) == 2

@@ -146,6 +146,9 @@ class ChunkReader:
             job = self._catalog.jobs.get(job_id)
             if job is None or entry.number not in job.entries.get(segment_id, ()):
                 return
+            if (segment_id, entry.number) in job.punched_chunks:
+                self._unreadable_chunks.discard(chunk)
+                return
             if error is None and self._catalog.is_valid(chunk):
                 return
             self._unreadable_chunks.discard(chunk)

@@ -11,14 +11,14 @@ import logging
 import shutil
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from itertools import accumulate, takewhile
 from typing import NamedTuple
 
 from soapstone.protocol.messages import Retain
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, verify_links
-from soapstone.storage.disk import can_punch_holes, punch_hole
+from soapstone.storage.disk import can_punch_holes
 from soapstone.storage.errors import ReplayError, StoreError
 from soapstone.storage.job_files import JobFiles
 from soapstone.storage.ledger import SegmentId
@@ -78,10 +78,7 @@ def _free_replaced_links(store: ChunkStore, retain: Retain) -> None:
 
 
 def _free_unneeded_copies(store: ChunkStore, retain: Retain, number: int) -> None:
-    """Punch out the copies of chunk `number` that no retained state needs.
-
-    No index changes, since a torn one would lose its whole segment. A hole is like a corrupt copy.
-    """
+    """Punch out the copies of chunk `number` that no retained state needs."""
     with store.lock:
         job = store.jobs.get(retain.job_id)
         if job is None or (needed := job.ledger.find_needed_copies(retain, number)) is None:
@@ -101,10 +98,8 @@ def _free_unneeded_copies(store: ChunkStore, retain: Retain, number: int) -> Non
         for segment_id in unneeded:
             job.ledger.set_validity(segment_id, number, False)
     for segment_id in unneeded:
-        entry = copies[segment_id].entry
-        with store.disk.track_call(), suppress(FileNotFoundError):
-            job.record_corruption(segment_id, number)
-            punch_hole(job.get_path(segment_id), entry.offset, entry.byte_count)
+        with store.disk.track_call():
+            job.punch_chunk(segment_id, copies[segment_id].entry)
 
 
 def _select_fitting_chains(store: ChunkStore, retain: Retain) -> Iterator[_LoggedSegment]:

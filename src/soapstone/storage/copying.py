@@ -63,6 +63,7 @@ class _ChainWriter:
         self._store, self._request, self._is_cancelled = store, request, is_cancelled
         self._key = request.source.key
         self._open_segment = ExitStack()
+        self._reserved_offset = 0
 
     def write_chains(self, reader: StateReader, numbers: list[int]) -> None:
         """Store the chains of the chunks `numbers`, up to the first that does not fit."""
@@ -80,25 +81,38 @@ class _ChainWriter:
         segment = self._store.write_segment(request.job_id, request.generation, self._key)
         self._writer = self._open_segment.enter_context(segment)
         self._entries: dict[int, ChunkEntry] = {}
+        reservations = self._store.disk.copy_reservations
+        self._open_segment.callback(reservations.discard, self._count_unwritten_bytes)
 
     def _finish_segment(self) -> None:
         self._writer.finish(self._request.job_id, self._key, list(self._entries.values()))
         self._open_segment.close()
 
-    def _receive_chain(self, number: int, start: ChunkStart, fill: Fill) -> str | None:
-        request, disk = self._request, self._store.disk
-        if self._is_cancelled.is_set():
-            raise StoreError(f"copy {request.copy_id} was cancelled")
-        with disk.track_write():
-            free_bytes = shutil.disk_usage(disk.directory).free - self._writer.buffered_bytes
+    def _count_unwritten_bytes(self) -> int:
+        return max(0, self._reserved_offset - self._writer.offset + self._writer.buffered_bytes)
+
+    def _reserve_space(self, start: ChunkStart) -> None:
+        """Raise _ReservedSpaceError unless the chain fits beside all copies' unwritten bytes."""
+        disk = self._store.disk
         # A write that fills the disk would make all its copies unreliable, and cause more copies.
         link_count = (len(self._entries) + 1) * len(start.links)
         index_bytes = 2 * BLOCK_BYTES + link_count * _MAX_INDEX_BYTES_PER_LINK
-        if max(request.reserved_bytes, index_bytes) > free_bytes - start.byte_count:
-            raise _ReservedSpaceError
+        with disk.reservation_lock:
+            unwritten_bytes = sum(count_bytes() for count_bytes in disk.copy_reservations.copy())
+            with disk.track_write():
+                free_bytes = shutil.disk_usage(disk.directory).free - unwritten_bytes
+            if max(self._request.reserved_bytes, index_bytes) > free_bytes - start.byte_count:
+                raise _ReservedSpaceError
+            self._reserved_offset = self._writer.offset + start.byte_count
+            disk.copy_reservations.add(self._count_unwritten_bytes)
+
+    def _receive_chain(self, number: int, start: ChunkStart, fill: Fill) -> str | None:
+        if self._is_cancelled.is_set():
+            raise StoreError(f"copy {self._request.copy_id} was cancelled")
         if self._entries and len(next(iter(self._entries.values())).links) != len(start.links):
             self._finish_segment()
             self._start_segment()
+        self._reserve_space(start)
         entry = ChunkEntry(number, self._writer.offset, start.links)
         stream = PieceStream(self._writer.append_bytes(entry.byte_count, fill))
         if not verify_links(number, self._key.step, entry.links, stream):

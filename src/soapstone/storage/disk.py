@@ -10,7 +10,7 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -82,7 +82,8 @@ class Disk:
 
     `read_error` is set for as long as the disk cannot read back what it writes. A write last
     failed for lack of space at the monotonic time `filled_at`. `abandoned_paths` are the temporary
-    files of earlier processes.
+    files of earlier processes. Each of `copy_reservations` returns the bytes that a running copy
+    has accepted and not yet written, and `reservation_lock` guards them.
     """
 
     def __init__(self, directory: Path, timeout_seconds: float) -> None:
@@ -96,6 +97,8 @@ class Disk:
         self.transferred_bytes = 0
         self.filled_at = -math.inf
         self.read_error: str | None = None
+        self.copy_reservations: set[Callable[[], int]] = set()
+        self.reservation_lock = threading.Lock()
         self._error: str | None = None
         self._required_bytes, self._required_until = 0, 0.0
         self._start_times: dict[object, float] = {}

@@ -10,6 +10,7 @@ from pathlib import Path
 from soapstone.atomic_files import sync_path
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.storage import segment
+from soapstone.storage.disk import punch_hole
 from soapstone.storage.errors import CorruptDataError, ReadError
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from soapstone.storage.record_file import RecordFile
@@ -26,6 +27,7 @@ class JobFiles:
 
     The indexes of `unopened_segments` met a read error, which may be transient.
     `suspect_chunks` were corrupt before a restart, and stay unlisted until a read has passed.
+    `punched_chunks` are never listed again, even if a read that began before the hole passes.
     Unless it `is_complete`, the directory or its record could not be read, and it is unfenced.
     `record_lock` is held while the record is written. `retained_keys` are the states of the last
     `Retain` that has been applied, including its deletions. While it `is_compacting`, the directory
@@ -48,6 +50,7 @@ class JobFiles:
             logger.warning("job directory %s cannot be read: %s", directory, error)
         self.ledger = Ledger(record)
         self.entries: dict[SegmentId, dict[int, ChunkEntry]] = {}
+        self.punched_chunks: set[tuple[SegmentId, int]] = set()
         self.retained_keys: set[StateKey] = set()
         self.unopened_segments: list[SegmentId] = []
         self.partial_paths = [path for path in paths if path.suffix == ".partial"]
@@ -108,10 +111,30 @@ class JobFiles:
             else:
                 path.unlink()
 
-    def record_corruption(self, segment_id: SegmentId, number: int) -> None:
-        """Remember a corrupt chunk. If the line is lost, the scrub finds the chunk again."""
-        with suppress(OSError), (self.directory / _CORRUPT_CHUNKS_NAME).open("a") as file:
-            file.write(f"{segment.format_file_name(segment_id)}:{number}\n")
+    def record_corruption(self, segment_id: SegmentId, number: int) -> bool:
+        """Remember a corrupt chunk, or return False. The scrub finds one whose line is lost."""
+        try:
+            with (self.directory / _CORRUPT_CHUNKS_NAME).open("a") as file:
+                file.write(f"{segment.format_file_name(segment_id)}:{number}\n")
+        except OSError:
+            return False
+        return True
+
+    def punch_chunk(self, segment_id: SegmentId, entry: ChunkEntry) -> None:
+        """Free the blocks of the unlisted `entry`, or raise OSError. A hole is like a corrupt copy.
+
+        No index changes, since a torn one would lose its whole segment.
+        """
+        is_recorded = self.record_corruption(segment_id, entry.number)
+        with suppress(FileNotFoundError):
+            punch_hole(self.get_path(segment_id), entry.offset, entry.byte_count)
+        if not is_recorded:  # The disk may have had no free block.
+            self.record_corruption(segment_id, entry.number)
+
+    def sync_corruptions(self) -> None:
+        """Make the lines of `record_corruption` durable, or raise OSError."""
+        sync_path(self.directory / _CORRUPT_CHUNKS_NAME)
+        sync_path(self.directory)
 
     def _read_corrupt_chunks(self) -> list[tuple[SegmentId, int]]:
         try:

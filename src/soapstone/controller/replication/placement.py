@@ -223,8 +223,13 @@ def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
     """Return the reliable `holders` on separate hosts whose copies suffice, or none.
 
     Separate racks come first, and then long sessions: the node that has returned gives up its copy.
+    If too few are reliable and all others are full, the fullest disks give up theirs.
     """
     reliable = sorted((m for m in holders if m.is_reliable_holder), key=lambda m: m.joined_at)
+    if len(reliable) < COPY_COUNT and all(map(is_readable_holder, holders)):
+        full = (member for member in holders if not member.is_reliable_holder)
+        reliable += sorted(full, key=lambda member: -member.heartbeat.free_disk_bytes)
+        del reliable[COPY_COUNT:]
     groups = combinations((member.node for member in reliable), COPY_COUNT)
     keepers = max(
         (group for group in groups if count_hosts(group) == COPY_COUNT),
@@ -232,6 +237,11 @@ def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
         default=(),
     )
     return tuple(node.name for node in keepers)
+
+
+def is_readable_holder(member: Member) -> bool:
+    """Return whether `member` is a reliable holder, or would be one with free disk space."""
+    return member.is_reliable_holder or (member.is_disk_full and not member.is_draining)
 
 
 def count_hosts(nodes: Iterable[Node]) -> int:

@@ -10,8 +10,10 @@ from soapstone.controller.membership import Member
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     add_recorded_holders,
+    count_hosts,
     count_margin_bytes,
     count_spare_bytes,
+    is_readable_holder,
     plan_copies,
     plan_rack_copies,
 )
@@ -193,10 +195,15 @@ class Repair:
             self._send_copies(stored, copies, self._count_reserved_bytes)
         elif self._full_targets and not self._is_job_running():
             candidates = [m for m in targets if m.node.name not in self._exhausted_targets]
-            copies = plan_copies(placement, members, candidates)
+            copies = plan_copies(tuple(filter(self._lacks_copy, placement)), members, candidates)
             self._send_copies(stored, copies, lambda target: 0)
             self._reserve_taken_at |= dict.fromkeys(copies, self._context.environment.get_time())
         return bool(copies)
+
+    def _lacks_copy(self, shard: Shard) -> bool:
+        """A copy on a full disk counts here, since its replacement would fill the next disk."""
+        holders = (self._context.membership.members[name] for name in shard.holders)
+        return count_hosts(m.node for m in holders if is_readable_holder(m)) < COPY_COUNT
 
     def _count_reserved_bytes(self, target: Member) -> int:
         """Only a stopped job reserves other jobs' steps, since only it may take reserved space."""

@@ -1,12 +1,20 @@
 """Deletes copies beyond the two that a chunk needs, and a first step that was never committed."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
+from itertools import combinations
+from math import inf
 from typing import NamedTuple
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
-from soapstone.controller.replication.placement import COPY_COUNT, choose_keepers, split_placement
+from soapstone.controller.replication.placement import (
+    COPY_COUNT,
+    choose_keepers,
+    count_hosts,
+    count_racks,
+    split_placement,
+)
 from soapstone.controller.replication.repair import Copy, start_copy
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey
@@ -15,6 +23,10 @@ from soapstone.protocol.ranges import ChunkRanges, merge_ranges, subtract_ranges
 from soapstone.protocol.record import FINAL_STATES
 
 MAX_ROUND_COUNT = 4
+MAX_PASS_COUNT = 8
+# In steps of a holder: the free space that its step needs with indexes and padding, the space that
+# a move leaves free, and the space below which it makes room for the chunks of fuller holders.
+REQUIRED_FREE_STEPS, RESERVED_FREE_STEPS, AMPLE_FREE_STEPS = 1.02, 1.05, 2.0
 
 
 class Trim(NamedTuple):
@@ -39,18 +51,58 @@ def plan_trim(placement: Placement, members: Mapping[str, Member]) -> Trim:
     return trim
 
 
-def plan_move(placement: Placement, target: Placement, full_nodes: Set[str]) -> Trim:
-    """Return the chunks that `full_nodes` hold beyond the placement `target`, and their keepers."""
+def plan_move(
+    placement: Placement, target: Placement, full_nodes: Set[str], members: Mapping[str, Member]
+) -> Trim:
+    """Return chunks that `full_nodes` hold beyond the placement `target`, and their keepers.
+
+    `members` are the holders of `target`.
+    """
     trim = Trim(defaultdict(list), defaultdict(tuple))
     parts = split_placement(placement, (shard.chunks for shard in target))
     for target_shard, shards in zip(target, parts, strict=True):
         for shard in shards:
             names = [n for n in shard.holders if n in full_nodes and n not in target_shard.holders]
+            if not names:
+                continue
+            fullest = min(names, key=lambda name: members[name].heartbeat.free_disk_bytes)
+            remaining = [members[n] for n in shard.holders if n in members and n != fullest]
+            keepers = _choose_move_keepers(remaining, [members[n] for n in target_shard.holders])
             for name in names:
-                trim.surplus[name] = merge_ranges(trim.surplus[name] + shard.chunks)
-            for name in target_shard.holders if names else ():
+                if name not in keepers:
+                    trim.surplus[name] = merge_ranges(trim.surplus[name] + shard.chunks)
+            for name in keepers:
                 trim.kept[name].append(shard)
     return trim
+
+
+def _choose_move_keepers(holders: Sequence[Member], targets: Sequence[Member]) -> list[str]:
+    """Return those of `holders` and `targets` that need the fewest new copies.
+
+    They are on as many hosts and racks as `targets`.
+    """
+    target_nodes = [member.node for member in targets]
+    held_nodes = [m.node for m in holders if m.is_reliable_holder or m.node in target_nodes]
+    nodes = [m.node for m in sorted(targets, key=lambda m: -m.heartbeat.free_disk_bytes)]
+    nodes += [node for node in held_nodes if node not in nodes]
+    groups = (
+        group
+        for group in combinations(nodes, COPY_COUNT)
+        if count_hosts(group) >= count_hosts(target_nodes)
+        if count_racks(group) >= count_racks(target_nodes)
+    )
+    keepers = max(groups, key=lambda group: sum(node in held_nodes for node in group))
+    return [node.name for node in keepers]
+
+
+def exclude_chunks(trim: Trim, excluded: ChunkRanges) -> Trim:
+    """Return `trim` without the chunks `excluded`, of which it then deletes no copy."""
+    kept = {
+        name: [Shard(subtract_ranges(shard.chunks, excluded), shard.holders) for shard in shards]
+        for name, shards in trim.kept.items()
+    }
+    surplus = {name: subtract_ranges(chunks, excluded) for name, chunks in trim.surplus.items()}
+    return Trim(kept, {name: chunks for name, chunks in surplus.items() if chunks})
 
 
 class Trimming:
@@ -72,7 +124,9 @@ class Trimming:
         self._round_count = 0
         self._due_at: float | None = None
         self._moved_keys: set[StateKey] = set()
-        self._is_moving = False
+        self._moved_at: dict[str, float] = {}
+        self._pass_count = 1
+        self._is_moving = self._has_moved = self._has_pass_deleted = False
 
     @property
     def is_idle(self) -> bool:
@@ -110,33 +164,54 @@ class Trimming:
         """Return whether a run that stores `step_bytes`, by holder, at `target` may start.
 
         The copies of a stopped job may have taken the space of the next step. A holder that lacks
-        it first gives up the chunks that `target` assigns to others, in one round for each state.
+        it first gives up the chunks that `target` assigns to others. A round moves as much of one
+        state as fits, and up to `MAX_PASS_COUNT` passes over all states follow each other.
         """
         step = self._context.writer.desired.step
-        discarding = {name for name, key in self._discards if self._moved_keys or key.step == step}
+        discarding = {name for name, key in self._discards if self._has_moved or key.step == step}
         if self._is_moving or discarding & step_bytes.keys():
             return False
         members = self._context.membership.members
-        full_nodes = {n for n in step_bytes if members[n].heartbeat.free_disk_bytes < step_bytes[n]}
-        for stored in self._context.writer.desired.list_checkpoints() if full_nodes else ():
+
+        def select_holders(free_steps: float) -> set[str]:
+            limits = ((name, free_steps * size) for name, size in step_bytes.items())
+            return {n for n, limit in limits if members[n].heartbeat.free_disk_bytes < limit}
+
+        if any(members[name].heartbeat_at <= self._moved_at.get(name, -inf) for name in step_bytes):
+            return False
+        if not select_holders(REQUIRED_FREE_STEPS):
+            return True
+        full_nodes = select_holders(AMPLE_FREE_STEPS)
+        holders = {name: members[name] for name in step_bytes}
+        for stored in self._context.writer.desired.list_checkpoints():
             key = stored.checkpoint.key
-            trim = plan_move(self._survey.get_placement(stored.checkpoint), target, full_nodes)
+            placement = self._survey.get_placement(stored.checkpoint)
+            trim = plan_move(placement, target, full_nodes, holders)
             if key in self._moved_keys or not trim.surplus:
                 continue
             if self.discarding_nodes.isdisjoint(trim.kept):
                 self._start_move(key, trim, step_bytes)
             return False
-        return True
+        if not self._has_pass_deleted or self._pass_count >= MAX_PASS_COUNT:
+            return True
+        self._pass_count += 1
+        self._moved_keys, self._has_pass_deleted = set(), False
+        return False
 
     def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
         """Delete the surplus copies once the last of those that stay is verified."""
         copy = self._verifications.pop(message.copy_id, None)
         if copy is None:
             return
-        if message.error is not None:
+        holding = copy.holding
+        if self._is_moving and message.stored_chunks is not None:
+            unverified = subtract_ranges(holding.chunks, message.stored_chunks)
+            self._trims[holding.key] = exclude_chunks(self._trims[holding.key], unverified)
+            holding = Holding(holding.key, message.stored_chunks)
+        elif message.error is not None:
             self._abandon_round()
             return
-        self._survey.add_holding(name, copy.holding)  # It has replaced any corrupt chunk.
+        self._survey.add_holding(name, holding)  # It has replaced any corrupt chunk.
         if not self._verifications:
             self._start_discards()
 
@@ -144,8 +219,12 @@ class Trimming:
         """Count the chunks that node `name` has kept."""
         if message.generation == self._survey.generation:
             self._survey.restrict_holding(name, message.remaining)
-            if self._discards.pop((name, message.remaining.key), None):
+            if request := self._discards.pop((name, message.remaining.key), None):
                 self._survey.add_holding(name, message.remaining)
+                deleted = subtract_ranges(request.holding.chunks, message.remaining.chunks)
+                if deleted and self._has_moved:
+                    self._has_pass_deleted = True
+                    self._moved_at[name] = self._context.environment.get_time()
 
     def forget_node(self, name: str) -> None:
         """Stop waiting for node `name`, whose session has ended."""
@@ -204,10 +283,11 @@ class Trimming:
         """Replace the running round. Each keeper leaves its `step_bytes` free."""
         self._abandon_round()
         self._moved_keys.add(key)
-        self._is_moving = True
+        self._is_moving = self._has_moved = True
         self._trims = {key: trim}
         for name, shards in trim.kept.items():
-            copy = start_copy(self._context, self._survey, name, key, shards, step_bytes[name])
+            reserved_bytes = int(RESERVED_FREE_STEPS * step_bytes[name])
+            copy = start_copy(self._context, self._survey, name, key, shards, reserved_bytes)
             self._verifications[copy.copy_id] = copy
 
     def _select_valid_trims(self) -> dict[StateKey, Trim]:
