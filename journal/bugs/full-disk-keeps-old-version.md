@@ -7,7 +7,8 @@
 **Cause.** A failed write of `identity.json` was ignored, so that the node could serve reads, and counted as done.
 
 **Fix.** On a full disk the file is overwritten in place, which needs no free block. After any other failure the write is repeated every second, and before each fence.
+A failed write of `cluster_identity.json` is repeated every second too.
 
 **Cost.** A write in place is not atomic. If a power loss tears its one sector, the node gets a new identity, and keeps its segments.
 
-**Test.** `tests/storage/test_identity.py`.
+**Test.** `tests/storage/test_identity.py`, and `test_the_cluster_file_is_written_once_the_disk_has_space` in `tests/faults/test_full_idle_disks.py`.

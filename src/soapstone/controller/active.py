@@ -27,7 +27,7 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.listing_cache import ListingCache
 from soapstone.controller.maintenance import MetadataMaintenance
-from soapstone.controller.membership import Membership
+from soapstone.controller.membership import Membership, abbreviate_list
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
@@ -214,7 +214,9 @@ class ActiveController:
     def check_two_hosts(self) -> None:
         """Refuse a command whose caller must learn its result, unless two hosts can store it."""
         membership = self.coordinator.membership
-        host_count = count_hosts(member.node for member in membership.list_writable())
+        unwritable_names = set(self._registry_mirror.list_unwritable_nodes())
+        nodes = (member.node for member in membership.list_writable())
+        host_count = count_hosts(node for node in nodes if node.name not in unwritable_names)
         if (
             host_count < COPY_COUNT
             and expects_two_hosts(membership)
@@ -223,7 +225,7 @@ class ActiveController:
             raise MetadataUnavailableError(
                 "nothing was changed, because a restore of the metadata could undo it. The command "
                 "needs two hosts that can store it, unless `drain` has given up the "
-                f"others{membership.describe_unavailable()}"
+                f"others{self._describe_unable_stores()}"
             )
 
     async def confirm_command(
@@ -250,6 +252,20 @@ class ActiveController:
         finally:
             if job_id not in jobs:
                 evidence.accepted_steps.pop(job_id, None)
+
+    async def confirm_blocks(self, block_ids: Iterable[str]) -> None:
+        """Wait for the nodes' writes of `block_ids`, and refuse a job if too many have failed."""
+        mirror, membership = self.block_mirror, self.coordinator.membership
+        if self.options.is_embedded or not expects_two_hosts(membership):
+            return
+        for block_id in block_ids:
+            await mirror.send_missing_copies(block_id)
+            await self.wait_until(partial(mirror.is_settled, block_id))
+            if names := mirror.list_blocking_nodes(block_id):
+                raise MetadataUnavailableError(
+                    "nothing was changed, because two hosts must store the job's tokenizer files, "
+                    f"and the writes of {abbreviate_list(names)} have failed"
+                )
 
     async def confirm_registry_command(self, needs_two_hosts: bool = True) -> None:
         """Like `confirm_registry`, but return once the changes would also survive a restore."""
@@ -350,8 +366,13 @@ class ActiveController:
             raise MetadataUnavailableError(
                 f"{subject} has taken effect, but a restore of the metadata could undo it, so it "
                 "is not acknowledged until two hosts can store it, or `drain` has given up the "
-                f"others{self.coordinator.membership.describe_unavailable()}"
+                f"others{self._describe_unable_stores()}"
             )
+
+    def _describe_unable_stores(self) -> str:
+        names = self._registry_mirror.list_unwritable_nodes()
+        suffix = f"; full or unwritable disk: {abbreviate_list(names)}" if names else ""
+        return self.coordinator.membership.describe_unavailable() + suffix
 
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         member = self.coordinator.membership.members[name]
@@ -376,6 +397,8 @@ class ActiveController:
                 self.read_grants.handle_answer(name, message)
             if isinstance(message, messages.BlockRead):
                 self.block_mirror.handle_answer(name, message)
+            if isinstance(message, messages.BlockStored):
+                self.block_mirror.handle_stored(name, message)
             if isinstance(message, messages.RegistryStored):
                 self._registry_mirror.handle_answer(name, message)
             if isinstance(message, messages.WorkerFailed):

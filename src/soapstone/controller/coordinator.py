@@ -242,7 +242,11 @@ class Coordinator:
         elif (
             not isinstance(
                 message,
-                messages.Join | messages.BlockRead | messages.RegistryStored | messages.GrantsSet,
+                messages.Join
+                | messages.BlockRead
+                | messages.BlockStored
+                | messages.RegistryStored
+                | messages.GrantsSet,
             )
             and message.job_id in self.jobs
         ):

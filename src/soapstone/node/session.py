@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.cluster_identity import ClusterFile
 from soapstone.storage.copying import copy_chunks
-from soapstone.storage.service import StoreService, start_daemon
+from soapstone.storage.service import HEALTH_INTERVAL_SECONDS, StoreService, start_daemon
 from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
@@ -74,8 +75,9 @@ class Session:
         logger.info(
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )
+        has_ended = threading.Event()
         if self.cluster_file.refusal is None:
-            start_daemon("cluster-file", lambda: self._record_join(welcome.cluster_id))
+            start_daemon("cluster-file", lambda: self._record_join(welcome.cluster_id, has_ended))
         restrict_process(welcome.data_roots)
         self.worker_settings = replace(
             self.worker_settings,
@@ -87,6 +89,7 @@ class Session:
             while True:
                 self._dispatch_message(await self._receive_message(welcome.timeout_seconds))
         finally:
+            has_ended.set()
             heartbeats.cancel()
             self.service.set_grants(())  # No revocation would reach this node.
             self.supervisor.stop_worker()
@@ -166,12 +169,13 @@ class Session:
             case messages.StopWorker():
                 self.supervisor.stop_job_worker(message.job_id, message.generation)
 
-    def _record_join(self, cluster_id: str | None) -> None:
+    def _record_join(self, cluster_id: str | None, has_ended: threading.Event) -> None:
         directory = self.service.store.directory
         directory.claim_ownership()
-        if cluster_id is not None:
-            self.cluster_file.record_join(cluster_id)
+        is_recorded = cluster_id is None or self.cluster_file.record_join(cluster_id)
         directory.apply_deferred_changes()
+        while cluster_id and not is_recorded and not has_ended.wait(HEALTH_INTERVAL_SECONDS):
+            is_recorded = self.cluster_file.record_join(cluster_id)
 
     def _measure_links(self, request: messages.MeasureLinks) -> None:
         if links := measure_links(request, self.worker_settings.secret):

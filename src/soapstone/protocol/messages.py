@@ -391,10 +391,17 @@ class RowsStored(JobMessage, frozen=True, kw_only=True):
 
 
 class StoreBlock(Message, frozen=True, kw_only=True):
-    """Keep a block of an attachment, or delete it if `compressed` is None. There is no answer."""
+    """Keep a block of an attachment and answer, or only delete it if `compressed` is None."""
 
     block_id: str
     compressed: bytes | None
+
+
+class BlockStored(Message, frozen=True, kw_only=True):
+    """Answers a `StoreBlock` with content."""
+
+    block_id: str
+    is_durable: bool
 
 
 class ReadBlock(Message, frozen=True, kw_only=True):
@@ -750,6 +757,7 @@ ToController = (
     | Inventories
     | CommitPrepared
     | BlockRead
+    | BlockStored
     | DigestRead
     | ManifestStored
     | RegistryStored

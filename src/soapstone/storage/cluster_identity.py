@@ -48,10 +48,12 @@ class ClusterFile:
         """Whether the directory last joined a cluster with another secret."""
         return self.identity.secret_hash != self._secret_hash
 
-    def record_join(self, cluster_id: str) -> None:
-        """Store that `cluster_id` has accepted the node. If the disk fails, a later join does."""
+    def record_join(self, cluster_id: str) -> bool:
+        """Store that `cluster_id` has accepted the node. Return False if the disk fails."""
         self.identity = ClusterIdentity(cluster_id, self._secret_hash)
         with suppress(OSError):
             if self.identity != self._stored or not self._path.exists():
                 write_json(self._path, self.identity, mode=0o600)
                 self._stored = self.identity
+            return True
+        return False

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol.messages import (
     BlockRead,
+    BlockStored,
     CommitPrepared,
     CopyChunks,
     CopyFinished,
@@ -272,7 +273,7 @@ class StoreService:
                 elif isinstance(request, ReadRows):
                     reply(self.manifests.read_rows(request))
                 elif isinstance(request, StoreBlock):
-                    self.manifests.store_block(request)
+                    self._store_block(request, reply)
                 elif isinstance(request, ReadBlock):
                     reply(self.manifests.read_block(request))
                 elif isinstance(request, ReadDigest):
@@ -301,6 +302,14 @@ class StoreService:
             )
         elif isinstance(request, ReadBlock):
             reply(BlockRead(block_id=request.block_id, compressed=None))
+        elif isinstance(request, StoreBlock):
+            reply(BlockStored(block_id=request.block_id, is_durable=False))
+
+    def _store_block(self, request: StoreBlock, reply: Reply) -> None:
+        self.manifests.store_block(request)
+        if request.compressed is not None:
+            is_durable = request.block_id in self.manifests.block_ids
+            reply(BlockStored(block_id=request.block_id, is_durable=is_durable))
 
     def _read_digest(self, request: ReadDigest, reply: Reply) -> None:
         job_id = request.job_id

@@ -8,14 +8,18 @@ from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.membership import Member
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads
-from soapstone.protocol.messages import BlockRead, ReadBlock, StoreBlock
+from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
+from soapstone.protocol.messages import BlockRead, BlockStored, ReadBlock, StoreBlock
 from soapstone.spec.attachments import decompress_block
 
 BLOCK_COPY_COUNT = 3
 
 
 class BlockMirror:
-    """Each member's `block_ids` has the blocks that it stores or has been sent."""
+    """Each member's `block_ids` has the blocks that it stores or has been sent.
+
+    A node whose write has failed gets no block for the silence timeout.
+    """
 
     def __init__(
         self, coordinator: Coordinator, store: AttachmentStore, threads: MetadataThreads
@@ -23,6 +27,8 @@ class BlockMirror:
         self._threads = threads
         self._coordinator = coordinator
         self._store = store
+        self._pending_writes: dict[str, dict[str, Member]] = {}  # By block id and node name.
+        self._retry_times: dict[str, float] = {}
         self._answers: dict[tuple[str, str], asyncio.Future[bytes | None]] = {}
 
     async def write_block(self, block_id: str, compressed: bytes) -> None:
@@ -44,6 +50,12 @@ class BlockMirror:
                 return compressed
         return None
 
+    async def send_missing_copies(self, block_id: str) -> None:
+        """Send the block to further hosts now, if fewer than two have stored it."""
+        is_due = not self._has_two_copies(block_id) and self._select_targets(block_id)
+        if is_due and (compressed := await self.read_block(block_id)):
+            self._send_block(block_id, compressed)
+
     def delete_copies(self, block_ids: Iterable[str]) -> None:
         """Delete blocks that no job uses from the connected nodes."""
         for block_id in block_ids:
@@ -57,13 +69,44 @@ class BlockMirror:
         if (future := self._answers.pop((name, answer.block_id), None)) is not None:
             future.set_result(answer.compressed)
 
+    def handle_stored(self, name: str, answer: BlockStored) -> None:
+        """Count the copy of node `name`, or let another node replace it."""
+        writes = self._pending_writes.get(answer.block_id, {})
+        writes.pop(name, None)
+        if not writes:
+            self._pending_writes.pop(answer.block_id, None)
+        coordinator = self._coordinator
+        if not answer.is_durable and (member := coordinator.membership.members.get(name)):
+            member.block_ids.discard(answer.block_id)
+            now = coordinator.environment.get_time()
+            self._retry_times[name] = now + coordinator.timeouts.silence_seconds
+
+    def is_settled(self, block_id: str) -> bool:
+        """Return whether two hosts have stored the block, or no working store is writing it."""
+        has_working_store = self._coordinator.membership.has_working_store
+        return self._has_two_copies(block_id) or not any(
+            self._is_writing(member, block_id) and has_working_store(member.node.name)
+            for member in self._list_holders(block_id)
+        )
+
+    def list_blocking_nodes(self, block_id: str) -> list[str]:
+        """Return the nodes that lack the block after a failed write, unless two hosts have it."""
+        if self._has_two_copies(block_id):
+            return []
+        return [
+            member.node.name
+            for member in self._coordinator.membership.list_writable()
+            if member.is_reliable_holder and block_id not in member.block_ids
+            if member.node.name in self._retry_times
+        ]
+
     async def synchronize_forever(self) -> None:
         """Compare the metadata with the nodes whenever these have changed."""
         membership = self._coordinator.membership
         synchronized_version = None
         while True:
             await asyncio.sleep(self._coordinator.timeouts.heartbeat_seconds)
-            version = membership.version
+            version = membership.version, self._list_failed_nodes(), dict(self._retry_times)
             if version != synchronized_version and not membership.is_awaiting_return():
                 await self._synchronize_blocks()
                 synchronized_version = version
@@ -93,7 +136,20 @@ class BlockMirror:
         message = StoreBlock(block_id=block_id, compressed=compressed)
         for member in self._select_targets(block_id):
             member.block_ids.add(block_id)
+            self._pending_writes.setdefault(block_id, {})[member.node.name] = member
             self._coordinator.environment.send([member.node.name], message)
+
+    def _is_writing(self, member: Member, block_id: str) -> bool:
+        """A write of an earlier session of the node has another `Member`."""
+        return self._pending_writes.get(block_id, {}).get(member.node.name) is member
+
+    def _has_two_copies(self, block_id: str) -> bool:
+        holders = (m for m in self._list_holders(block_id) if not self._is_writing(m, block_id))
+        return count_hosts(member.node for member in holders) >= COPY_COUNT
+
+    def _list_failed_nodes(self) -> list[str]:
+        now = self._coordinator.environment.get_time()
+        return sorted(name for name, retry_at in self._retry_times.items() if now < retry_at)
 
     def _list_holders(self, block_id: str) -> list[Member]:
         members = self._coordinator.membership.members.values()
@@ -104,10 +160,12 @@ class BlockMirror:
         hosts = {item.node.host for item in self._list_holders(block_id) if item.is_reliable_holder}
         if len(hosts) >= BLOCK_COPY_COUNT:
             return []
+        failed_names = self._list_failed_nodes()
         candidates = {
             member.node.host: member
             for member in self._coordinator.membership.list_writable()
             if member.is_reliable_holder and member.node.host not in hosts
+            if member.node.name not in failed_names
         }
         order = sorted(candidates, key=lambda host: zlib.crc32((host + block_id).encode()))
         return [candidates[host] for host in order[: BLOCK_COPY_COUNT - len(hosts)]]

@@ -14,6 +14,7 @@ from soapstone.protocol.registry import Registry
 from soapstone.protocol.registry_versions import merge_registries, merge_usages
 
 USAGE_COPY_COUNT = 3
+MIN_FREE_BYTES = 32 << 10  # For a registry, or for a small job's record and manifest.
 
 
 class RegistryCopy(msgspec.Struct, frozen=True):
@@ -56,6 +57,17 @@ class RegistryMirror:
         return (is_awaiting and not needs_two_hosts) or self._copies.is_stored(
             version, needs_two_hosts
         )
+
+    def list_unwritable_nodes(self) -> list[str]:
+        """Return the otherwise healthy members whose disk is full or has refused a copy."""
+        able_names = {
+            member.node.name
+            for member in self._copies.list_candidates()
+            if member.heartbeat.free_disk_bytes
+            >= min(MIN_FREE_BYTES, member.heartbeat.total_disk_bytes)
+        }
+        names = (member.node.name for member in self._coordinator.membership.list_writable())
+        return [name for name in names if name not in able_names]
 
     def handle_answer(self, name: str, answer: RegistryStored) -> None:
         """Count the `answer` of node `name`."""

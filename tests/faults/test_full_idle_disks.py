@@ -1,0 +1,95 @@
+"""Full disks of nodes without a running job, which report no store error."""
+
+import errno
+import functools
+import os
+import shutil
+
+import pytest
+
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.protocol.identity import CLUSTER_FILE_NAME
+from soapstone.storage import cluster_identity, manifests
+from tests.controller.test_attachments import build_job_with_tokenizer
+from tests.faults.cluster import TOKEN, Cluster
+from tests.faults.patches import wrap_function
+from tests.support.commands import wait_until
+
+
+def refuse_writes(flag_path, pattern):
+    """Fail the writes of paths that match `pattern` while `flag_path` exists."""
+
+    def write_unless_full(original, path, *arguments, **keywords):
+        if flag_path.exists() and path.match(pattern):
+            flag_path.with_suffix(".refused").touch()
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        original(path, *arguments, **keywords)
+
+    wrap_function(manifests, "write_atomically", write_unless_full)
+    wrap_function(cluster_identity, "write_json", write_unless_full)
+
+
+def report_full_disk(flag_path, node_name):
+    def get_usage(original, path):
+        is_full = flag_path.exists() and str(path).endswith(node_name)
+        return original(path)._replace(free=0) if is_full else original(path)
+
+    wrap_function(shutil, "disk_usage", get_usage)
+
+
+@pytest.fixture
+def flag_path(tmp_path):
+    return tmp_path / "full"
+
+
+def build_cluster(launcher, flag_path, pattern, *mutations):
+    mutations = (functools.partial(refuse_writes, flag_path, pattern), *mutations)
+    return Cluster(launcher, flag_path.with_name("cluster"), 2, mutations=mutations)
+
+
+def wait_for_refusal(cluster, send_command, expected_text):
+    """Repeat `send_command` until a client's timeout has `expected_text`. None may succeed."""
+
+    def is_refused():
+        with pytest.raises(ClusterUnavailableError) as error:
+            send_command(Client(cluster.address, TOKEN, 2))
+        return expected_text in str(error.value)
+
+    wait_until(is_refused)
+
+
+def test_a_job_is_acknowledged_only_with_two_copies_of_its_tokenizer(launcher, tmp_path, flag_path):
+    job = build_job_with_tokenizer(tmp_path, b"tokenizer")
+    flag_path.touch()
+    with build_cluster(launcher, flag_path, "node1/blocks/*") as cluster:
+        wait_until(lambda: len(cluster.client.list_nodes()) == 2)
+        wait_for_refusal(cluster, lambda client: client.submit_job(job), "node1 have failed")
+        assert not cluster.client.list_jobs()
+        flag_path.unlink()
+        wait_until(lambda: all(any(node.directory.glob("blocks/*")) for node in cluster.nodes))
+        job_id = cluster.client.submit_job(job)
+        assert [status.job_id for status in cluster.client.list_jobs()] == [job_id]
+
+
+def test_a_command_changes_nothing_while_one_of_two_disks_is_full(launcher, flag_path):
+    mutation = functools.partial(report_full_disk, flag_path, "node1")
+    with build_cluster(launcher, flag_path, "node1/*", mutation) as cluster:
+        client = cluster.client
+        wait_until(lambda: len(client.list_nodes()) == 2)
+        flag_path.touch()
+        wait_until(lambda: any(status.free_disk_bytes == 0 for status in client.list_nodes()))
+        wait_for_refusal(cluster, lambda client: client.add_user("ada"), "two hosts")
+        assert client.list_users() == {}
+        flag_path.unlink()
+        client.add_user("ada")
+        assert list(client.list_users()) == ["ada"]
+
+
+def test_the_cluster_file_is_written_once_the_disk_has_space(launcher, flag_path):
+    flag_path.touch()
+    with build_cluster(launcher, flag_path, f"node1/{CLUSTER_FILE_NAME}") as cluster:
+        paths = [node.directory / CLUSTER_FILE_NAME for node in cluster.nodes]
+        wait_until(flag_path.with_suffix(".refused").exists)
+        flag_path.unlink()
+        wait_until(lambda: all(path.exists() for path in paths))
+    assert paths[0].read_text() == paths[1].read_text()
