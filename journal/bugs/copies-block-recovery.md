@@ -18,5 +18,7 @@ nodes reported "No space left on device". Nothing was lost.
 **Cost and limits.** Each move waits for a heartbeat. After 8 passes, or one that frees nothing, the run starts anyway, and a failed step leads to further passes.
 A file system without holes keeps the surplus. If a power loss follows a hole before its record is durable, the store lists that chunk until its first scrub.
 
+With these fixes, all 18 clusters of the two scripts continued. In one, a write beside the running copies still found the disk full, which cost one restart.
+
 **Tests.** `tests/simulation/test_full_disk_recovery.py`, the tests of holes in `tests/storage/test_discarding.py`, and
 `test_a_copy_counts_the_unwritten_bytes_of_a_concurrent_one` in `tests/storage/test_resource_limits.py`.
