@@ -20,8 +20,10 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A new `backup_url` of an ended job wrote no backup during `verify`](backup-url-ignored-during-verify.md)
 - [`backup_url` was read in two ways](backup-url-misread.md)
 - [A backup to the old URL counted for the new one](backup-url-race.md)
+- [A trailing slash made `backup_url` a new destination](backup-url-trailing-slash.md)
 - [The nesting limit skipped `model.base_config`](base-config-nesting.md)
 - [`[^v]` in a glob selected the files that it should exclude](caret-glob-selects-opposite-files.md)
+- [A holder's check of its redo logs counted as a stall](chain-check-counts-as-stall.md)
 - [A user was charged for nodes that nobody else could use](charged-for-unusable-nodes.md)
 - [A failed listing dropped a tokenizer's chat templates](chat-template-listing.md)
 - [The checker accepted failed final reads, and joined separate timeouts](checker-misjudges-availability.md)
@@ -30,10 +32,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
 - [The compaction of a redo log deleted both copies of a chunk](compaction-deletes-only-snapshot.md)
 - [The compaction of a redo log enlarged the store](compaction-fills-disk.md)
+- [The compaction stopped between writing snapshots and deleting their logs](compaction-stops-before-deletion.md)
 - [Compaction logged missing files on a healthy node](compaction-warns-of-obsolete-files.md)
 - [The comparison of etcd's members took gigabytes of a controller's memory](comparison-of-members-takes-gigabytes.md)
 - [An uplink's rate, and a congestion that most nodes measured, never expired](congested-rates-never-expire.md)
 - [Containers with their own boot id counted as separate hosts](containers-hide-their-machine.md)
+- [After the loss of a node, copies filled the disks for good](copies-block-recovery.md)
 - [Second copies filled a small disk](copies-overfill-small-disks.md)
 - [A copy without a reserve wrote until the disk was full](copy-fills-disk.md)
 - [One corrupt index kept every earlier step](corrupt-index-blocks-deletion.md)
@@ -61,6 +65,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A job wrote to a drained node while it avoided a slow disk](drain-waits-for-avoided-disk.md)
 - [A duplicate of an old `cancel` accepted an unconfirmed step](duplicate-cancel-accepts-step.md)
 - [A stored job accepted an edited corpus](edited-corpus-accepted.md)
+- [A forgotten node with an empty disk counted as never having computed](empty-disk-clears-unchecked-steps.md)
 - [A busy loop in a worker's set-up was never detected](endless-set-up.md)
 - [Two concurrent updates with the same result applied as one](equal-updates-lose-one-change.md)
 - [A member with an old disk outvoted the current one](etcd-gate-trusts-running-member.md)
@@ -72,6 +77,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Exported configs that Transformers refused](export-config-does-not-load.md)
 - [An export deleted files that appeared beside it, and changed the others' change times](export-deletes-new-files.md)
 - [The export of a wide job ran out of file descriptors](export-exceeds-descriptor-limit.md)
+- [`return_dict` and `output_attentions` broke an export](export-keeps-breaking-call-options.md)
 - [An export had a tokenizer's settings but not its vocabulary](export-omits-vocabulary.md)
 - [An export replaced the submitted pre-tokenizer](export-replaces-pre-tokenizer.md)
 - [An exported tokenizer did not load, or gave other ids in Transformers 4.57](exported-tokenizer-class.md)
@@ -91,11 +97,15 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Estimated starts were 20 to 30% early behind a job with validation](forecast-uses-last-step.md)
 - [A node renamed another cluster's directory](foreign-directory-changed.md)
 - [A node stayed foreign to its own cluster after another one had refused it](foreign-refusal-outlasts-its-cause.md)
+- [A directory that was upgraded on a full disk kept its old version](full-disk-keeps-old-version.md)
+- [Tokenizer blocks that a full disk had refused counted as copies](full-disk-loses-tokenizer-copies.md)
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
 - [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
 - [Heads beyond the kernels' limits crashed at step 1](head-limits-not-checked.md)
 - [A restore lost history rows after the disks had been replaced](history-not-copied.md)
+- [An HTTP glob without `*` was not expanded](http-glob-needs-asterisk.md)
 - [An HTTP glob omitted a directory whose listing links elsewhere](http-glob-omits-linked-directory.md)
+- [The HTTP glob `part??` selected the file `part`](http-question-mark-selects-prefix.md)
 - [A new file in the hub cache blocked a resume](hub-cache-addition-blocks-resume.md)
 - [A job took its config and its weights from two revisions](hub-revisions-are-mixed.md)
 - [A hub id gave the weights of stale shards](hub-stale-shards-preferred.md)
@@ -110,6 +120,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`init_from` trained on a corrupt safetensors file](invalid-safetensors-accepted.md)
 - [Tokens, rotary tables and kept steps exceeded the planned memory](job-memory-not-planned.md)
 - [A job kept returning to a node that reached none of its peers](job-returns-to-isolated-node.md)
+- [A joining node's share of a disk counted as the disk's free space](join-reports-share-as-free-space.md)
 - [Adding a stored step to `keep_steps` did not keep it](keep-steps-ignores-stored-step.md)
 - [`keep_every` filled the disk](kept-steps-fill-disk.md)
 - [The key of a `--new-epoch` job was accepted without that option](key-ignores-new-epoch.md)
@@ -121,18 +132,25 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Five nodes with a memory leak failed a healthy job](leaking-nodes-fail-job.md)
 - [A lifted quarantine made the descendants of later jobs suspect](lifted-quarantine-suspects-later-jobs.md)
 - [Two symbolic links to an ancestor made `**` hang](link-cycles-hang-glob.md)
+- [A quarantine that listed a job did not cover the steps that it adopted later](listed-quarantine-skips-adopted-steps.md)
 - [Listings lost jobs during a verification](listing-during-verify.md)
 - [Listings kept an archived job's old copy count](listing-keeps-old-copy-count.md)
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
+- [Returning holders replaced steps that had been trained again](lost-history-replaces-trained-steps.md)
 - [`status` and `checkpoints` did not name a lost last step](lost-last-step-not-named.md)
 - [An empty `steps.jsonl` and a further shard blocked `train`](lost-step-log-blocks-resume.md)
 - [An empty `steps.jsonl` let an edited tokenizer replace the submitted one](lost-step-log-replaces-tokenizer.md)
+- [Descendants of steps that a restore had lost escaped a later quarantine](lost-steps-escape-later-quarantine.md)
+- [Verified steps stayed suspect for descendants after a restore](lost-steps-stay-suspect.md)
 - [Above the storage quota, an update that freed space was refused](lowering-keep-latest-refused.md)
+- [A maintenance message in plain text or JSON failed a job](maintenance-message-fails-job.md)
 - [The first new host got a manifest of every job](manifests-on-first-new-host.md)
 - [An etcd member that had missed a restore stopped the cluster](member-that-missed-a-restore.md)
 - [A resume on merged or converted files repeated samples](merged-numpy-repeats-samples.md)
+- [A resume that merged sources of two packings could not train](merged-sources-fail-job.md)
 - [Messages after the handshake were not authenticated](messages-not-authenticated.md)
 - [Admission accepted a `min_nodes` on which the job does not fit](min-nodes-not-checked-at-admission.md)
+- [A file that joined an unused source was trained again in epoch 0](move-to-unused-source-repeats.md)
 - [A finished job kept the old location of its corpus](moved-corpus-not-stored.md)
 - [A moved directory could not be verified or rebuilt](moved-directory-loses-origin.md)
 - [An earlier release's job was refused after a move and a new shard](moved-older-job-refuses-new-shard.md)
@@ -152,6 +170,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Compression, mirrors and a maintenance page broke HTTP corpora](ordinary-http-servers-refused.md)
 - [The pin of `--resume-from` expired during a long scan](origin-pin-expires.md)
 - [Another history of a job counted as a copy](other-history-counts-as-copy.md)
+- [A short outage of two nodes ended an automatic verification](outage-ends-automatic-verification.md)
 - [Outputs deleted or replaced files that were not theirs](outputs-replace-user-files.md)
 - [An oversized stream replaced a stored block](oversized-block-replaces-block.md)
 - [One job's value stopped the controller, or every job](oversized-values.md)
@@ -165,6 +184,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A `--plan` that did not fit was silently changed](plan-file-rewritten.md)
 - [A quarantine missed some deleted jobs, and suspected others wrongly](quarantine-and-deleted-jobs.md)
 - [A quarantine missed the steps of archived and adopted jobs](quarantine-misses-steps.md)
+- [A quarantined host counted as given up](quarantine-weakens-acknowledgement.md)
 - [Another `--nodes` gave a quarantined core to another node](quarantined-cpus-move.md)
 - [The queue blocked or failed jobs that fit](queue-ignores-node-sizes.md)
 - [A queued `rebuild` lost the step that it was to start from](queued-rebuild-loses-origin.md)
@@ -182,11 +202,16 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A refinement failed a step that was finite](refinement-fails-finite-step.md)
 - [A refusal showed every user the password in a data root](refusal-shows-root-password.md)
 - [A refused `rebuild` accepted an unconfirmed step](refused-rebuild-accepts-step.md)
+- [A refused redirect put workers into an endless loop](refused-redirect-hangs-worker.md)
 - [A delayed attempt of a refused update or submission applied later](refused-request-applies-later.md)
+- [With an idle node's disk full, a failed `user token` took effect](refused-token-is-replaced.md)
 - [A node's registry could count as durable before it was](registry-copy-not-synced-at-start.md)
 - [A job paused after a loss although a plan fitted the survivors](repair-misses-fitting-plan.md)
+- [A repeated `submit --wait --output` kept another job's tokenizer](repeated-output-keeps-old-tokenizer.md)
 - [A repeated `submit --resume-from` was refused after the upgrade](repeated-resume-refused-after-upgrade.md)
 - [A repeated submission was refused after the upgrade](repeated-submission-refused-after-upgrade.md)
+- [A repeated `submit --wait --output` was refused once a job started from its model](repeated-submit-refused-by-child.md)
+- [A repeated unpin of an export's pin got status 503](repeated-unpin-refused.md)
 - [A `train` whose directory was moved wrote into the next run's directory](replaced-directory-gets-old-job.md)
 - [A job of the first release exported whatever tokenizer was at its source path](replaced-tokenizer-exported.md)
 - [A job that needed all large nodes waited for every later job](required-nodes-starve-wide-job.md)
@@ -209,16 +234,20 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A restore failed a job again that had been resumed over its suspect steps](restore-undoes-resume-over-suspect-steps.md)
 - [After a restore the visible step went back, and revoked tokens worked again](restore-wait-ends-early.md)
 - [An export's pin returned from a snapshot without its step](restored-export-pin-has-no-copy.md)
+- [A repeated submission adopted the wrong steps of a lost job](resubmission-adopts-wrong-steps.md)
 - [`resume` bypassed the quotas](resume-bypasses-quotas.md)
 - [`resume` during a `verify` did not renew the time limit](resume-during-verify-keeps-time-limit.md)
 - [`train --resume-from` was refused for ever after an early interruption](resume-from-never-restarts.md)
 - [A repeated `submit --resume-from` was refused](resume-from-retry-refused.md)
+- [A resume ignored an added RoPE key](resume-ignores-rope-edit.md)
 - [A resume took null and an absent key for the same value](resume-misses-null-key.md)
 - [A resume trained samples twice in one epoch](resume-repeats-samples.md)
 - [A resumed job could not be rebuilt once its parent had trained on](resumed-job-cannot-be-rebuilt.md)
+- [Steps that returned after a restore escaped a quarantine](returned-steps-escape-quarantine.md)
 - [Other spellings of a key did not follow an override](rope-alias-override-refused.md)
 - [A killed backup left a multipart upload in S3](s3-backup-leaves-uploads.md)
 - [`web//*.bin` in a bucket selected `web/*.bin`](s3-double-slash-pattern.md)
+- [`web//*.bin` in a bucket also selected `web///*.bin`](s3-glob-merges-slashes.md)
 - [An S3 glob omitted keys with an empty segment](s3-glob-omits-empty-segment.md)
 - [Another cluster's directory was adopted if the secret was the same](same-secret-directory-adopted.md)
 - [A run on 1,000 emulated nodes did not end](scale-benchmark-never-ends.md)
@@ -226,8 +255,10 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A second change of `sequence_length` left "nothing to train"](second-length-change-refused.md)
 - [A second `rebuild` was acknowledged and ignored](second-rebuild-ignored.md)
 - [Commands trusted any `cluster.json`](shared-directory-cluster.md)
+- [A shared system prompt made a resume refuse new documents](shared-prompt-refuses-resume.md)
 - [A resume on a shuffled corpus repeated samples](shuffled-corpus-repeats-samples.md)
 - [A resume on shuffled DNA repeated samples](shuffled-dna-repeats-samples.md)
+- [A resume on shuffled short documents repeated samples](shuffled-short-documents.md)
 - [The smallest node count was confirmed only at powers of two](sizing-trusts-estimate-between-counts.md)
 - [`submit` accepted a job that then failed with "does not fit"](sizing-trusts-estimate.md)
 - [A failed job stayed failed if it gained `skip_steps` during `verify`](skip-steps-during-verify.md)
@@ -246,20 +277,29 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A stale etcd majority showed an older step if the holders were late](stale-majority-with-late-nodes.md)
 - [A kill left an earlier command's `summary.json`](stale-summary-after-kill.md)
 - [`steps.jsonl` and `job.json` were never compared with the job](step-log-keeps-other-history.md)
+- [A line of the step log took quadratic time in the number of phases](step-log-quadratic-in-phases.md)
+- [A step was written before the previous commit had freed its space](step-written-before-deletion.md)
 - [A store's handshake had no deadline](store-handshake-deadline.md)
 - [Plans omitted the stores' memory for other jobs and for pins](store-memory-not-planned.md)
 - [`submit --resume-from JOB_ID` refused the documented longer context](submit-refuses-rope-change.md)
+- [A new controller did not wait for hosts that had just joined](successor-forgets-new-hosts.md)
 - ["Jobs at risk" omitted jobs without a copy](summary-omits-lost-jobs.md)
+- [A renamed corpus removed a first-release job's tokenizer from exports](switched-corpus-drops-tokenizer.md)
 - [A running TensorBoard showed the replaced run](tensorboard-shows-replaced-run.md)
 - [A tiny `epsilon` gave weights of 1e8](tiny-epsilon-explodes-weights.md)
 - [`tokenize` hung after Ctrl-C or a killed process](tokenize-hangs-when-interrupted.md)
+- [`tokenize` accepted some maintenance pages, and refused Markdown](tokenize-misjudges-html.md)
+- [`tokenize` wrote a maintenance page in place of text files](tokenize-reads-maintenance-page.md)
 - [`tokenize` wrote a linked file's documents twice](tokenize-repeats-linked-files.md)
 - [`tokenize --output train` replaced the index of `train.bin`](tokenize-replaces-other-index.md)
 - [A tokenizer that Transformers 5 had saved did not load in 4.57](tokenizer-export-fails-in-4-57.md)
 - [`tokenize` differed from Transformers within long runs](tokens-depend-on-distant-text.md)
 - [`train` took any job of its cluster for its own](train-directory-has-no-job-id.md)
+- [A repeated `train --resume-from JOB` ignored the verdict once JOB was deleted](train-ignores-verdict-of-deleted-job.md)
+- [A repeated `train --resume-from JOB` skipped the verdict without a valid token](train-without-token-skips-verdict.md)
 - [A job trained on over suspect steps that it could not recompute](training-over-suspect-steps.md)
 - [`submit` and `user token` took effect without giving their result](unacknowledged-command-loses-result.md)
+- [A command that got only status 503 undid a later one after a restore](unacknowledged-command-undoes-later-one.md)
 - [Responses came from an old term, from undurable state, or went to a revoked token](unconfirmed-reads.md)
 - [Peers without the secret could hold any number of a store's threads](unlimited-store-handshakes.md)
 - [One user's credential could hold any number of a store's threads](unlimited-user-connections.md)
@@ -268,6 +308,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`update` paused a `--plan` job that had lost a node](update-pauses-given-plan.md)
 - [An upgrade with two retired hosts blocked every job that had never run](upgrade-blocks-unstarted-jobs.md)
 - [After the upgrade, a repeated export blocked the job that starts from it](upgrade-reexport-blocks-child.md)
+- [After the upgrade, a repeated export blocked a child by its RoPE keys](upgrade-reexport-changes-rope-keys.md)
 - [The guide's upgrade restarted a cancelled job](upgrade-resumes-cancelled-job.md)
 - [A node left its controller while it uploaded a large specification](upload-silences-controller.md)
 - [Every user could read the credentials in every job's URLs](url-credentials-readable.md)

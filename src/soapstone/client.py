@@ -52,6 +52,10 @@ class UntrustedClusterError(InputError, ClusterUnavailableError):
     """No controller's certificate can be verified. Repeating the request would not help."""
 
 
+class InvalidTokenError(InputError):
+    """The controller does not accept the token."""
+
+
 class UpdateConflictError(InputError):
     """The job was updated after its specification was read."""
 
@@ -429,6 +433,8 @@ class Client:
         status, response = self._settle_request(method, path, body, new_token)
         if status == 200:
             return _decode_response(response, response_type)
+        if status == 401:
+            raise InvalidTokenError(_decode_error(status, response))
         if status == 412:
             raise UpdateConflictError(_decode_error(status, response))
         raise (InputError if status < 500 else SoapstoneError)(_decode_error(status, response))

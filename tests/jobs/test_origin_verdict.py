@@ -83,9 +83,19 @@ def test_a_failed_request_gives_a_warning(monkeypatch, error):
         check_verdict("cluster", "job-1", Ancestor("job-1", 5))
 
 
-def test_a_job_id_without_an_address_gives_a_warning():
-    with pytest.warns(InputWarning, match=r"without the verdicts .* no cluster given"):
+def test_a_job_id_without_an_address_is_refused():
+    with pytest.raises(InputError, match="no cluster given"):
         check_verdict(None, "job-1", Ancestor("job-1", 5))
+
+
+@pytest.mark.parametrize("token", ["", "revoked"])
+def test_only_a_job_id_needs_a_valid_token(controller, monkeypatch, token):
+    source = create_source(controller, wrong_step=3)
+    monkeypatch.setenv(TOKEN_VARIABLE, token)
+    with pytest.raises(InputError, match=r"(?i)token"):
+        check_verdict(controller.address, source.job_id, source)
+    with pytest.warns(InputWarning, match="without the verdicts"):
+        check_verdict(controller.address, None, source)
 
 
 def test_a_job_without_ancestors_sends_no_request(monkeypatch):

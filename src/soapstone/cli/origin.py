@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from soapstone.atomic_files import write_atomically
 from soapstone.cli.connection import create_client, is_train_directory, open_job
+from soapstone.client import InvalidTokenError, UntrustedClusterError
 from soapstone.controller.job.ancestry import list_backup_ancestors
 from soapstone.data.files import get_absolute_url
 from soapstone.data.roots import is_url, list_backups
@@ -42,10 +43,16 @@ class SubmittedOrigin(NamedTuple):
     is_deleted: bool = False
 
 
-def _apply_verdict(source: str, read_verdict: Callable[[], AncestorVerdict]) -> None:
-    """Only a wrong step is refused: the job has its initial state, and needs no `source`."""
+def _apply_verdict(
+    source: str,
+    read_verdict: Callable[[], AncestorVerdict],
+    fatal_errors: tuple[type[InputError], ...] = (),
+) -> None:
+    """Raise for a wrong step or `fatal_errors`. The job has its state, and needs no `source`."""
     try:
         verdict = read_verdict()
+    except fatal_errors:
+        raise
     except (SoapstoneError, OSError) as error:
         warn_user(f"continuing without the verdicts of {source}: {error}")
         return
@@ -124,7 +131,11 @@ class OriginOptions:
         self._check_cluster_verdict(ancestors)
 
     def _check_cluster_verdict(self, ancestors: tuple[Ancestor, ...]) -> None:
-        if ancestors and (self.address or self._is_job_id):
+        if ancestors and self._is_job_id:  # This needs the credentials that the first run had.
+            client = create_client(self.address, self.ca_file)
+            fatal_errors = (InvalidTokenError, UntrustedClusterError)
+            _apply_verdict("the cluster", lambda: client.get_verdict(ancestors), fatal_errors)
+        elif ancestors and self.address:
             _apply_verdict(
                 "the cluster",
                 lambda: create_client(self.address, self.ca_file).get_verdict(ancestors),
