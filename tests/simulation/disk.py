@@ -77,6 +77,8 @@ class Store:
         if fence.job_id in self._ledgers and self._ledgers[fence.job_id].is_foreign(fence):
             self._remove_job(fence.job_id)
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
+        if ledger.is_superseded(fence.latest) and not self.disk.is_failing:
+            self.disk.rows.pop(fence.job_id, None)
         if (record := ledger.decide_fence(fence)) and not self.disk.is_failing:
             ledger.record = self.disk.records[fence.job_id] = record
         return self.attach_manifest(ledger.build_inventory(fence), fence.lineage)

@@ -26,9 +26,9 @@ def train_to_step(world, job_id, step):
     world.queue.run_for(3)
 
 
-def train_twice(world, lost_step, new_step):
-    """The lost history has higher generations, a pin of step 16, and is wrong from step 14."""
-    job_id = start_job(world, min_step=5, wrong_steps=[14])
+def train_twice(world, lost_step, new_step, wrong_step=14):
+    """The lost history has higher generations, a pin of step 16, and is wrong from `wrong_step`."""
+    job_id = start_job(world, min_step=5, wrong_steps=[wrong_step])
     snapshot = descendants.pause_and_snapshot(world, job_id)
     for command in (commands.pause_job, commands.resume_job) * 20:
         world.run_command(command, job_id)
@@ -68,6 +68,21 @@ def test_no_state_of_the_lost_history_is_adopted(world, monkeypatch, lost_step, 
     world.checker.check_history(job_id)
     for stored in world.checker.records[job_id].list_checkpoints():
         assert world.checker.count_copies(job_id, stored.checkpoint.key) >= 2
+
+
+def test_a_pin_before_the_first_differing_step_is_adopted(world):
+    job_id = train_twice(world, 30, 30, wrong_step=24)
+    expected = list_digests(world, job_id)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(20)
+    assert "best" in list_pins(world, job_id)
+    assert set(list_digests(world, job_id)) > set(expected)
+    world.checker.check_history(job_id)
+    record = world.checker.records[job_id]
+    for stored in record.list_checkpoints():
+        assert world.checker.count_copies(job_id, stored.checkpoint.key) >= 2
+    for name in HOLDERS:
+        assert world.agents[name].store.disk.records[job_id].confirmed == record.latest.checkpoint
 
 
 def test_verify_does_not_start_from_a_kept_step_of_a_longer_lost_history(world):

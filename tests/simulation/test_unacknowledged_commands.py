@@ -4,6 +4,7 @@ tests/controller/test_command_versions.py shows that the routes call `record_com
 """
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.queue import accounts, reservations
@@ -53,6 +54,23 @@ def lose_command(world, command):
 def resume_job(world, job_id):
     world.run_command(commands.resume_job, job_id)
     load_job(world, job_id).writer.record_command("settings")
+
+
+def pin_step(world, job_id, name):
+    world.run_command(commands.pin_step, job_id, name, PinRequest(10))
+    load_job(world, job_id).writer.record_command("pins")
+
+
+def unpin_step(world, job_id, name):
+    world.run_command(commands.unpin_step, job_id, name)
+    load_job(world, job_id).writer.record_unpin(name)
+
+
+def update_job(world, job_id, **changes):
+    machine = load_job(world, job_id)
+    specification = replace(machine.specification, job=replace(machine.job, **changes))
+    world.run_command(commands.update_job, job_id, specification)
+    machine.writer.record_update()
 
 
 def restart_absent_node(world):
@@ -105,7 +123,7 @@ def test_a_deletion_applies_after_a_later_cancel(world, job_id):
 
 def test_a_repeated_pin_outranks_an_earlier_unpin(world, job_id):
     lose_command(world, lambda: world.run_command(commands.unpin_step, job_id, "best"))
-    load_job(world, job_id).writer.record_command("pins")
+    pin_step(world, job_id, "best")
     restart_absent_node(world)
     assert "best" in list_pins(world, job_id)
 
@@ -115,6 +133,48 @@ def test_a_repeated_cancel_outranks_an_earlier_resume(world, job_id):
     load_job(world, job_id).writer.record_command("settings", needs_job=False)
     restart_absent_node(world)
     assert world.get_status(job_id).state == "cancelled"
+
+
+def test_an_update_applies_after_a_later_cancel(world, job_id):
+    lose_command(world, lambda: update_job(world, job_id, name="updated"))
+    world.run_command(commands.cancel_job, job_id)
+    load_job(world, job_id).writer.record_command("settings", needs_job=False)
+    restart_absent_node(world)
+    machine = load_job(world, job_id)
+    assert (machine.job.name, machine.record.state) == ("updated", "cancelled")
+
+
+def test_a_repeated_update_outranks_an_earlier_update(world, job_id):
+    expected_name = load_job(world, job_id).job.name
+    lose_command(world, lambda: update_job(world, job_id, name="updated"))
+    update_job(world, job_id)
+    restart_absent_node(world)
+    assert load_job(world, job_id).job.name == expected_name
+
+
+def test_an_adopted_update_skips_no_committed_step(world, job_id):
+    lose_command(world, lambda: update_job(world, job_id, name="updated", skip_steps=(25,)))
+    resume_job(world, job_id)
+    world.wait_for_status(job_id, "finished")
+    restart_absent_node(world)
+    job = load_job(world, job_id).job
+    assert (job.name, job.skip_steps) == ("updated", ())
+
+
+def test_an_unpin_of_an_absent_name_outranks_an_earlier_pin(world, job_id):
+    lose_command(world, lambda: [pin_step(world, job_id, name) for name in ("first", "second")])
+    unpin_step(world, job_id, "first")
+    restart_absent_node(world)
+    assert {"first", "second"}.intersection(list_pins(world, job_id)) == {"second"}
+
+
+def test_a_pin_outranks_the_unpin_in_the_snapshot(world, job_id):
+    unpin_step(world, job_id, "first")
+    world.queue.run_for(3)
+    lose_command(world, lambda: pin_step(world, job_id, "first"))
+    unpin_step(world, job_id, "second")
+    restart_absent_node(world)
+    assert "first" in list_pins(world, job_id)
 
 
 def test_a_removal_outranks_an_earlier_account_and_reservation(world):

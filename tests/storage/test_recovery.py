@@ -18,6 +18,7 @@ from soapstone.spec.errors import InputError
 from soapstone.storage import disk
 from soapstone.storage.errors import DiskError, StoreError
 from soapstone.storage.identity import lock_directory
+from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.segment import read_index
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
@@ -304,3 +305,23 @@ def test_another_history_of_the_same_job_is_no_copy(
     fence = messages.Fence(job_id=JOB_ID, generation=2, job_hash="hash", latest=latest)
     assert bool(served.store.apply_fence(fence).holdings) != is_foreign
     assert len(list(served.directory.glob("jobs/*.foreign-*/*.segment"))) == is_foreign
+
+
+def test_a_superseded_store_keeps_pinned_states_and_no_rows(open_store, states):
+    served, pinned_key, lost_key = open_store("a", 2), StateKey(3, 2), StateKey(5, 2)
+    for key in (pinned_key, lost_key):
+        write_states([served], key, states)
+    retain = replace(build_retain(2, lost_key), pinned=(pinned_key,))
+    served.store.apply_retain(retain)
+    files = ManifestFiles(served.store)
+    files.store_row(retain)
+    request, lost_row = messages.ReadRows(job_id=JOB_ID, generation=3, page=0), retain.confirmed.row
+    assert files.read_rows(request).rows == (lost_row,)
+    row = replace(lost_row, digest="1" * 32, committed_at=lost_row.committed_at + 1)
+    latest = replace(retain.confirmed, key=StateKey(5, 1), row=row)
+    served.store.apply_fence(messages.Fence(job_id=JOB_ID, generation=3, latest=latest))
+    assert files.read_rows(request).rows == ()
+    served.store.apply_retain(replace(retain, generation=3, confirmed=latest))
+    inventory = served.store.read_inventory(JOB_ID)
+    assert inventory.confirmed == latest
+    assert [holding.key for holding in inventory.holdings] == [pinned_key]

@@ -451,8 +451,9 @@ class Retain(JobMessage, frozen=True, kw_only=True):
     """`confirmed` is committed. Store it durably, then delete each state that `is_obsolete`.
 
     A store ignores this message unless `generation` is its own and `confirmed.key` is at least
-    that of its confirmed checkpoint. There is no answer. A generation that `is_recomputing` writes
-    steps up to the confirmed one, and pins each in turn. `protected_steps` is the record's.
+    that of its confirmed checkpoint, or `confirmed` supersedes that. There is no answer.
+    A generation that `is_recomputing` writes steps up to the confirmed one, and pins each in turn.
+    `protected_steps` is the record's.
     """
 
     confirmed: Checkpoint

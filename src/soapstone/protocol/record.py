@@ -155,6 +155,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `request_count` and `request_ids` are the job's `RequestLog`. `retained_at` is the Unix time of
     the last command that needs the job to exist. No earlier deletion is repeated after a restore.
     While it `has_unchecked_pins`, adopted pins have yet to be compared with the history.
+    `updated_at` is the Unix time of the last `update`. `unpinned_names` has the Unix time and the
+    pin name of the last `unpin` commands, oldest first.
     """
 
     job_id: str
@@ -204,6 +206,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     request_count: int = 0
     retained_at: float = 0.0
     has_unchecked_pins: bool = False
+    updated_at: float = 0.0
+    unpinned_names: tuple[tuple[float, str], ...] = ()
 
     @property
     def owner(self) -> str:

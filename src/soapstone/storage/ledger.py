@@ -57,6 +57,11 @@ class Ledger:
         is_confirmed = self.record.confirmed == retain.confirmed
         return is_confirmed and self.accepts_generation(retain.generation)
 
+    def is_superseded(self, latest: Checkpoint | None) -> bool:
+        """Return whether `latest` replaces the confirmed checkpoint, which a restore has lost."""
+        confirmed = self.record.confirmed
+        return latest is not None and confirmed is not None and latest.supersedes(confirmed)
+
     def is_foreign(self, fence: Fence) -> bool:
         """Return whether the stored job is another one than that of `fence`, with the same id.
 
@@ -67,8 +72,6 @@ class Ledger:
             return True
         if latest is None:
             return False
-        if confirmed is not None and latest.supersedes(confirmed):
-            return True
         if any(
             stored.key == latest.key and stored.row.digest != latest.row.digest
             for stored in filter(None, (confirmed, self.record.prepared))
@@ -97,6 +100,7 @@ class Ledger:
         """Return the record to fsync before deleting for `retain`, or None to ignore `retain`."""
         confirmed = self.record.confirmed
         is_stale = confirmed is not None and retain.confirmed.key < confirmed.key
+        is_stale = is_stale and not self.is_superseded(retain.confirmed)
         if is_stale or not self.accepts_generation(retain.generation):
             return None
         prepared = self.record.prepared

@@ -111,6 +111,8 @@ class ChunkStore(Catalog):
                 with self.disk.track_write():
                     self._move_job_aside(fence.job_id, "foreign")
             job = job or self._create_job(fence.job_id)
+            if job.ledger.is_superseded(fence.latest):
+                self._delete_rows(job)
             if job.is_complete and (record := job.ledger.decide_fence(fence)):
                 self._write_record(job, record)
         return self.build_inventory(fence)
@@ -261,6 +263,13 @@ class ChunkStore(Catalog):
             self.jobs[job_id] = reopened
         self.reader.add_job(reopened)
         return reopened
+
+    def _delete_rows(self, job: JobFiles) -> None:
+        """Delete `rows-complete` and the row logs, so that no restore adopts a lost history's."""
+        with self.disk.track_write(), suppress(FileNotFoundError):
+            for path in sorted(job.directory.glob("rows-*"), reverse=True):
+                path.unlink(missing_ok=True)
+            sync_path(job.directory)
 
     def _move_job_aside(self, job_id: str, reason: str) -> None:
         """Rename the directory of `job_id` to a name that is no job id, and forget the job."""

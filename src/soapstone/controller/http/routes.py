@@ -204,7 +204,7 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
             commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
             commands.update_job(machine, specification, sizing)
-        machine.writer.record_command("settings")
+        machine.writer.record_update()
 
     previous_id = machine.record.specification_id
     apply_job_command(active, request, machine, replace_specification)
@@ -340,7 +340,13 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
     name = request.match_info["name"]
-    apply_job_command(active, request, machine, lambda: commands.unpin_step(machine, name))
+
+    def remove_pin() -> None:
+        commands.unpin_step(machine, name)
+        if name not in machine.pin_timers.released_names:
+            machine.writer.record_unpin(name)
+
+    apply_job_command(active, request, machine, remove_pin)
     has_lifetime = name in machine.pin_timers.released_names
     return await confirm_and_report(active, machine, needs_two_hosts=not has_lifetime)
 

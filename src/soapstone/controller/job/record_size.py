@@ -8,6 +8,7 @@ from soapstone.protocol.record import Pin
 
 MAX_REASON_LENGTH = 4000
 MAX_PINNED_LOSS_COUNT = 16
+MAX_UNPINNED_NAME_COUNT = 16
 
 
 def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
@@ -21,6 +22,9 @@ def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
         )
     if "pins" in changes:
         bounded["pins"] = tuple(map(_bound_pin, changes["pins"]))
+    if "unpinned_names" in changes:
+        entries = sorted(set(changes["unpinned_names"]))
+        bounded["unpinned_names"] = tuple(entries[-MAX_UNPINNED_NAME_COUNT:])
     return bounded
 
 

@@ -86,6 +86,17 @@ class RecordWriter:
             self.update(retained_at=max(self.desired.retained_at, unix_time))
         self.add_version(kind)
 
+    def record_update(self) -> None:
+        """Make the specification outrank that of every earlier `update`."""
+        self.update(updated_at=max(self.desired.updated_at, self._environment.get_unix_time()))
+        self.record_command("settings")
+
+    def record_unpin(self, name: str) -> None:
+        """Make an `unpin` outrank every earlier pin `name`, even one that the record lacks."""
+        entry = (self._environment.get_unix_time(), name)
+        self.update(unpinned_names=(*self.desired.unpinned_names, entry))
+        self.record_command("pins", needs_job=False)
+
     def start_versioning(self) -> None:
         """Add the version that is due, now that the record has everything that the stores know."""
         self.is_versioning = True

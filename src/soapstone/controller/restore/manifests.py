@@ -26,7 +26,7 @@ from soapstone.spec.fingerprint import compute_job_fingerprint
 MAX_ADOPTED_ROWS = 16
 """The history rows of adopted pins share one transaction with the deletions of released ones."""
 
-_SPECIFICATION_FIELDS = ("specification_id", "name", "sizing")
+_SPECIFICATION_FIELDS = ("specification_id", "name", "sizing", "updated_at")
 _OPTIONAL_BLOB_FIELDS = ("plan_id", "participation_id")
 _STATE_FIELDS = ("state", "reason", "is_held", "is_input_error", "wrong_step")
 
@@ -57,8 +57,9 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     """Add to the record what it has forgotten of `manifest`, except for the latest step.
 
     If the manifest descends from the record, it replaces the record's settings and lasting pins.
-    Otherwise both have changed: the later settings apply, and no pin of either is released.
-    The earlier `wrong_step` applies in both cases, with its state.
+    Otherwise both have changed: the later settings apply, as does a later `update` of the manifest,
+    and only a later `unpin` of the record releases a pin. The earlier `wrong_step` applies in both
+    cases, with its state.
     """
     record = writer.desired
     stored = manifest.record
@@ -72,9 +73,9 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     if is_later:
         changes["missing_backups"] = stored.missing_backups
         changes["due_version"] = record.due_version and "pins"
-        if manifest.specification is not None:
-            writer.add_blob(manifest.specification)
-            changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}
+    if manifest.specification is not None and (is_later or stored.updated_at > record.updated_at):
+        writer.add_blob(manifest.specification)
+        changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}
     if stored.request_count > record.request_count:
         changes |= {"request_count": stored.request_count, "request_ids": stored.request_ids}
     if stored_version >= own_version:  # A `resume` resets the time, and is a change of settings.
@@ -85,6 +86,7 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         lineage=merge_lineages(record.lineage, stored.lineage),
         settings_version=stored_version if is_later else own_version,
         retained_at=max(record.retained_at, stored.retained_at),
+        unpinned_names=(*record.unpinned_names, *stored.unpinned_names),
         **changes,
     )
     if record.is_recomputing and not writer.desired.is_recomputing:
@@ -178,7 +180,13 @@ def _merge_suspicions(
 def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) -> tuple[Pin, ...]:
     """Return the merged pins in order of step, and append the history rows of the new ones."""
     record = writer.desired
-    pins = {pin.name: _locate_pin(writer, pin) for pin in stored.list_lasting_pins()}
+    last_command_at = max([stored.retained_at, *(time for time, _ in stored.unpinned_names)])
+    unpinned_names = {name for time, name in record.unpinned_names if time > last_command_at}
+    pins = {
+        pin.name: _locate_pin(writer, pin)
+        for pin in stored.list_lasting_pins()
+        if pin.name not in unpinned_names
+    }
     rows = {pin.stored.step: pin.stored.checkpoint.row for pin in pins.values()}
     for step in sorted(step for step in rows if step > record.step)[-MAX_ADOPTED_ROWS:]:
         writer.append_row(rows[step])
