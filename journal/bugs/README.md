@@ -22,6 +22,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A backup to the old URL counted for the new one](backup-url-race.md)
 - [A trailing slash made `backup_url` a new destination](backup-url-trailing-slash.md)
 - [The nesting limit skipped `model.base_config`](base-config-nesting.md)
+- [A `cancel` after a restore dropped an acknowledged `update`](cancel-drops-returning-update.md)
 - [`[^v]` in a glob selected the files that it should exclude](caret-glob-selects-opposite-files.md)
 - [A holder's check of its redo logs counted as a stall](chain-check-counts-as-stall.md)
 - [A user was charged for nodes that nobody else could use](charged-for-unusable-nodes.md)
@@ -60,6 +61,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`doctor` skipped its checks while a job was unconfirmed](doctor-with-unconfirmed-job.md)
 - [After a restore, `drain --wait` released the last copies of a step](drain-after-restore-releases-last-copy.md)
 - [A `drain` during a restore was undone](drain-during-restore-undone.md)
+- [`drain --wait` never ended if the node's partner had a full disk](drain-hangs-beside-full-disk.md)
 - [`drain --wait` released a node with the only copy](drain-releases-last-copy.md)
 - [`drain --wait` relied on a deletion that a failover could undo](drain-relies-on-unconfirmed-deletion.md)
 - [A job wrote to a drained node while it avoided a slow disk](drain-waits-for-avoided-disk.md)
@@ -98,6 +100,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A node renamed another cluster's directory](foreign-directory-changed.md)
 - [A node stayed foreign to its own cluster after another one had refused it](foreign-refusal-outlasts-its-cause.md)
 - [A directory that was upgraded on a full disk kept its old version](full-disk-keeps-old-version.md)
+- [A full disk deleted the only copy in its rack](full-disk-loses-second-rack.md)
 - [Tokenizer blocks that a full disk had refused counted as copies](full-disk-loses-tokenizer-copies.md)
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
 - [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
@@ -127,6 +130,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A killed export left neither the old model nor the new one](killed-export-destroys-earlier.md)
 - [A controller that had been away served restored metadata](lagging-controller-trusts-rollback.md)
 - [A large specification disconnected every node](large-specification-disconnects-nodes.md)
+- [A `pin` that got only status 503 undid a later `unpin` after a restore](late-pin-undoes-unpin.md)
 - [A late repair replaced the plan of running workers](late-repair-replaces-plan.md)
 - [A saved layer list hid overrides](layer-list-hides-override.md)
 - [Five nodes with a memory leak failed a healthy job](leaking-nodes-fail-job.md)
@@ -136,6 +140,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Listings lost jobs during a verification](listing-during-verify.md)
 - [Listings kept an archived job's old copy count](listing-keeps-old-copy-count.md)
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
+- [A longer lost history is adopted although it has diverged (open)](longer-diverged-history-is-adopted.md)
 - [Returning holders replaced steps that had been trained again](lost-history-replaces-trained-steps.md)
 - [`status` and `checkpoints` did not name a lost last step](lost-last-step-not-named.md)
 - [An empty `steps.jsonl` and a further shard blocked `train`](lost-step-log-blocks-resume.md)
@@ -284,6 +289,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`submit --resume-from JOB_ID` refused the documented longer context](submit-refuses-rope-change.md)
 - [A new controller did not wait for hosts that had just joined](successor-forgets-new-hosts.md)
 - ["Jobs at risk" omitted jobs without a copy](summary-omits-lost-jobs.md)
+- [Returning holders discarded a pin whose digest was right](superseded-holder-loses-right-pin.md)
 - [A renamed corpus removed a first-release job's tokenizer from exports](switched-corpus-drops-tokenizer.md)
 - [A running TensorBoard showed the replaced run](tensorboard-shows-replaced-run.md)
 - [A tiny `epsilon` gave weights of 1e8](tiny-epsilon-explodes-weights.md)

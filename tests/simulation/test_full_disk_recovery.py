@@ -123,3 +123,17 @@ def test_a_third_copy_is_deleted_although_two_disks_are_full():
     key = get_latest_key(world, job_id)
     stored = [agent.store.disk.list_valid_chunks(job_id, key) for agent in world.agents.values()]
     assert (sum(map(len, stored)), world.checker.count_copies(job_id, key)) == (2 * CHUNK_COUNT, 2)
+
+
+def test_a_full_disk_counts_as_no_copy_of_a_draining_nodes_chunks():
+    world, job_id, disks = start_limited_job(1, 4, 1, 5 * STATE_BYTES)
+    for disk in disks:
+        disk.capacity_bytes += STATE_BYTES - disk.count_free_bytes()
+    repair = world.coordinator.jobs[job_id].replicas.repair
+    members = world.coordinator.membership.members
+    disks[0].is_full = True
+    world.run_until(lambda: members["node0"].is_disk_full, 60)
+    shard = Shard(((0, 1),), ("node0", "node1", "node2"))
+    assert not repair._lacks_copy(shard)
+    members["node1"].is_drained = True
+    assert repair._lacks_copy(shard)

@@ -1,3 +1,5 @@
+import errno
+import os
 import random
 from collections import Counter
 
@@ -6,6 +8,7 @@ import pytest
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.placement import (
     build_placement,
+    choose_keepers,
     choose_partners,
     get_missing_chunks,
     plan_copies,
@@ -119,3 +122,12 @@ def test_copies_replace_lost_draining_and_failing_holders():
     copies = plan_copies(placement, members, [members[name] for name in ("a2", "c", "d")])
     targets = {shard.holders: target for target, shards in copies.items() for shard in shards}
     assert targets == {("a",): "c", ("a", "a2"): "c", ("b", "d"): "a2", ("b", "f"): "a2"}
+
+
+@pytest.mark.parametrize("full_count", [1, 2, 3])
+def test_a_full_disk_keeps_the_only_copy_in_its_rack(full_count):
+    holders = build_members(3, nodes_per_rack=2)
+    for member in holders[-full_count:]:
+        member.heartbeat = Heartbeat(store_error=os.strerror(errno.ENOSPC))
+    keepers = choose_keepers(holders)
+    assert not keepers or "n2" in keepers

@@ -236,6 +236,9 @@ def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
         key=lambda group: len({node.rack for node in group}),
         default=(),
     )
+    rack_count = count_racks(member.node for member in holders if is_readable_holder(member))
+    if count_racks(keepers) < min(rack_count, COPY_COUNT):
+        return ()  # A full disk has the only copy in another rack.
     return tuple(node.name for node in keepers)
 
 

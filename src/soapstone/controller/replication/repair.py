@@ -201,8 +201,13 @@ class Repair:
         return bool(copies)
 
     def _lacks_copy(self, shard: Shard) -> bool:
-        """A copy on a full disk counts here, since its replacement would fill the next disk."""
-        holders = (self._context.membership.members[name] for name in shard.holders)
+        """A copy on a full disk counts here, since its replacement would fill the next disk.
+
+        A drain does not count it, and would never end without that replacement.
+        """
+        holders = [self._context.membership.members[name] for name in shard.holders]
+        if any(member.is_drained for member in holders):
+            return True
         return count_hosts(m.node for m in holders if is_readable_holder(m)) < COPY_COUNT
 
     def _count_reserved_bytes(self, target: Member) -> int:
