@@ -5,6 +5,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 
 - [The progress of a long rebuild was deleted at once when copies returned](abandoned-progress-expires-early.md)
 - [A job that was submitted after a restore blocked all listings](accepted-steps-not-stored.md)
+- [An acknowledged job's tokenizer has no copy (open)](acknowledged-tokenizer-has-no-copy.md)
 - [A renewal with a further DNS name stopped the cluster](added-dns-name-breaks-renewal.md)
 - [A node with a new address kept advertising the old one](address-change.md)
 - [An older step is shown if every machine that knew the newer one is rolled back (open)](all-witnesses-rolled-back.md)
@@ -29,6 +30,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A failed listing dropped a tokenizer's chat templates](chat-template-listing.md)
 - [The checker accepted failed final reads, and joined separate timeouts](checker-misjudges-availability.md)
 - [The check of two lost hosts never saw a lost step](checker-skips-lost-steps.md)
+- [A `chmod` hides a replaced tokenizer (open)](chmod-hides-replaced-tokenizer.md)
 - [A cloned controller could take over twice](clone-takes-over-twice.md)
 - [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
 - [The compaction of a redo log deleted both copies of a chunk](compaction-deletes-only-snapshot.md)
@@ -40,6 +42,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Containers with their own boot id counted as separate hosts](containers-hide-their-machine.md)
 - [After the loss of a node, copies filled the disks for good](copies-block-recovery.md)
 - [Second copies filled a small disk](copies-overfill-small-disks.md)
+- [Copies reserve no space for another, paused job (open)](copies-reserve-no-space-for-paused-job.md)
 - [A copy without a reserve wrote until the disk was full](copy-fills-disk.md)
 - [One corrupt index kept every earlier step](corrupt-index-blocks-deletion.md)
 - [A corrupt metadata value was taken for an absent one](corrupt-value-read-as-absent.md)
@@ -106,6 +109,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
 - [Heads beyond the kernels' limits crashed at step 1](head-limits-not-checked.md)
 - [A restore lost history rows after the disks had been replaced](history-not-copied.md)
+- [`tokenize` refuses valid text and accepts maintenance pages (open)](html-page-check-misjudges-responses.md)
 - [An HTTP glob without `*` was not expanded](http-glob-needs-asterisk.md)
 - [An HTTP glob omitted a directory whose listing links elsewhere](http-glob-omits-linked-directory.md)
 - [The HTTP glob `part??` selected the file `part`](http-question-mark-selects-prefix.md)
@@ -200,6 +204,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`rebuild` without a usable source left a finished job paused](rebuild-without-a-source.md)
 - [A restore after `rebuild` duplicated a history row](rebuilt-step-duplicates-row.md)
 - [A recomputation lost all its progress when two nodes restarted](recomputation-progress-discarded.md)
+- [A local run's recorded origin is misclassified (open)](recorded-origin-is-misclassified.md)
 - [Nodes followed redirects out of the data roots](redirect-leaves-data-root.md)
 - [A long redo log left no room for the recovery](redo-log-blocks-recovery.md)
 - [Exporting the same weights again blocked a job that had them as `init_from`](reexport-blocks-child-resume.md)
@@ -211,7 +216,9 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A delayed attempt of a refused update or submission applied later](refused-request-applies-later.md)
 - [With an idle node's disk full, a failed `user token` took effect](refused-token-is-replaced.md)
 - [A node's registry could count as durable before it was](registry-copy-not-synced-at-start.md)
+- [A change of packing hides a moved file, or reports an unmoved one (open)](repacking-misjudges-moved-files.md)
 - [A job paused after a loss although a plan fitted the survivors](repair-misses-fitting-plan.md)
+- [A repeated export changes a resumed child's RoPE (open)](repeated-export-changes-resumed-rope.md)
 - [A repeated `submit --wait --output` kept another job's tokenizer](repeated-output-keeps-old-tokenizer.md)
 - [A repeated `submit --resume-from` was refused after the upgrade](repeated-resume-refused-after-upgrade.md)
 - [A repeated submission was refused after the upgrade](repeated-submission-refused-after-upgrade.md)
@@ -249,6 +256,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A resume trained samples twice in one epoch](resume-repeats-samples.md)
 - [A resumed job could not be rebuilt once its parent had trained on](resumed-job-cannot-be-rebuilt.md)
 - [Steps that returned after a restore escaped a quarantine](returned-steps-escape-quarantine.md)
+- [A returning holder's correct pin is lost (open)](returning-holder-loses-correct-pin.md)
 - [Other spellings of a key did not follow an override](rope-alias-override-refused.md)
 - [A killed backup left a multipart upload in S3](s3-backup-leaves-uploads.md)
 - [`web//*.bin` in a bucket selected `web/*.bin`](s3-double-slash-pattern.md)
@@ -311,10 +319,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [One user's credential could hold any number of a store's threads](unlimited-user-connections.md)
 - [One unreadable job stopped a node, and an unreadable record reset its generation](unreadable-job-directory.md)
 - [Replacing every disk lost the manifest of an archived job that never ran](unstarted-job-lost-with-replaced-disks.md)
+- [After a restore, an `update` outranks a returning `pause` or `cancel` (open)](update-outranks-returning-pause.md)
 - [`update` paused a `--plan` job that had lost a node](update-pauses-given-plan.md)
 - [An upgrade with two retired hosts blocked every job that had never run](upgrade-blocks-unstarted-jobs.md)
 - [After the upgrade, a repeated export blocked the job that starts from it](upgrade-reexport-blocks-child.md)
 - [After the upgrade, a repeated export blocked a child by its RoPE keys](upgrade-reexport-changes-rope-keys.md)
+- [An unedited output of the second release is refused (open)](upgrade-refuses-repeated-output.md)
 - [The guide's upgrade restarted a cancelled job](upgrade-resumes-cancelled-job.md)
 - [A node left its controller while it uploaded a large specification](upload-silences-controller.md)
 - [Every user could read the credentials in every job's URLs](url-credentials-readable.md)
