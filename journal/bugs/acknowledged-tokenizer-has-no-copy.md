@@ -6,4 +6,4 @@
 - **Cause:** By reading: `confirm_blocks` in `controller/active.py` passes without a copy if no write has failed. The submission
   route then checks the hosts, but not the job's blocks.
 - **Fix:** No fix has been tried.
-- **Test:** None.
+- **Test:** In `tests/known_issues/test_tokenizer_copies.py`, expected to fail.

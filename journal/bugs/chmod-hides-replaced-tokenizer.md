@@ -6,4 +6,4 @@
 - **Cause:** `_was_renamed` in `models/unrecorded_tokenizer.py` is true after any change of the inode, so `_shows_renamed_parent`
   discards its evidence (3890feb).
 - **Fix:** No fix has been tried.
-- **Test:** None.
+- **Test:** In `tests/known_issues/test_older_exports.py`, expected to fail.

@@ -7,4 +7,4 @@
 - **Cause:** `_is_unexpected_page` in `data/text_formats.py` allows only the requested name and its stem, takes any leading `<`
   for HTML, and ignores other media types and redirects to names without an HTML suffix.
 - **Fix:** No fix has been tried.
-- **Test:** None.
+- **Test:** In `tests/known_issues/test_tokenize.py`, expected to fail.

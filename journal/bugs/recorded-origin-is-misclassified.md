@@ -6,4 +6,4 @@
 - **Cause:** `_is_job_id` in `cli/origin.py` examines only the command's reference, not the recorded one, and accepts any absent
   name with the prefix of a job id.
 - **Fix:** No fix has been tried.
-- **Test:** None.
+- **Test:** In `tests/known_issues/test_resumes.py`, expected to fail.

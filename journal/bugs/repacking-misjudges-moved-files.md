@@ -6,4 +6,4 @@
 - **Cause:** `find_repeated_files` in `jobs/repeated_files.py` skips the abandoned files of `restarted_names`, although their
   destination starts no epoch. It also calls `match_files` across two layouts, so a source's own files count as added.
 - **Fix:** No fix has been tried.
-- **Test:** None.
+- **Test:** In `tests/known_issues/test_resumes.py`, expected to fail.

@@ -5,4 +5,4 @@
   `max_position_embeddings`. After the parent is exported again, the child's resume has another digest and prints no warning.
 - **Cause:** `_ignore_export_changes` in `jobs/model_sources.py` takes the key that the export added for an edit.
 - **Fix:** No fix has been tried.
-- **Test:** None.
+- **Test:** In `tests/known_issues/test_resumes.py`, expected to fail.

@@ -5,4 +5,4 @@
   same directory exits 2.
 - **Cause:** `_is_same_export` in `outputs/export.py` also compares `soapstone_files.json`, which that release did not write.
 - **Fix:** No fix has been tried.
-- **Test:** None.
+- **Test:** In `tests/known_issues/test_older_exports.py`, expected to fail.
