@@ -231,3 +231,53 @@ def test_a_move_to_an_unused_source_with_a_new_packing_needs_a_new_epoch(corpus)
         corpus.resolve_job({"y": "ab"}, *settings, origin=origin)
     job = corpus.resolve_job({"y": "ab"}, *settings, origin=origin, starts_new_epoch=True)
     assert {epoch for epoch, _ in read_targets(job, 10)} == {1}
+
+
+def resolve_sources(corpus, *tables, **options):
+    overrides = ["data.eos_token_id=3", "steps=99", "data.paths=[]"]
+    overrides.append(f"data.sources=[{', '.join(tables)}]")
+    return resolve_job(corpus.job_path, overrides, **options)
+
+
+def test_a_file_that_leaves_a_repacked_source_needs_a_new_epoch(corpus):
+    parent = resolve_sources(corpus, '{name = "x", paths = ["a.bin", "b.bin"]}')
+    repacked = '{name = "x", paths = ["b.bin"], packing = "document"}'
+    with pytest.raises(InputError, match="--new-epoch"):
+        resolve_sources(corpus, repacked, '{name = "y", paths = ["a.bin"]}', origin=(parent, 5))
+
+
+def test_an_unused_source_with_a_shared_file_may_change_its_packing(corpus):
+    unused = '{name = "y", paths = ["b.bin"], weight = 0}'
+    parent = resolve_sources(corpus, '{name = "x", paths = ["a.bin", "b.bin"]}', unused)
+    repacked = '{name = "y", paths = ["b.bin"], packing = "document"}'
+    assert resolve_sources(corpus, repacked, origin=(parent, 5)).start_step == 5
+
+
+@pytest.mark.parametrize("change", ["data.packing=document", "data.sequence_length=16"])
+def test_sources_that_are_split_with_a_new_layout_all_start_a_new_epoch(corpus, change):
+    origin = corpus.resolve_job({"x": "ab"}), 5
+    job = corpus.resolve_job({"x": "a", "y": "b"}, "data.eos_token_id=3", change, origin=origin)
+    assert job.mixture.named_epochs == {"x": 1, "y": 1}
+
+
+def test_a_removed_source_with_a_shared_file_continues_when_it_is_added_again(corpus):
+    first = corpus.resolve_job({"x": "ab", "y": "b"})
+    second = corpus.resolve_job({"z": "c"}, origin=(first, 4))
+    job = corpus.resolve_job({"x": "ab"}, origin=(second, 8))
+    assert job.mixture.sources[0].order.position == 4 * first.global_batch_size // 2
+
+
+def test_a_file_that_the_epoch_has_always_dropped_may_join_another_source(corpus):
+    first = corpus.resolve_job({"x": "abc"})
+    second = corpus.resolve_job({"x": "ab"}, origin=(first, 5))
+    third = corpus.resolve_job({"x": "a"}, origin=(second, 100))
+    job = corpus.resolve_job({"x": "a", "y": "c"}, origin=(third, 105))
+    assert job.mixture.named_epochs == {"x": 1}
+
+
+def test_a_merge_with_an_unused_source_continues_a_shared_file(corpus):
+    unused = '{name = "y", paths = ["b.bin"], weight = 0}'
+    parent = resolve_sources(corpus, unused, '{name = "x", paths = ["a.bin", "b.bin"]}')
+    job = corpus.resolve_job({"": "ab"}, "epochs=1", origin=(parent, 5))
+    targets = read_targets(parent, 5) + read_targets(job, job.last_step)
+    assert len(set(targets)) == len(targets) == 3999 // 8 * 8

@@ -10,38 +10,11 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Ancestor, InitialState
-from tests.jobs.test_repeated_samples import Corpus
 from tests.simulation.training import build_job
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-
-
-def resolve_sources(corpus, *tables, **options):
-    overrides = ["data.eos_token_id=3", "steps=99", "data.paths=[]"]
-    overrides.append(f"data.sources=[{', '.join(tables)}]")
-    return resolve_job(corpus.job_path, overrides, **options)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a repacked source's files are not checked"
-)
-def test_a_file_that_leaves_a_repacked_source_needs_a_new_epoch(tmp_path):
-    corpus = Corpus(tmp_path)
-    parent = resolve_sources(corpus, '{name = "x", paths = ["a.bin", "b.bin"]}')
-    repacked = '{name = "x", paths = ["b.bin"], packing = "document"}'
-    with pytest.raises(InputError, match="--new-epoch"):
-        resolve_sources(corpus, repacked, '{name = "y", paths = ["a.bin"]}', origin=(parent, 5))
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the source's own file counts as added")
-def test_an_unused_source_with_a_shared_file_may_change_its_packing(tmp_path):
-    corpus = Corpus(tmp_path)
-    unused = '{name = "y", paths = ["b.bin"], weight = 0}'
-    parent = resolve_sources(corpus, '{name = "x", paths = ["a.bin", "b.bin"]}', unused)
-    repacked = '{name = "y", paths = ["b.bin"], packing = "document"}'
-    assert resolve_sources(corpus, repacked, origin=(parent, 5)).start_step == 5
 
 
 def build_resumed_job(parent_id):

@@ -1,5 +1,6 @@
 """The sources of a job's samples: their files, the lengths of their epochs and their weights."""
 
+from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from fractions import Fraction
 from itertools import accumulate, groupby, pairwise
@@ -17,6 +18,7 @@ from soapstone.spec.job import (
     EpochOrder,
     Job,
     Mixture,
+    Packing,
     SampleRanges,
     SampleSource,
     TokenFile,
@@ -69,24 +71,28 @@ def get_layouts(data: Dataset) -> dict[str, Dataset]:
     return {part.name: data.apply_layout(part) for part in data.list_parts()}
 
 
+def list_sample_ranges(
+    files: Sequence[TokenFile], packing: Packing, length: int
+) -> list[tuple[int, int]]:
+    """Return the (start, stop) of the samples of `length` inputs that touch each of `files`."""
+    if packing == "document":
+        counts = (sum(segment.sample_count for segment in file.segments) for file in files)
+        return list(pairwise(accumulate(counts, initial=0)))
+    offsets = list(accumulate((file.token_count for file in files), initial=0))
+    sample_count = max(offsets[-1] - 1, 0) // length
+    # Sample i has the tokens from i * length to (i + 1) * length, inclusive.
+    return [
+        (max(start - 1, 0) // length, min((stop - 1) // length + 1, sample_count))
+        for start, stop in pairwise(offsets)
+    ]
+
+
 def build_source(
     data: Dataset, files: Sequence[int | TokenFile], order: EpochOrder
 ) -> SampleSource:
     """Return the source of `files`, which are indices into `data.files` or removed files."""
-    token_files = list_token_files(data, files)
-    if data.packing == "document":
-        counts = (sum(segment.sample_count for segment in file.segments) for file in token_files)
-        ranges = list(pairwise(accumulate(counts, initial=0)))
-        sample_count = ranges[-1][1]
-    else:
-        length = data.sequence_length
-        offsets = list(accumulate((file.token_count for file in token_files), initial=0))
-        sample_count = max(offsets[-1] - 1, 0) // length
-        # Sample i has the tokens from i * length to (i + 1) * length, inclusive.
-        ranges = [
-            (max(start - 1, 0) // length, min((stop - 1) // length + 1, sample_count))
-            for start, stop in pairwise(offsets)
-        ]
+    ranges = list_sample_ranges(list_token_files(data, files), data.packing, data.sequence_length)
+    sample_count = ranges[-1][1] if ranges else 0
     removed: list[int] = []
     for file, (start, stop) in zip(files, ranges, strict=True):
         if isinstance(file, TokenFile) and file.token_count and start < stop:
@@ -111,6 +117,19 @@ def get_source_dataset(data: Dataset, source: SampleSource) -> Dataset:
 def count_range_samples(ranges: SampleRanges) -> int:
     """Return the number of indices in `ranges`."""
     return sum(ranges[1::2]) - sum(ranges[::2])
+
+
+def is_subset(inner: SampleRanges, outer: SampleRanges) -> bool:
+    """Return whether `outer` has every index of `inner`."""
+    return all(
+        (index := bisect_right(outer, start)) % 2 and stop <= outer[index]
+        for start, stop in zip(inner[::2], inner[1::2], strict=True)
+    )
+
+
+def has_started(group: Mixture) -> bool:
+    """Return whether the current epoch of `group` has consumed a position."""
+    return any(source.order.position for source in group.sources)
 
 
 def count_kept_samples(source: SampleSource) -> int:

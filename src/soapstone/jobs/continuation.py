@@ -1,7 +1,5 @@
 """The sample order of a job that continues another, possibly with another seed or other files."""
 
-from bisect import bisect_right
-from collections import defaultdict
 from collections.abc import Sequence
 from itertools import islice
 
@@ -17,6 +15,8 @@ from soapstone.data.sources import (
     get_epoch_stop,
     get_layouts,
     get_mixture,
+    has_started,
+    is_subset,
     join_groups,
     list_token_files,
     split_groups,
@@ -26,7 +26,7 @@ from soapstone.jobs.file_identity import match_files
 from soapstone.jobs.length import TokenCounter
 from soapstone.jobs.phases import apply_phases
 from soapstone.jobs.renaming import rename_groups
-from soapstone.jobs.repeated_files import RepeatedFile, find_repeated_files
+from soapstone.jobs.repeated_files import find_first_epochs
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import (
     Dataset,
@@ -35,7 +35,6 @@ from soapstone.spec.job import (
     EpochOrder,
     Job,
     Mixture,
-    SampleRanges,
     SampleSource,
     Shuffle,
     TokenFile,
@@ -66,19 +65,11 @@ def continue_order(
         for name, group in groups.items()
         if layout_changes.get(name) or _has_new_layout(job, origin, group, parts.get(name))
     }
-    new_epoch_names = {name for name in new_layout_names if _has_started(groups[name])}
-    repeated_files = find_repeated_files(
-        groups, origin.data, job.data, new_epoch_names, may_scan=not starts_new_epoch
+    first_epochs = find_first_epochs(
+        groups, origin.data, job.data, new_layout_names, starts_new_epoch
     )
-    if repeated_files and not starts_new_epoch:
-        raise _build_repetition_error(repeated_files)
-    first_epochs: dict[str, int] = defaultdict(int)
-    for file in repeated_files:
-        first_epochs[file.new_name] = max(
-            first_epochs[file.new_name], groups[file.old_name].epoch + 1
-        )
     for name, group in groups.items():
-        is_restarted = name in new_layout_names or (starts_new_epoch and _has_started(group))
+        is_restarted = name in new_layout_names or (starts_new_epoch and has_started(group))
         if name not in parts:
             groups[name] = (
                 _clear_group(job, group) if is_restarted else _remove_group(job, origin, group)
@@ -118,16 +109,7 @@ def continue_order(
 
 def starts_within_epoch(job: Job) -> bool:
     """Return whether `job` continues an epoch that the job before it had begun."""
-    return _has_started(advance_mixture(job, job.start_position))
-
-
-def _build_repetition_error(files: Sequence[RepeatedFile]) -> InputError:
-    others = f", and {len(files) - 1} more file(s) have such changes" if files[1:] else ""
-    return InputError(
-        f"--resume-from: {files[0].describe()}{others}, so samples that this epoch has trained "
-        "would be trained again in it. Keep the earlier files in their sources and put further "
-        "data into further files, or pass --new-epoch to start a new epoch on the present files"
-    )
+    return has_started(advance_mixture(job, job.start_position))
 
 
 def _list_group_files(origin: Job, group: Mixture) -> list[TokenFile]:
@@ -150,10 +132,6 @@ def _has_new_layout(job: Job, origin: Job, group: Mixture, part: DatasetPart | N
     # The sources of a merged group may differ in their packing.
     source_files = (list_token_files(origin.data, s.files) for s in group.sources if s.sample_count)
     return any(not any(file.segments for file in files) for files in source_files)
-
-
-def _has_started(group: Mixture) -> bool:
-    return any(source.order.position for source in group.sources)
 
 
 def _restart_group(job: Job, group: Mixture, part: DatasetPart, order_epoch: int) -> Mixture:
@@ -240,7 +218,7 @@ def _advance_order(source: SampleSource, count: int, seed: int) -> EpochOrder:
 
 def _end_epoch(mixture: Mixture) -> Mixture:
     """Return `mixture` in the next epoch, unless it is at the start of one."""
-    if _has_started(mixture):
+    if has_started(mixture):
         if get_epoch_stop(mixture, mixture.epoch):
             is_consecutive = mixture.interrupted_epoch == mixture.epoch - 1
             count = mixture.earlier_interrupted_count + 1 if is_consecutive else 0
@@ -289,20 +267,13 @@ def _append_restored_samples(source: SampleSource, seed: int) -> SampleSource:
     """Let the epoch visit again the positions at which it dropped samples that are back."""
     order = source.order
     restored = [
-        item for item in order.dropped if not _is_subset(item.samples, source.removed_samples)
+        item for item in order.dropped if not is_subset(item.samples, source.removed_samples)
     ]
     if not restored:
         return source
     dropped = tuple(item for item in order.dropped if item not in restored)
     order = replace(order, edits=(*order.edits, *restored), dropped=dropped)
     return _apply_seed(replace(source, order=order), seed)
-
-
-def _is_subset(inner: SampleRanges, outer: SampleRanges) -> bool:
-    return all(
-        (index := bisect_right(outer, start)) % 2 and stop <= outer[index]
-        for start, stop in zip(inner[::2], inner[1::2], strict=True)
-    )
 
 
 def _apply_seed(source: SampleSource, seed: int) -> SampleSource:

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from soapstone.data.sources import list_token_files
+from soapstone.data.sources import has_started, list_token_files
 from soapstone.jobs.file_identity import match_files
 from soapstone.spec.job import Dataset, Mixture, SampleSource, TokenFile
 
@@ -43,7 +43,7 @@ def rename_groups(groups: dict[str, Mixture], old: Dataset, new: Dataset) -> dic
         targets = new_names_by_group[name]
         is_renamed = name not in new_names and len(targets) == 1 and targets.isdisjoint(groups)
         renamed[targets.pop() if is_renamed else name].append(group)
-    return {name: groups.get(name) or _merge_groups(items) for name, items in renamed.items()}
+    return {name: groups.get(name) or _merge_groups(old, items) for name, items in renamed.items()}
 
 
 def _list_files(data: Dataset, group: Mixture) -> list[TokenFile]:
@@ -56,8 +56,15 @@ def _list_present_files(group: Mixture) -> list[int]:
     return [file for source in group.sources for file in source.files if isinstance(file, int)]
 
 
-def _merge_groups(groups: list[Mixture]) -> Mixture:
+def _list_urls(data: Dataset, group: Mixture) -> set[str]:
+    return {f.file.url for source in group.sources for f in list_token_files(data, source.files)}
+
+
+def _merge_groups(data: Dataset, groups: list[Mixture]) -> Mixture:
     """Return one group whose epoch has what remains of the epochs of `groups`."""
+    urls = [url for group in groups for url in _list_urls(data, group)]
+    if len(set(urls)) < len(urls):  # A shared file continues in the first source that has it.
+        groups = sorted(groups, key=has_started, reverse=True)
     sources: list[SampleSource] = []
     for group in groups:
         offset = sum(source.sample_count for source in sources)
