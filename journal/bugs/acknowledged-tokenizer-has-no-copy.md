@@ -1,9 +1,14 @@
-# An acknowledged job's tokenizer has no copy (open)
+# An acknowledged job's tokenizer had no copy
 
-- **Found by:** an independent model tester, storage.
-- **Symptom:** A job is submitted while the nodes are disconnected, and acknowledged when they return. If the controller dies
-  within about 1 to 5 s and a snapshot is restored, the job finishes, but its export warns and has no tokenizer.
-- **Cause:** By reading: `confirm_blocks` in `controller/active.py` passes without a copy if no write has failed. The submission
-  route then checks the hosts, but not the job's blocks.
-- **Fix:** No fix has been tried.
-- **Test:** In `tests/known_issues/test_tokenizer_copies.py`, expected to fail.
+**Found by.** An independent model tester, storage (`storage7/acknowledged_tokenizer_has_no_copy`).
+
+**Symptom.** A job was submitted while the nodes reconnected. After a restore of the metadata a few seconds later, its exports had no tokenizer.
+
+**Cause.** Only the upload waited for copies, and only a failed write refused it. Drained and quarantined hosts counted for the submission, but got no block.
+
+**Fix.** The submission itself sends the missing copies and needs two hosts' answers, as does an `update` that names new blocks. Drained and quarantined hosts
+supply the first two copies if no others can, as for manifests.
+
+**Cost and limits.** Such a submission waits for its copies. Blocks that the metadata lacks, which a resumed job may name, are not awaited.
+
+**Test.** `tests/controller/test_tokenizer_copies.py`.

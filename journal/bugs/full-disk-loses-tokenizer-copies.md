@@ -9,6 +9,6 @@
 **Fix.** Stores answer with `BlockStored`. After a failure another host gets the block, and that node is tried again after 5 s. The requests that upload or look up
 a submission's blocks wait for the answers, and get status 503 while failures leave fewer than two copies.
 
-**Cost and limits.** Each uploaded block waits for two fsyncs. Blocks that are uploaded while no second host is connected are copied a few seconds after it joins.
+**Cost and limits.** Each uploaded block waits for two fsyncs. Blocks that are uploaded while no second host is connected needed [a further fix](acknowledged-tokenizer-has-no-copy.md).
 
 **Test.** `test_a_job_is_acknowledged_only_with_two_copies_of_its_tokenizer` in `tests/faults/test_full_idle_disks.py`.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller import commands
+from soapstone.controller.node_identity import REGISTRY_SIGNATURE_BYTES
 from soapstone.controller.queue import accounts
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.registry_mirror import RegistryMirror
@@ -114,3 +115,16 @@ def test_a_copy_with_an_invalid_signature_is_ignored(backup, original):
     restored = MirroredCluster(backup, start_seconds=2)
     restored.join_node(original.copy.replace(b"bob", b"rob"))
     assert restored.coordinator.queue.registry.accounts == backup.accounts
+
+
+def test_a_command_is_not_acknowledged_while_an_adoption_delays_its_copies(original):
+    world = World(seed=1, node_count=3, stores_registry=True)
+    world.queue.run_for(5)
+    mirror, coordinator = world.controllers[-1].mirror, world.coordinator
+    accounts.add_account(coordinator, "new", Account(hash_token("new")))
+    written = coordinator.queue.registry
+    copy = mirror._append_signature(original.copy[:-REGISTRY_SIGNATURE_BYTES])
+    mirror.handle_join(replace(coordinator.membership.members["node0"].join, registry=copy))
+    mirror.publish_registry(written)
+    assert not mirror.is_stored(written.sequence, needs_two_hosts=True)
+    world.run_until(lambda: mirror.is_stored(written.sequence, needs_two_hosts=True))

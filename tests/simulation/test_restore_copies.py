@@ -20,7 +20,7 @@ from tests.simulation.test_restore_order import cancel_job, restore_with_join_or
 from tests.simulation.test_restore_wait import drop_messages, fail_over
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.simulation.world import World, build_node
 
 
 @pytest.fixture
@@ -274,3 +274,22 @@ def test_a_submission_waits_for_absent_hosts(world, absent_count):
     assert not command.is_durable(needs_two_hosts=True)
     restart_nodes(world, ["node0", "node1"])
     world.run_until(lambda: command.is_durable(needs_two_hosts=True))
+
+
+def test_a_drain_during_the_wait_for_nodes_survives_another_restore():
+    world = World(seed=1, node_count=5, stores_registry=True)
+    world.queue.run_for(5)
+    backup = dict(world.store.entries)
+    kill_nodes(world, ["node3", "node4"])
+    restore_metadata(world, backup, is_detected=True)
+    world.restart_node("node2", is_wiped=True)
+    world.add_node(build_node("new"))
+    world.queue.run_for(10)
+    set_drained(world.coordinator, ["node0"], True)
+    sequence = world.coordinator.queue.registry.sequence
+    world.run_until(lambda: world.controllers[-1].mirror.is_stored(sequence))
+    assert world.coordinator.restoration.is_awaiting_nodes
+    restore_metadata(world, backup, is_detected=True)
+    world.queue.run_for(10)
+    assert world.coordinator.queue.registry.drained_nodes == ("node0",)
+    assert world.coordinator.restoration.reports.find_empty_nodes() == {"node2"}

@@ -253,18 +253,32 @@ class ActiveController:
             if job_id not in jobs:
                 evidence.accepted_steps.pop(job_id, None)
 
+    async def copy_blocks(self, block_ids: Iterable[str]) -> None:
+        """Return once two hosts have stored `block_ids`, or all possible writes have ended."""
+        for block_id in () if self.options.is_embedded else block_ids:
+            await self.block_mirror.send_missing_copies(block_id)
+            await self.wait_until(partial(self.block_mirror.is_settled, block_id))
+
     async def confirm_blocks(self, block_ids: Iterable[str]) -> None:
-        """Wait for the nodes' writes of `block_ids`, and refuse a job if too many have failed."""
+        """Refuse a command that begins to use `block_ids`, unless two hosts have stored them.
+
+        A resumed job may name blocks that are lost, and those are not awaited.
+        """
         mirror, membership = self.block_mirror, self.coordinator.membership
-        if self.options.is_embedded or not expects_two_hosts(membership):
+        due_ids = {block_id for block_id in block_ids if not mirror.has_two_copies(block_id)}
+        if self.options.is_embedded or not due_ids:
             return
-        for block_id in block_ids:
-            await mirror.send_missing_copies(block_id)
-            await self.wait_until(partial(mirror.is_settled, block_id))
-            if names := mirror.list_blocking_nodes(block_id):
+        lost_ids = await asyncio.to_thread(self.attachments.list_missing_blocks, list(due_ids))
+        for block_id in sorted(due_ids.difference(lost_ids)):
+            await self.copy_blocks([block_id])
+            lacks_copy = expects_two_hosts(membership) and not mirror.has_two_copies(block_id)
+            if lacks_copy and await mirror.read_block(block_id):
+                names = mirror.list_blocking_nodes(block_id)
+                suffix = f"; the writes of {abbreviate_list(names)} have failed" if names else ""
                 raise MetadataUnavailableError(
                     "nothing was changed, because two hosts must store the job's tokenizer files, "
-                    f"and the writes of {abbreviate_list(names)} have failed"
+                    f"unless `drain` has given up the others{suffix}"
+                    + membership.describe_unavailable()
                 )
 
     async def confirm_registry_command(self, needs_two_hosts: bool = True) -> None:

@@ -43,6 +43,7 @@ from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.request_order import REQUEST_ID_HEADER
 from soapstone.protocol.storage_notes import describe_doubt
+from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Plan
 
@@ -146,6 +147,8 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
             if job_id not in active.coordinator.jobs:  # Otherwise another attempt has applied.
                 record_refusal(active, request, job_id, error)
                 raise
+    if job_id not in active.coordinator.jobs:
+        await active.confirm_blocks(list_block_ids(submission.specification.job))
     try:
         async with active.accept_new_job(job_id, submission.specification.job.start_step):
             authenticate_user(active, request)  # The token may have been revoked meanwhile.
@@ -192,6 +195,9 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
             )
         except (InputError, web.HTTPException) as error:
             refusal = error  # Raised as the command's, so that it enters the request log.
+        else:
+            block_ids = set(list_block_ids(specification.job))
+            await active.confirm_blocks(block_ids.difference(list_block_ids(machine.job)))
         machine = await find_served_job(active, request)
 
     def replace_specification() -> None:

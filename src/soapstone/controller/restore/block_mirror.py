@@ -52,7 +52,7 @@ class BlockMirror:
 
     async def send_missing_copies(self, block_id: str) -> None:
         """Send the block to further hosts now, if fewer than two have stored it."""
-        is_due = not self._has_two_copies(block_id) and self._select_targets(block_id)
+        is_due = not self.has_two_copies(block_id) and self._select_targets(block_id)
         if is_due and (compressed := await self.read_block(block_id)):
             self._send_block(block_id, compressed)
 
@@ -81,23 +81,25 @@ class BlockMirror:
             now = coordinator.environment.get_time()
             self._retry_times[name] = now + coordinator.timeouts.silence_seconds
 
+    def has_two_copies(self, block_id: str) -> bool:
+        """Return whether members on two hosts have completed their writes of the block."""
+        holders = (m for m in self._list_holders(block_id) if not self._is_writing(m, block_id))
+        return count_hosts(member.node for member in holders) >= COPY_COUNT
+
     def is_settled(self, block_id: str) -> bool:
         """Return whether two hosts have stored the block, or no working store is writing it."""
         has_working_store = self._coordinator.membership.has_working_store
-        return self._has_two_copies(block_id) or not any(
+        return self.has_two_copies(block_id) or not any(
             self._is_writing(member, block_id) and has_working_store(member.node.name)
             for member in self._list_holders(block_id)
         )
 
     def list_blocking_nodes(self, block_id: str) -> list[str]:
-        """Return the nodes that lack the block after a failed write, unless two hosts have it."""
-        if self._has_two_copies(block_id):
-            return []
+        """Return the nodes that lack the block after a failed write."""
         return [
             member.node.name
             for member in self._coordinator.membership.list_writable()
-            if member.is_reliable_holder and block_id not in member.block_ids
-            if member.node.name in self._retry_times
+            if block_id not in member.block_ids and member.node.name in self._retry_times
         ]
 
     async def synchronize_forever(self) -> None:
@@ -143,10 +145,6 @@ class BlockMirror:
         """A write of an earlier session of the node has another `Member`."""
         return self._pending_writes.get(block_id, {}).get(member.node.name) is member
 
-    def _has_two_copies(self, block_id: str) -> bool:
-        holders = (m for m in self._list_holders(block_id) if not self._is_writing(m, block_id))
-        return count_hosts(member.node for member in holders) >= COPY_COUNT
-
     def _list_failed_nodes(self) -> list[str]:
         now = self._coordinator.environment.get_time()
         return sorted(name for name, retry_at in self._retry_times.items() if now < retry_at)
@@ -156,16 +154,26 @@ class BlockMirror:
         return [member for member in members if block_id in member.block_ids]
 
     def _select_targets(self, block_id: str) -> list[Member]:
-        """Return a member of each further host that should store the block."""
-        hosts = {item.node.host for item in self._list_holders(block_id) if item.is_reliable_holder}
-        if len(hosts) >= BLOCK_COPY_COUNT:
+        """Return a member of each further host. Drained ones only supply the first two copies."""
+        holders = self._list_holders(block_id)
+        reliable = [member for member in holders if member.is_reliable_holder]
+        targets = self._select_members(block_id, reliable, BLOCK_COPY_COUNT, is_draining=False)
+        holders += targets
+        return targets + self._select_members(block_id, holders, COPY_COUNT, is_draining=True)
+
+    def _select_members(
+        self, block_id: str, holders: list[Member], host_count: int, is_draining: bool
+    ) -> list[Member]:
+        """Return members with that `is_draining` which extend `holders` to `host_count` hosts."""
+        hosts = {member.node.host for member in holders}
+        if len(hosts) >= host_count:
             return []
         failed_names = self._list_failed_nodes()
         candidates = {
             member.node.host: member
             for member in self._coordinator.membership.list_writable()
-            if member.is_reliable_holder and member.node.host not in hosts
+            if member.is_draining == is_draining and member.node.host not in hosts
             if member.node.name not in failed_names
         }
         order = sorted(candidates, key=lambda host: zlib.crc32((host + block_id).encode()))
-        return [candidates[host] for host in order[: BLOCK_COPY_COUNT - len(hosts)]]
+        return [candidates[host] for host in order[: host_count - len(hosts)]]

@@ -40,6 +40,7 @@ class RegistryMirror:
         self._settings = _remove_usage(RegistryCopy(self._durable_registry, self._node_hosts))
         self._signed_sequence = self._durable_registry.sequence
         self._outdated_names: set[str] = set()
+        self._intact_names: set[str] = set()  # The nodes that have a copy with a valid signature.
         self._copies = StoredCopies(
             coordinator.environment, coordinator.membership, coordinator.timeouts
         )
@@ -47,16 +48,19 @@ class RegistryMirror:
     def is_stored(self, sequence: int, needs_two_hosts: bool = False) -> bool:
         """Return whether the changes up to `sequence` would survive a restore of the metadata.
 
-        While nodes are awaited only `drain` works, and the next restore would void it anyway.
-        A command that `needs_two_hosts` may have begun before the wait.
+        While nodes are awaited, only members with a valid copy can store a new one.
         """
-        if self._durable_registry.sequence < sequence:
+        durable_sequence = self._durable_registry.sequence
+        is_unsigned = self._signed_sequence < sequence and durable_sequence < self._adopted_sequence
+        if durable_sequence < sequence or is_unsigned:
             return False
-        is_awaiting = self._coordinator.restoration.is_awaiting_nodes
         version = min(sequence, self._signed_sequence)
-        return (is_awaiting and not needs_two_hosts) or self._copies.is_stored(
-            version, needs_two_hosts
-        )
+        if self._copies.is_stored(version, needs_two_hosts):
+            return True
+        if needs_two_hosts or not self._coordinator.restoration.is_awaiting_nodes:
+            return False
+        pending_names = self._intact_names.difference(self._copies.list_holders(version))
+        return pending_names.isdisjoint(item.node.name for item in self._copies.list_candidates())
 
     def list_unwritable_nodes(self) -> list[str]:
         """Return the otherwise healthy members whose disk is full or has refused a copy."""
@@ -72,15 +76,21 @@ class RegistryMirror:
     def handle_answer(self, name: str, answer: RegistryStored) -> None:
         """Count the `answer` of node `name`."""
         self._copies.record_answer(name, answer.sequence, answer.is_durable)
-        if not answer.is_durable:
+        if answer.is_durable:
+            self._intact_names.add(name)
+        else:
             self._coordinator.restoration.deletion_publisher.forget_node(name)
 
     def advance(self) -> None:
-        """Tell all nodes of new ones, before these get a job."""
-        membership = self._coordinator.membership
-        if membership.version != self._membership_version and membership.have_joins_settled():
+        """Tell all nodes of new ones, before these get a job.
+
+        While nodes are awaited, a successor would take a new node for a wiped one.
+        """
+        membership, restoration = self._coordinator.membership, self._coordinator.restoration
+        is_due = membership.version != self._membership_version and membership.have_joins_settled()
+        if is_due and not restoration.is_awaiting_nodes:
             self._membership_version = membership.version
-            self._node_hosts = self._coordinator.restoration.get_node_hosts()
+            self._node_hosts = restoration.get_node_hosts()
             self.publish_registry(self._durable_registry)
         self._outdated_names.update(self._copies.pop_due_retries())
         self._send_copies()
@@ -100,9 +110,11 @@ class RegistryMirror:
     def handle_join(self, join: Join) -> None:
         """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
         self._copies.forget_node(join.node.name)
+        self._intact_names.discard(join.node.name)
         content = (join.registry or b"")[:-REGISTRY_SIGNATURE_BYTES]
         if hmac.compare_digest(self._append_signature(content), join.registry or b""):
             copy = decode(content, type=RegistryCopy)
+            self._intact_names.add(join.node.name)
             previous = self._coordinator.queue.registry
             if not (is_current := _remove_usage(copy) == self._settings):
                 self._merge_copy(join.node.name, copy)
@@ -117,14 +129,17 @@ class RegistryMirror:
         """While nodes are awaited, an empty disk must stay empty, so that a successor sees it."""
         coordinator = self._coordinator
         is_durable = self._durable_registry.sequence >= self._adopted_sequence
-        if self._outdated_names and is_durable and not coordinator.restoration.is_awaiting_nodes:
+        names = self._outdated_names
+        if coordinator.restoration.is_awaiting_nodes:
+            names = names & self._intact_names
+        if names and is_durable:
             message = StoreRegistry(
                 registry=self._sign_copy(),
                 sequence=self._signed_sequence,
                 deletions=self._durable_registry.deleted_jobs,
             )
-            coordinator.environment.send(sorted(self._outdated_names), message)
-            self._outdated_names.clear()
+            coordinator.environment.send(sorted(names), message)
+            self._outdated_names = self._outdated_names - names
 
     def _merge_copy(self, name: str, copy: RegistryCopy) -> None:
         coordinator = self._coordinator
