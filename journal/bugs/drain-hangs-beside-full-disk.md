@@ -10,4 +10,4 @@
 
 **Cost.** The job may have to move those copies before it runs again.
 
-**Test.** `test_a_full_disk_counts_as_no_copy_of_a_draining_nodes_chunks` in `tests/simulation/test_full_disk_recovery.py`.
+**Test.** `test_the_drain_of_a_full_disks_partner_...` and `test_a_full_disk_counts_as_no_copy_...` in `tests/simulation/test_full_disk_recovery.py`.

@@ -26,6 +26,7 @@ from soapstone.controller.node_identity import (
 from soapstone.controller.quarantine import handle_miscomputation, store_clean_times
 from soapstone.controller.queue.job_queue import JobQueue
 from soapstone.controller.replication.backup_audit import BackupAudit
+from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, select_spare_origins
 from soapstone.controller.restore.manifests import drop_lost_blobs
 from soapstone.controller.restore.restoration import PROBE_GENERATION, Restoration
@@ -77,6 +78,7 @@ class Coordinator:
         self.verdicts = VerdictTracker(self)
         self.backup_audit = BackupAudit(self)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
+        self._paused_steps = PausedSteps(self.jobs)
         self._rotation = JobRotation(membership)
         self._copy_ids = count()  # A restored job keeps its generation, and must not reuse an id.
         self._data_roots = data_roots
@@ -105,6 +107,7 @@ class Coordinator:
             writer,
             self._copy_ids,
             self.restoration.evidence,
+            self._paused_steps,
         )
         later = []
         while (

@@ -7,13 +7,17 @@ from itertools import count
 from soapstone.controller.environment import Environment
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
+from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.restore.evidence import RollbackEvidence
 from soapstone.controller.timeouts import Timeouts
 
 
 @dataclass(frozen=True)
 class JobContext:
-    """The controller's environment and membership, and the writer of the job's record."""
+    """The controller's environment and membership, and the writer of the job's record.
+
+    `reserve_taken_at` has, by node, the time of the job's last copy into reserved disk space.
+    """
 
     job_id: str
     environment: Environment
@@ -22,3 +26,5 @@ class JobContext:
     writer: RecordWriter
     copy_ids: Iterator[int] = field(default_factory=count)
     rollback: RollbackEvidence = field(default_factory=RollbackEvidence)
+    paused_steps: PausedSteps = field(default_factory=PausedSteps)
+    reserve_taken_at: dict[str, float] = field(default_factory=dict)

@@ -82,6 +82,7 @@ class Repair:
     A target keeps `count_reserved_bytes` of its disk free. What does not fit goes to other targets,
     and the full one gets no copy for the stall timeout. A target that has failed is tried last.
     What fits nowhere else takes the reserved space, unless the job is about to need it.
+    The space for the step of another, paused job is taken only after all other targets were tried.
     """
 
     def __init__(
@@ -90,6 +91,8 @@ class Repair:
         self._context = context
         self._survey = survey
         self._count_own_reserved_bytes = count_reserved_bytes
+        self._contended_targets: set[str] = set()  # No room beside another, paused job's step.
+        self._first_attempt_ids: set[int] = set()  # The running copies that reserve such a step.
         self._full_targets: set[str] = set()
         self._exhausted_targets: set[str] = set()
         self._failed_targets: set[str] = set()
@@ -98,7 +101,9 @@ class Repair:
         self._checked_versions: tuple[int, int] | None = None
         self._retry_at = 0.0
         self._copied_keys: set[StateKey] = set()
-        self._reserve_taken_at: dict[str, float] = {}
+        self._reserve_taken_at = context.reserve_taken_at
+        for name in self._reserve_taken_at:  # The last generation's copy may have run until now.
+            self._reserve_taken_at[name] = context.environment.get_time()
 
     @property
     def is_idle(self) -> bool:
@@ -115,11 +120,9 @@ class Repair:
         """Return whether the heartbeats of `names` count each copy into reserved space."""
         members = self._context.membership.members
         copying = {copy.transfer.target for copy in self._copies.values()}
-        self._reserve_taken_at = {
-            name: taken_at
-            for name, taken_at in self._reserve_taken_at.items()
-            if name in copying or members[name].heartbeat_at <= taken_at
-        }
+        for name, taken_at in list(self._reserve_taken_at.items()):
+            if name not in copying and members[name].heartbeat_at > taken_at:
+                del self._reserve_taken_at[name]
         return not any(name in names for name in self._reserve_taken_at)
 
     def advance(self, busy_nodes: set[str]) -> None:
@@ -135,6 +138,7 @@ class Repair:
         if self._context.environment.get_time() < self._retry_at:
             return
         self._checked_versions = versions
+        self._first_attempt_ids.clear()
         checkpoints = self._context.writer.desired.list_checkpoints()
         for stored in checkpoints:
             self._start_copies(stored, busy_nodes)
@@ -144,14 +148,16 @@ class Repair:
         self._copied_keys.clear()
         for stored in () if self._copies else checkpoints:
             self._start_rack_copies(stored, busy_nodes | self._full_targets)
+        if not (self._copies or self._full_targets) and self._survey.is_complete:
+            self._contended_targets.clear()
 
     def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
         """Count a successful copy, or schedule another attempt."""
+        if name in self._reserve_taken_at:
+            self._reserve_taken_at[name] = self._context.environment.get_time()
         copy = self._copies.get(message.copy_id)
         if copy is None:
             return
-        if name in self._reserve_taken_at:
-            self._reserve_taken_at[name] = self._context.environment.get_time()
         if message.error is None or message.stored_chunks:
             self._copied_keys.add(copy.holding.key)
         if message.error is None:
@@ -160,7 +166,9 @@ class Repair:
         elif message.stored_chunks is not None:
             del self._copies[message.copy_id]
             now = self._context.environment.get_time()
-            self._full_targets.add(name)
+            self._contended_targets.add(name)
+            if message.copy_id not in self._first_attempt_ids:
+                self._full_targets.add(name)
             if copy.reserved_bytes <= count_margin_bytes(self._context.membership.known[name]):
                 self._exhausted_targets.add(name)
             self._full_until = now + self._context.timeouts.repair_seconds
@@ -191,7 +199,10 @@ class Repair:
         members = self._context.membership.members
         placement = self._survey.get_placement(stored.checkpoint)
         candidates = [m for m in targets if m.node.name not in self._full_targets]
-        if copies := plan_copies(placement, members, candidates):
+        copies = plan_copies(placement, members, self._select_uncontended(candidates))
+        if not copies and self._contended_targets:
+            copies = plan_copies(placement, members, candidates)
+        if copies:
             self._send_copies(stored, copies, self._count_reserved_bytes)
         elif self._full_targets and not self._is_job_running():
             candidates = [m for m in targets if m.node.name not in self._exhausted_targets]
@@ -199,6 +210,9 @@ class Repair:
             self._send_copies(stored, copies, lambda target: 0)
             self._reserve_taken_at |= dict.fromkeys(copies, self._context.environment.get_time())
         return bool(copies)
+
+    def _select_uncontended(self, targets: Sequence[Member]) -> list[Member]:
+        return [member for member in targets if member.node.name not in self._contended_targets]
 
     def _lacks_copy(self, shard: Shard) -> bool:
         """A copy on a full disk counts here, since its replacement would fill the next disk.
@@ -230,7 +244,8 @@ class Repair:
         preferred = [m for m in candidates if m.node.name not in self._failed_targets]
         self._send_copies(
             stored,
-            plan_rack_copies(placement, membership.members, preferred)
+            plan_rack_copies(placement, membership.members, self._select_uncontended(preferred))
+            or plan_rack_copies(placement, membership.members, preferred)
             or plan_rack_copies(placement, membership.members, candidates),
             lambda target: max(self._count_reserved_bytes(target), count_spare_bytes(target.node)),
         )
@@ -247,8 +262,18 @@ class Repair:
         for target, shards in copies.items():
             member = context.membership.members[target]
             reserved_bytes = max(count_reserved_bytes(member), count_margin_bytes(member.node))
-            copy = start_copy(context, self._survey, target, key, shards, reserved_bytes)
+            byte_count = max(reserved_bytes, self._count_paused_bytes(member))
+            copy = start_copy(context, self._survey, target, key, shards, byte_count)
             self._copies[copy.copy_id] = copy
+            if byte_count > reserved_bytes:
+                self._first_attempt_ids.add(copy.copy_id)
+
+    def _count_paused_bytes(self, target: Member) -> int:
+        if target.node.name in self._contended_targets:
+            return 0
+        context = self._context
+        now = context.environment.get_time()
+        return context.paused_steps.count_max_bytes(target.disk_name, context.job_id, now)
 
     def _expire_copies(self) -> None:
         for copy_id, copy in list(self._copies.items()):

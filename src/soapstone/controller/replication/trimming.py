@@ -189,7 +189,7 @@ class Trimming:
             trim = plan_move(placement, target, full_nodes, holders)
             if key in self._moved_keys or not trim.surplus:
                 continue
-            if self.discarding_nodes.isdisjoint(trim.kept):
+            if self.discarding_nodes.isdisjoint(trim.kept.keys() | trim.surplus.keys()):
                 self._start_move(key, trim, step_bytes)
             return False
         if not self._has_pass_deleted or self._pass_count >= MAX_PASS_COUNT:
