@@ -14,6 +14,8 @@ from soapstone.storage import compaction
 from soapstone.storage.errors import DiskError
 from soapstone.storage.service import StoreService
 from soapstone.storage.writer import AppliedGradient
+from tests.storage.test_discarding import discard_numbers
+from tests.storage.test_redo_log import copy_state
 from tests.support.stores import (
     SECRET,
     TIMEOUT_SECONDS,
@@ -239,3 +241,19 @@ def test_the_scrub_drops_a_stored_log_that_fails_replay(open_store, states, monk
     assert [loss.has_failed_replay for loss in served.losses] == [True]
     holdings = served.get_holdings()
     assert holdings[key] == [0, 2, 7] and holdings[StateKey(2, 1)] == sorted(states)
+
+
+@pytest.mark.parametrize("restarts_node", [False, True])
+def test_a_copy_with_a_discarded_chunk_is_compacted(open_store, monkeypatch, restarts_node):
+    disk = SmallDisk(open_store("a", 1), monkeypatch)
+    key, source = disk.retain.confirmed.key, disk.served
+    disk.served = open_store("b", 1)
+    copy_state(disk.served, [source], key, chunks=range(4))
+    disk.served.store.apply_retain(disk.retain)
+    assert discard_numbers(disk.served, key, [1]) == [0, 2, 3]
+    if restarts_node:
+        disk.served = open_store("b")
+    disk.run_rounds(10)
+    assert disk.served.store.count_valid_bytes() == 3 * 12 * 10_000
+    states = {number: disk.training.history[key.step][number] for number in (0, 2, 3)}
+    assert_readable([open_store("b")], key, states)

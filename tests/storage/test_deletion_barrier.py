@@ -9,9 +9,9 @@ from types import SimpleNamespace
 import pytest
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.storage import deletion_barrier
+from soapstone.storage import deletion_barrier, segment
 from soapstone.storage.errors import StoreWriteError
-from tests.support.stores import assert_readable, build_retain, write_states
+from tests.support.stores import JOB_ID, assert_readable, build_retain, write_states
 
 
 @pytest.fixture
@@ -82,3 +82,16 @@ def test_no_step_waits_on_a_disk_with_free_space(served, states, monkeypatch):
     call_during_wait(monkeypatch, lambda: waits.append(served.apply_fence(2)))
     write_states([served], StateKey(3, 1), states)
     assert not waits
+
+
+def test_the_wait_before_a_write_is_no_disk_time(served, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr(segment, "time", clock)
+
+    def advance_clock():
+        clock.monotonic = lambda: 5.0
+
+    key = StateKey(3, 1)
+    with served.store.write_segment(JOB_ID, 1, key, advance_clock) as writer:
+        writer.finish(JOB_ID, key, [])
+    assert (clock.monotonic(), writer.disk_seconds) == (5.0, 0.0)

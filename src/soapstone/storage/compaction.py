@@ -155,22 +155,35 @@ def _write_snapshots(store: ChunkStore, job: JobFiles, retain: Retain) -> None:
 
 
 def _list_logged_segments(store: ChunkStore, retain: Retain) -> list[_LoggedSegment]:
-    """Return those of the retained states, unless one of a segment's chunks is unavailable."""
+    """Return those of the retained states, unless one of a segment's chunks is unavailable.
+
+    A discarded or corrupt chunk without another chain is left out.
+    """
     keys = {retain.confirmed.key, *retain.pinned}
     with store.lock:
         job = store.jobs.get(retain.job_id)
         if job is None or not job.ledger.accepts_generation(retain.generation):
             return []
-        numbers = {
-            segment_id: list(entries)
+        is_intact = {
+            segment_id: {
+                number: _is_intact(store, StoredChunk(retain.job_id, segment_id, entry))
+                for number, entry in entries.items()
+            }
             for segment_id, entries in job.entries.items()
             if segment_id.key in keys and any(e.links[-1].update for e in entries.values())
         }
-    segments = (
-        _LoggedSegment(s, [store.find_chain(retain.job_id, s.key, n) for n in numbers[s]])
-        for s in numbers
-    )
-    return [logged for logged in segments if all(logged.chains)]
+    segments = []
+    for segment_id, flags in is_intact.items():
+        found = {n: store.find_chain(retain.job_id, segment_id.key, n) for n in flags}
+        chains = [chain for number, chain in found.items() if chain or flags[number]]
+        if chains and all(chains):
+            segments.append(_LoggedSegment(segment_id, chains))
+    return segments
+
+
+def _is_intact(store: ChunkStore, chunk: StoredChunk) -> bool:
+    """Return whether `chunk` is listed, or may be after a read error. The caller holds the lock."""
+    return store.is_valid(chunk) or store.reader.is_unreadable(chunk)
 
 
 def _write_segment(

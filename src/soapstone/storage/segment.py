@@ -145,7 +145,7 @@ def _classify_read_errors(path: Path) -> Iterator[None]:
 class SegmentWriter:
     """Writes one segment through the aligned `buffer`. Every disk failure is a DiskError.
 
-    `disk_seconds` is the time that its writes, each with `before_write`, and its fsyncs have taken.
+    `disk_seconds` is the time that its writes and fsyncs have taken, without `before_write`.
     """
 
     index: SegmentIndex
@@ -219,8 +219,9 @@ class SegmentWriter:
         self.disk_seconds += time.monotonic() - start_time
 
     def _flush_buffer(self) -> None:
-        with self._time_write():
+        with self._disk.track_write(self._expected_bytes):
             self._before_write()
+        with self._time_write():
             write_all(self._descriptor, self._buffer[: self.buffered_bytes], self._flushed_bytes)
         self._disk.transferred_bytes += self.buffered_bytes
         self._flushed_bytes, self.buffered_bytes = self.offset, 0
