@@ -57,3 +57,17 @@ def test_a_job_that_exceeds_its_memory_is_planned_again_with_its_pins(planned_co
     report_entries(world, {job_id: 600})
     world.wait_for_status(job_id, "failed", seconds=120)
     assert (planned_counts[0], planned_counts[-1]) == (0, 300)
+
+
+def test_an_earlier_releases_plan_that_exceeds_the_memory_is_replaced(planned_counts):
+    world = World(seed=1)
+    world.step_errors[40] = "memory"
+    job_id = start_job(world, last_step=50, resources=Resources(min_nodes=4))
+    plans = world.coordinator.jobs[job_id].plans
+    plans.current = replace(plans.current, given_plan_id=None)
+    planned_counts.clear()
+    while not (planned_counts or world.checker.records[job_id].state == "failed"):
+        world.queue.run_for(0.001)
+    world.step_errors.clear()
+    assert planned_counts
+    world.wait_for_status(job_id, "finished")

@@ -14,6 +14,7 @@ from soapstone.planner.planning import plan_job as plan_real_job
 from soapstone.protocol import api
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
 from tests.simulation import training
 from tests.simulation.test_queue import SharedSchedule, submit_job, wait_for_node_count
@@ -232,6 +233,20 @@ def test_a_removed_users_job_is_not_charged_to_a_namesake():
     wait_for_steps(world, job_id)
     node_counts = {usage.user: usage.node_count for usage in reports.list_usage(world.coordinator)}
     assert node_counts == {"a": 0, "a (removed)": 4}
+
+
+def test_only_its_own_jobs_block_the_removal_of_an_account():
+    world = World(seed=1, node_count=4)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64))
+    job_id = submit_job(world, "a")
+    with pytest.raises(InputError, match="has not ended"):
+        accounts.remove_account(world.coordinator, "a")
+    world.run_command(commands.cancel_job, job_id)
+    accounts.remove_account(world.coordinator, "a")
+    world.run_command(commands.resume_job, job_id)
+    accounts.add_account(world.coordinator, "a", Account("1" * 64))
+    accounts.remove_account(world.coordinator, "a")
+    assert not world.coordinator.queue.registry.accounts
 
 
 def test_the_forecast_averages_the_recent_steps():

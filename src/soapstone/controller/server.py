@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import ipaddress
+import logging
 import os
 import resource
 import signal
@@ -32,6 +33,8 @@ from soapstone.spec.errors import InputError
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.channel import serve_channels
 from soapstone.transport.tls import build_server_context
+
+logger = logging.getLogger(__name__)
 
 # At Python's 700, a decision's temporary objects survive long enough to cause full collections.
 GC_ALLOCATION_THRESHOLD = 20_000
@@ -75,7 +78,10 @@ async def serve_controller(options: ControllerOptions) -> None:
             runner, http_listener, ssl_context=tls_context, backlog=socket.SOMAXCONN
         )
         await site.start()
-        write_atomically(options.directory / "address", site.name.encode())
+        try:
+            write_atomically(options.directory / "address", site.name.encode())
+        except OSError as error:  # A failing disk must not stop a controller on etcd.
+            logger.warning("cannot write %s: %s", options.directory / "address", error)
         await controller.run()
 
 

@@ -142,8 +142,13 @@ class PlanSelector:
         return None
 
     def handle_exceeded_memory(self, names: Sequence[str]) -> None:
-        """Plan again if the stores of the nodes `names` may have grown since the last plan."""
-        self._is_repair_due = any(estimate_unplanned_bytes(self._context, name) for name in names)
+        """Plan again if the stores of the nodes `names` may have grown since the last plan.
+
+        So does a plan of an earlier release, whose planner counted less memory.
+        """
+        is_outdated = self.current is not None and self.current.given_plan_id is None
+        has_grown = any(estimate_unplanned_bytes(self._context, name) for name in names)
+        self._is_repair_due = is_outdated or has_grown
 
     def select_planned_nodes(self, nodes: Sequence[Node]) -> frozenset[str]:
         """Return the names of the nodes of the valid plan if all are among `nodes`, or none."""

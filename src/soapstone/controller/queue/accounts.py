@@ -62,8 +62,9 @@ def remove_account(coordinator: Coordinator, name: str) -> None:
     """Remove a user whose jobs have all ended. They stay stored, for an operator to delete."""
     if name == OPERATOR:
         raise InputError(f"user {OPERATOR} is defined by the controllers' token")
+    owner = coordinator.queue.registry.get_owner(name)
     for job_id, machine in coordinator.jobs.items():
-        if machine.record.user == name and machine.record.state not in FINAL_STATES:
+        if machine.record.owner == owner and machine.record.state not in FINAL_STATES:
             raise InputError(f"job {job_id} of user {name} has not ended; cancel it first")
     if is_valid_name(name):  # A restored registry may lack an account that an absent node has.
         _store_account(coordinator, name, None)
