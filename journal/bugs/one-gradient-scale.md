@@ -19,15 +19,7 @@ for `epsilon`. A first version stopped at -32, where gradients of 1e-22 were sti
 120 random plans with refined steps had the reference's digests, a third of them with every pass sampled. So had `train`
 on three nodes.
 
-**What remains.** The elements of one parameter share an exponent, and only matrices start a refinement. Denormals are
-flushed to zero, on which all stored digests depend: with a padding row of deviation 1e-37 at the start of each sample, a
-Llama of 30 layers did not overflow, but its gradient differed from PyTorch's by 7%. `tests/known_issues/test_models.py`
-shows both, and [the attempt to keep denormals](denormals-flushed.md) has its own entry.
-
-Refining single elements would need each element's own headroom. Kernels report one for a whole pass, and an element's sum does not show
-it, because large blocks can cancel or wrap. Accepting a refined element if it is near the coarse one would take such a wrapped sum for
-a result now and then. Neither was built. Failing the step instead cannot be limited to the affected jobs: a row that was rounded to zero
-looks like an unused one.
+[The elements of one parameter](one-scale-per-parameter.md) and [flushed denormals](denormals-flushed.md) have their own entries.
 
 **Cost.** A refined step takes one more computation, and one for each 16 bits, with a wait after every pass. Other steps,
 and jobs of earlier releases, keep their digests. Each node briefly needs memory for one more chunk.

@@ -278,7 +278,11 @@ class ReferenceTrainer:
         chunks = []
         for chunk in self.graph.chunks:
             if scale.keeps_gradient(chunk.parameter):
-                self._accumulators[chunk.number].fill(0)
+                gradient = self.gradients[chunk.number]
+                refined = np.empty_like(gradient)
+                sums = [(refined, self._accumulators[chunk.number])]
+                adamw.convert_gradients(sums, totals.target_tokens, scale.exponent)
+                gradient[:] = adamw.merge_refined_gradient(gradient, refined, scale.tolerance)
             else:
                 chunks.append(chunk)
         arrays = ((self.gradients[c.number], self._accumulators[c.number]) for c in chunks)

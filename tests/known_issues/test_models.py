@@ -6,15 +6,14 @@ import pytest
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.optimizer.adamw import build_update
-from soapstone.reference import ReferenceTrainer
 from soapstone.spec.metrics import StepMetrics
 from tests.models.test_unrecorded_tokenizer import collect_from_url, prepare_projects
 from tests.optimizer.test_gradient_scale import check_first_gradient
-from tests.support import transformers_peer as peer
+from tests.optimizer.test_refinement import resolve_job_with_tiny_row
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import build_tiny_job
-from tests.support.large_gradients import PAD_TOKEN_ID, write_padded_tokens
+from tests.support.large_gradients import PAD_TOKEN_ID
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 
@@ -37,29 +36,6 @@ def test_olmo2_with_yarn_has_a_rope_table_that_transformers_4_accepts(tmp_path):
     job = build_tiny_job(tmp_path, "olmo2", config={"rope_scaling": table})
     config = json.loads((write_constant_model(job, tmp_path / "model") / "config.json").read_text())
     assert config["rope_scaling"].get("type") in ("linear", "dynamic")
-
-
-def resolve_job_with_tiny_row(directory, deviation, config, *overrides):
-    """Return a job whose samples start with a token whose embedding has `deviation`."""
-    path = write_job_file(directory, config=config)
-    write_padded_tokens(directory / "tokens.bin", range(240))
-    model = peer.create_peer_model(directory / "base", resolve_job(path).model.config)
-    model.get_input_embeddings().weight.data[PAD_TOKEN_ID].normal_(0, deviation)
-    model.save_pretrained(directory / "base")
-    return resolve_job(path, ["model.config=", "model.init_from=base", *overrides]), model
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parameter has one exponent")
-def test_a_huge_gradient_of_one_row_leaves_the_other_rows_resolved(tmp_path):
-    config = {"rms_norm_eps": 1e-36}
-    job, model = resolve_job_with_tiny_row(tmp_path, 1e-17, config, "optimizer.max_gradient_norm=0")
-    peer.compute_peer_loss(model, peer.read_step_samples(job, 1)).backward()
-    trainer = ReferenceTrainer(job, 1)
-    trainer.run_step(1)
-    gradients = peer.export_tensors(job, trainer.graph, trainer.gradients, tmp_path / "gradients")
-    actual = gradients["model.embed_tokens.weight"][:PAD_TOKEN_ID]
-    expected = model.get_input_embeddings().weight.grad[:PAD_TOKEN_ID]
-    assert (actual - expected).norm() < 1e-3 * expected.norm()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="kernels flush denormals to zero")

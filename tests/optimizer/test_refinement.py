@@ -7,6 +7,8 @@ import transformers
 from msgspec.structs import replace
 
 from soapstone.jobs.resolve import resolve_job
+from soapstone.optimizer.resolution import changes_updates
+from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.job import Optimizer
@@ -36,6 +38,23 @@ def build_spike_job(directory, max_gradient_norm=0.0):
     return build_padded_job(directory, SPIKE_CONFIG, 1, **options)[0]
 
 
+def resolve_job_with_tiny_row(directory, deviation, config, *overrides):
+    """Return a job whose samples start with a token whose embedding has `deviation`."""
+    path = write_job_file(directory, config=config)
+    write_padded_tokens(directory / "tokens.bin", range(240))
+    model = peer.create_peer_model(directory / "base", resolve_job(path).model.config)
+    model.get_input_embeddings().weight.data[PAD_TOKEN_ID].normal_(0, deviation)
+    model.save_pretrained(directory / "base")
+    return resolve_job(path, ["model.config=", "model.init_from=base", *overrides]), model
+
+
+def resolve_huge_row_job(directory, is_tied):
+    config = {"rms_norm_eps": 1e-36, "tie_word_embeddings": is_tied}
+    return resolve_job_with_tiny_row(
+        directory, 1e-17, config, "optimizer.max_gradient_norm=0", "steps=2"
+    )
+
+
 @pytest.mark.parametrize("build_job", [resolve_small_job, build_spike_job])
 def test_a_gradient_far_below_the_largest_one_is_resolved(tmp_path, build_job):
     job = build_job(tmp_path)
@@ -51,6 +70,38 @@ def test_a_gradient_far_below_the_largest_one_is_resolved(tmp_path, build_job):
         assert (actual[name] - parameter.grad).norm() < 1e-3 * parameter.grad.norm(), name
     expected_norm = torch.cat([parameter.grad.ravel() for parameter in model.parameters()]).norm()
     assert metrics.gradient_norm == pytest.approx(float(expected_norm), 1e-4)
+
+
+@pytest.mark.parametrize("is_tied", [False, True])
+def test_a_huge_gradient_of_one_row_leaves_the_other_rows_resolved(tmp_path, is_tied):
+    job, model = resolve_huge_row_job(tmp_path, is_tied)
+    peer.compute_peer_loss(model, peer.read_step_samples(job, 1)).backward()
+
+    def compute_embedding_gradient(gradient_version):
+        trainer = ReferenceTrainer(replace(job, gradient_version=gradient_version), 1)
+        trainer.run_step(1)
+        directory = tmp_path / f"gradients{gradient_version}"
+        gradients = peer.export_tensors(job, trainer.graph, trainer.gradients, directory)
+        return gradients["model.embed_tokens.weight"]
+
+    expected = model.get_input_embeddings().weight.grad
+    expected[PAD_TOKEN_ID] = compute_embedding_gradient(1)[PAD_TOKEN_ID]  # PyTorch overflows there.
+    assert expected[PAD_TOKEN_ID].norm() > 1e12
+    errors = (compute_embedding_gradient(2) - expected).norm(dim=1)
+    assert (errors <= 1e-3 * expected.norm(dim=1)).all()
+
+
+@pytest.mark.parametrize(("strategy", "seed"), PLANS)
+def test_every_plan_refines_the_other_rows_as_the_reference_does(tmp_path, strategy, seed):
+    job, _ = resolve_huge_row_job(tmp_path, is_tied=True)
+    assert run_engines(job, plan_job(job, build_cluster(3), strategy, seed)) == run_reference(job)
+
+
+def test_a_spike_is_refined_although_it_dominates_every_matrix(tmp_path):
+    job = build_spike_job(tmp_path)
+    assert changes_updates(
+        job, magnitude_bits=40, target_tokens=128, exponent=32, clipping_factor=1
+    )
 
 
 def test_a_clipped_spike_is_not_refined(tmp_path):
@@ -82,6 +133,13 @@ def test_a_refinement_that_overflows_ends_at_the_previous_exponent(tmp_path, str
     assert run_engines(job, plan_job(job, build_cluster(3), strategy, seed)) == run_reference(job)
 
 
+def test_a_non_finite_activation_gradient_fails_the_refinement_of_final_parameters(tmp_path):
+    trainer = ReferenceTrainer(build_spike_job(tmp_path), 1)
+    scale = StepScale(0, is_inspected=True, final_parameters=frozenset(trainer.graph.parameters))
+    assert not trainer.compute_gradients(1, scale).failed_refinement_count
+    assert trainer.compute_gradients(1, scale._replace(exponent=-120)).failed_refinement_count
+
+
 def test_an_overflow_that_does_not_recur_changes_no_refinement(tmp_path):
     class FaultyTrainer(ReferenceTrainer):
         fault_count = 0
@@ -90,6 +148,8 @@ def test_an_overflow_that_does_not_recur_changes_no_refinement(tmp_path):
             totals = super().compute_gradients(step, scale)
             if scale.final_parameters and not self.fault_count:
                 self.fault_count += 1
+                for gradient in self.gradients:
+                    gradient.fill(0)
                 return totals._replace(failed_refinement_count=1)
             return totals
 

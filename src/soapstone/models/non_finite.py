@@ -35,7 +35,7 @@ class PassInspector:
     ) -> None:
         """Raise GradientOverflowError if the result of `work` on `tokens` ends the step."""
         if self._scale.final_parameters is not None and work.accumulators:
-            self._record_headroom(context, {shard.parameter for shard in work.accumulators})
+            self._record_headroom(context, {shard.parameter for shard in work.accumulators}, reads)
         if work.weights and not work.is_gradient and not all(np.isfinite(w).all() for w in writes):
             name = _get_stored_name(self._job, work.weights[0].parameter)
             problem = f"the activations after parameter {name} are not finite"
@@ -54,11 +54,17 @@ class PassInspector:
             return
         raise self._build_error(context, problem, context.batch.get_row(tokens.start) + row)
 
-    def _record_headroom(self, context: PassContext, parameters: set[Parameter]) -> None:
-        """Attribute the headroom of the last pass to `parameters`. Keep only a final overflow."""
+    def _record_headroom(
+        self, context: PassContext, parameters: set[Parameter], reads: Sequence[Matrix]
+    ) -> None:
+        """Attribute the headroom of the last pass to `parameters`. Keep only a final overflow.
+
+        Final parameters need finite `reads` too: a NaN may reach other elements in another plan.
+        """
         if context.headroom_mask % (1 << MIN_REFINED_HEADROOM):
             context.large_parameters |= parameters
-        if not context.overflow or all(map(self._scale.keeps_gradient, parameters)):
+        are_kept = all(map(self._scale.keeps_gradient, parameters))
+        if not context.overflow or (are_kept and all(np.isfinite(item).all() for item in reads)):
             context.headroom_mask = 0
         elif not self._scale.is_final:
             context.has_failed_refinement = True

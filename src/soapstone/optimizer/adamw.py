@@ -60,6 +60,17 @@ def convert_gradients(
     return [int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS)) for terms in sums]
 
 
+def merge_refined_gradient(
+    gradient: NDArray[np.float32], refined: NDArray[np.float32], tolerance: float
+) -> NDArray[np.float32]:
+    """Return `refined` where it is within `tolerance` of `gradient`, and `gradient` elsewhere.
+
+    A token block that overflows adds zero to an element of `refined`, in every plan. So `refined`
+    differs by more than the rounding error of `gradient`, unless the omitted blocks cancel.
+    """
+    return np.where(np.abs(refined - gradient) <= np.float32(tolerance), refined, gradient)
+
+
 def get_mean_loss(loss_sum: int, target_tokens: int) -> float:
     """Return the loss per target token, given the fixed-point `loss_sum`."""
     return int(loss_sum) / (int(target_tokens) << FIXED_POINT_BITS)

@@ -11,7 +11,7 @@ from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operators.linear import Linear
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.optimizer.adamw import SQUARE_SUM_BITS
-from soapstone.spec.job import Job
+from soapstone.spec.job import EXPONENT_INCREMENT, Job
 
 MIN_GRADIENT_RATIO = 1024
 """A gradient whose root mean square is this many rounding errors has an error of 0.1%."""
@@ -42,9 +42,19 @@ def find_smallest_magnitude(
 
 def estimate_rounding_error(job: Job, token_count: float, exponent: int = 0) -> float:
     """Return the standard deviation of the rounding error of a mean over `token_count` tokens."""
-    sample_tokens = job.data.mean_sample_tokens
-    block_count = token_count / sample_tokens * math.ceil(sample_tokens / job.token_block)
+    block_count = _estimate_block_count(job, token_count)
     return math.ldexp(math.sqrt(block_count / 12) / token_count, exponent - FIXED_POINT_BITS)
+
+
+def estimate_max_rounding_error(job: Job, graph: Graph, token_count: int, exponent: int) -> float:
+    """Return the error of a mean over `token_count` tokens if each block errs by a whole unit."""
+    block_count = _estimate_block_count(job, token_count) * graph.max_use_count
+    return math.ldexp(block_count / token_count, exponent - FIXED_POINT_BITS)
+
+
+def _estimate_block_count(job: Job, token_count: float) -> float:
+    sample_tokens = job.data.mean_sample_tokens
+    return token_count / sample_tokens * math.ceil(sample_tokens / job.token_block)
 
 
 def compute_resolution(job: Job, magnitude_bits: int, target_tokens: int, exponent: int) -> float:
@@ -60,11 +70,16 @@ def compute_resolution(job: Job, magnitude_bits: int, target_tokens: int, expone
 def changes_updates(
     job: Job, magnitude_bits: int, target_tokens: int, exponent: int, clipping_factor: float
 ) -> bool:
-    """Return whether the rounding error is too large for both a gradient and `epsilon`."""
+    """Return whether the rounding error is too large for both a gradient and `epsilon`.
+
+    A spike can dominate every chunk's root mean square, so above the exponents of ordinary steps
+    only `epsilon` counts.
+    """
     error = estimate_rounding_error(job, target_tokens, exponent)
     gradient = _estimate_gradient(magnitude_bits, target_tokens, exponent)
     exceeds_epsilon = error * clipping_factor > job.optimizer.epsilon / MIN_EPSILON_RATIO
-    return exceeds_epsilon and error > gradient / MIN_GRADIENT_RATIO
+    is_spike = exponent > EXPONENT_INCREMENT
+    return exceeds_epsilon and (is_spike or error > gradient / MIN_GRADIENT_RATIO)
 
 
 def _estimate_gradient(magnitude_bits: int, target_tokens: int, exponent: int) -> float:

@@ -26,14 +26,15 @@ class StepScale(NamedTuple):
 
     With `is_inspected`, each pass is checked when it ends, and a non-finite activation or loss
     raises GradientOverflowError. With `is_final` too, so does a gradient that overflows.
-    `final_parameters` is set in a refinement: these keep the gradient of an earlier computation,
-    and may overflow in this one.
+    `final_parameters` is set in a refinement. These may overflow, so they keep the gradient of an
+    earlier computation, except in elements that change by at most `tolerance`.
     """
 
     exponent: int = 0
     is_inspected: bool = False
     is_final: bool = False
     final_parameters: frozenset[Parameter] | None = None
+    tolerance: float = 0.0
 
     @property
     def factor(self) -> float:
@@ -41,7 +42,7 @@ class StepScale(NamedTuple):
         return 2.0**-self.exponent
 
     def keeps_gradient(self, parameter: Parameter) -> bool:
-        """Return whether this computation leaves the gradient of `parameter` as it is."""
+        """Return whether the gradient of `parameter` may change only within `tolerance`."""
         return parameter in (self.final_parameters or ())
 
 

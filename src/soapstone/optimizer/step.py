@@ -17,6 +17,7 @@ from soapstone.optimizer import adamw
 from soapstone.optimizer.resolution import (
     changes_updates,
     compute_resolution,
+    estimate_max_rounding_error,
     find_smallest_magnitude,
 )
 from soapstone.optimizer.scale import (
@@ -198,29 +199,31 @@ def _refine_gradients(
 
     The first computation, at `exponent`, finds the parameters that fit no lower one. Headroom
     does not show that an activation's gradient will leave the range of float32, so an overflow
-    that recurs ends the refinement at the previous exponent.
+    that recurs ends the refinement at the previous exponent. Each computation builds on the
+    gradients of the previous one, so all are repeated after a failed one.
     """
-    graph = backend.graph
-    final_parameters: frozenset[Parameter] = frozenset()
-
-    def compute_remaining_gradients(exponent: int, is_final: bool = False) -> StepTotals:
-        scale = StepScale(exponent, True, is_final, final_parameters)
-        return backend.compute_gradients(step, scale)
-
     if not _needs_refinement(job, exponent, totals):
         return totals
-    totals = compute_remaining_gradients(exponent, is_final=True)
+    graph = backend.graph
+    final_parameters: frozenset[Parameter] = frozenset()
+    scales = [StepScale(exponent, True, True, final_parameters)]
+    failed_exponents = set()
+    totals = backend.compute_gradients(step, scales[0])
     while _needs_refinement(job, exponent, totals):
         final_parameters = final_parameters.union(totals.list_large_parameters(graph))
-        if len(final_parameters) == len(graph.parameters):
-            break
         lower_exponent = max(exponent - REFINEMENT_BITS, MIN_REFINED_EXPONENT)
-        totals = compute_remaining_gradients(lower_exponent)
-        if totals.failed_refinement_count:  # A flipped bit must not change the result.
-            totals = compute_remaining_gradients(lower_exponent)
-        if totals.failed_refinement_count:
-            return compute_remaining_gradients(exponent, is_final=True)
-        exponent = lower_exponent
+        tolerance = estimate_max_rounding_error(job, graph, totals.target_tokens, exponent)
+        scale = StepScale(lower_exponent, True, False, final_parameters, tolerance)
+        totals = backend.compute_gradients(step, scale)
+        if not totals.failed_refinement_count:
+            scales.append(scale._replace(is_final=True))
+            exponent = lower_exponent
+            continue
+        for scale in scales:
+            totals = backend.compute_gradients(step, scale)
+        if lower_exponent in failed_exponents:
+            break
+        failed_exponents.add(lower_exponent)  # A flipped bit must not change the result.
     return totals
 
 

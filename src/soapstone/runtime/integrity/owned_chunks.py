@@ -73,29 +73,50 @@ class OwnedChunkCheck:
     ) -> list[int]:
         """Run `adamw.convert_gradients` on the (number, accumulator) `sums` of all owned chunks.
 
-        A chunk whose gradient `scale` keeps has its earlier result. Its sums are only verified.
+        A chunk whose gradient `scale` keeps has its earlier result, and its elements are refined.
         """
         checksums = np.zeros((len(self._numbers), 2), np.int64)
-        kept = {n for n in self._numbers if scale.keeps_gradient(self._chunks[n].parameter)}
-        unused = np.empty(max((self._arrays[n][-1].size for n in kept), default=0), np.float32)
+        kept = {}
         numbers = []
 
         def iterate_chunks() -> Iterator[tuple[NDArray[Any], ...]]:
             for number, accumulator in sums:
                 numbers.append(number)
-                gradient = (
-                    unused[: accumulator.size] if number in kept else self._arrays[number][-1]
-                )
-                yield gradient, accumulator.reshape(-1), checksums[self._rows[number]]
+                arrays = accumulator.reshape(-1), checksums[self._rows[number]]
+                if scale.keeps_gradient(self._chunks[number].parameter):
+                    kept[number] = arrays
+                else:
+                    yield self._arrays[number][-1], *arrays
 
-        square_sums = adamw.convert_gradients(iterate_chunks(), target_tokens, scale.exponent)
-        for number, square_sum in zip(numbers, square_sums, strict=True):
-            if number not in kept:
-                self._square_sums[number] = square_sum
+        square_sums = iter(adamw.convert_gradients(iterate_chunks(), target_tokens, scale.exponent))
+        for number in numbers:
+            if number in kept:
+                self._refine_gradient(number, *kept[number], target_tokens, scale)
+            else:
+                self._square_sums[number] = next(square_sums)
                 self._checksums[self._rows[number], -1] = checksums[self._rows[number], 1]
         for number, integer_sum in zip(self._numbers, checksums[:, 0].tolist(), strict=True):
             self._accumulator_check.subtract_checksum(self._chunks[number].parameter, integer_sum)
         return [self._square_sums[number] for number in numbers]
+
+    def _refine_gradient(
+        self,
+        number: int,
+        accumulator: NDArray[np.int64],
+        checksums: NDArray[np.int64],
+        target_tokens: int,
+        scale: StepScale,
+    ) -> None:
+        gradient = self._arrays[number][-1]
+        refined = np.empty_like(gradient)
+        adamw.convert_gradients([(refined, accumulator, checksums)], target_tokens, scale.exponent)
+        merged = adamw.merge_refined_gradient(gradient, refined, scale.tolerance)
+        merged_checksum = compute_checksum(merged)
+        self.verify_chunks([number], includes_gradients=True)
+        if compute_checksum(refined) != checksums[1]:
+            raise self._build_error(number, -1)
+        gradient[:] = merged
+        self._checksums[self._rows[number], -1] = merged_checksum
 
     def compute_expected_update(self, update: adamw.Update) -> None:
         """Compute the checksums of the update's results, without changing any chunk.
