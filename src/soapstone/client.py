@@ -1,5 +1,6 @@
 """A typed, blocking client of the controllers' HTTP API."""
 
+import copy
 import http.client
 import secrets
 import ssl
@@ -174,10 +175,7 @@ class Client:
         With `origin`, the job starts from that job's kept step, which must be `job.start_step`.
         """
         if not self._store_attachments(job) and job.start_step == 0:
-            raise InputError(
-                f"model.tokenizer = {job.model.tokenizer!r} has changed or cannot be read since "
-                "the job was resolved; resolve it again"
-            )
+            raise _build_tokenizer_error(job)
         specification = api.Specification(job, api.Planning(strategy, search_seed, plan))
         key = idempotency_key or uuid.uuid4().hex
         submission = api.Submission(specification, key, origin)
@@ -227,7 +225,13 @@ class Client:
         Raises `UpdateConflictError`, instead of undoing an update that another caller has made
         since this thread last read or wrote the specification.
         """
-        self._store_attachments(specification.job)
+        job = specification.job
+        if not self._store_attachments(job):
+            reader = copy.copy(self)
+            reader._etags = {}  # The precondition stays that of the caller's own read.
+            # Blocks that the cluster has already lost must not prevent other changes.
+            if job.model.attachments != reader.get_job(job_id).model.attachments:
+                raise _build_tokenizer_error(job)
         return self._call(
             "PUT", _get_job_path(job_id, "specification"), api.JobStatus, specification
         )
@@ -505,6 +509,13 @@ class Client:
             if time.monotonic() >= deadline:
                 raise ClusterUnavailableError(f"{summary} ({'; '.join(failures)})")
             time.sleep(RETRY_SECONDS)
+
+
+def _build_tokenizer_error(job: Job) -> InputError:
+    return InputError(
+        f"model.tokenizer = {job.model.tokenizer!r} has changed or cannot be read since "
+        "the job was resolved; resolve it again"
+    )
 
 
 @contextmanager

@@ -310,6 +310,7 @@ class Training:
                 if stored != specification and (
                     status.state != "finished"
                     or status.pending_backup_step is not None
+                    or stored.job.name != specification.job.name
                     or stored.job.model != specification.job.model
                     or stored.job.data != specification.job.data
                     or stored.job.validation != specification.job.validation

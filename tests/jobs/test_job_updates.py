@@ -1,0 +1,59 @@
+"""An update of a stored job applies as a whole, or is refused."""
+
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.cli.training import Training
+from soapstone.client import Client, UpdateConflictError
+from soapstone.models.attachments import collect_tokenizer
+from soapstone.outputs.directory import OutputDirectory
+from soapstone.protocol.api import Planning, Specification
+from soapstone.spec.errors import InputError
+from tests.controller.test_attachments import build_job_with_tokenizer
+from tests.support.controllers import TOKEN
+from tests.support.jobs import build_tiny_job
+from tests.support.threaded_controller import ThreadedController
+
+
+def rename_job(specification, name):
+    return replace(specification, job=replace(specification.job, name=name))
+
+
+def test_an_update_does_not_replace_a_stored_tokenizer_by_a_missing_one(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_job_with_tokenizer(tmp_path, b"stored"))
+        job = build_job_with_tokenizer(tmp_path, b"resolved")
+        (tmp_path / "tokenizer/tokenizer.model").write_bytes(b"edited")
+        with pytest.raises(InputError, match="resolve it again"):
+            client.modify_job(job_id, lambda old: replace(old, job=job))
+        files = collect_tokenizer(client.get_job(job_id), client.read_attachment_block)
+        assert files == {"tokenizer.model": b"stored"}
+
+
+def test_a_lost_tokenizer_prevents_no_update_and_hides_no_conflict(tmp_path, monkeypatch):
+    job = build_job_with_tokenizer(tmp_path, b"lost")
+    (tmp_path / "tokenizer/tokenizer.model").unlink()
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "_store_attachments", Mock(return_value=True))
+            job_id = client.submit_job(job)
+        stale = client.get_specification(job_id)
+        Client(controller.address, TOKEN).modify_job(job_id, lambda old: rename_job(old, "first"))
+        with pytest.raises(UpdateConflictError):
+            client.update_job(job_id, rename_job(stale, "second"))
+        assert client.get_status(job_id).name == "first"
+
+
+def test_a_repeated_train_renames_a_finished_job(tmp_path):
+    stored = Specification(build_tiny_job(tmp_path), Planning())
+    directory = OutputDirectory(tmp_path)
+    directory.create_state_directory()
+    client = Mock(**{"get_specification.return_value": stored})
+    status = Mock(job_id="job-1", state="finished", step=2, start_step=0, pending_backup_step=None)
+    training = Training(tmp_path / "job.toml", directory, Mock(), Planning(), 0, False, None)
+    training._submit_or_resume(client, status, rename_job(stored, "other"))
+    client.update_job.assert_called_once_with("job-1", rename_job(stored, "other"))
