@@ -1,9 +1,15 @@
-# A `chmod` hides a replaced tokenizer (open)
+# A `chmod` hid a replaced tokenizer
 
 - **Found by:** an independent model tester, clients.
-- **Symptom:** Another project is renamed to the path of a first-release job and gains an entry, and its corpus directory gets
-  another mode. The export has the other project's tokenizer, with a warning.
-- **Cause:** `_was_renamed` in `models/unrecorded_tokenizer.py` is true after any change of the inode, so `_shows_renamed_parent`
-  discards its evidence (3890feb).
-- **Fix:** No fix has been tried.
-- **Test:** In `tests/known_issues/test_older_exports.py`, expected to fail.
+- **Symptom:** Another project was renamed to the path of a first-release job and gained an entry, and its corpus directory got
+  another mode. The export had the other project's tokenizer, with a warning. So it had if the project held no input of the job.
+- **Cause:** `models/unrecorded_tokenizer.py` trusted the source unless a differing input proved a rename, and a `chmod` discarded
+  that proof.
+- **Fix:** A directory whose times allow a rename now counts only if it holds the job's first token or weights file, and no other
+  file at their paths. A corpus directory may have been exchanged with a sibling. The targets of symbolic links are examined too.
+- **Still undetected:** A replacement with the same token or weights file (`tests/known_issues/test_models.py`). Refusing it would
+  refuse every project that gained an entry, as did its parent, which was [a bug](switched-corpus-drops-tokenizer.md) too.
+- **Cost:** An untouched source in such a directory without those files no longer counts. The export takes the tokenizer of the
+  job's earlier export, or has none and says so.
+- **Test:** `test_a_chmod_of_the_corpus_directory_hides_no_replaced_tokenizer` and
+  `test_a_replaced_project_without_a_job_input_is_no_source` in `tests/models/test_unrecorded_tokenizer.py`.

@@ -29,13 +29,10 @@ and the warning tells the user to copy the files (`tests/models/test_unrecorded_
 `samples` applies the same rules. At first it omitted the earlier export, and so printed ids after a project had moved
 (an independent model tester, `samples_loses_text_after_move`).
 
-A new entry overwrites a directory's only trace of a rename. So the job's first weights file and first token file, whose fingerprints
-were stored, are examined too if they share such a directory with the source. Other content with a change time before the submission
-can only have arrived by a rename (`test_an_older_corpus_shows_a_rename_that_a_new_entry_hides`).
+A new entry overwrites a directory's only trace of a rename. So such a directory must
+[still hold an input of the job](chmod-hides-replaced-tokenizer.md).
 
-Still undetected: such a directory without a differing input, and an earlier export that 61a24c2 had already filled from a replaced
-source. `tests/known_issues/test_models.py` shows the first. Its times equal those of a project that merely gained a file, as did its
-parent, and the job stored no inode. Distrusting that would exclude most sources, because outputs are written beside them.
+Still undetected: a replacement with the same input, and an earlier export that 61a24c2 had already filled from a replaced source.
 Preferring the earlier export would keep the [defects](export-omits-vocabulary.md) of earlier releases' exports.
 
 ## Cost

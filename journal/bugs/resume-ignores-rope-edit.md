@@ -9,6 +9,6 @@ config had no effect.
 
 **Fix.** The stored config stays only if the two also give the same export after overrides.
 
-**Cost.** If a repeated export adds that key, such a job's mathematics change, so its `train` is refused until the key is removed.
+**Cost.** None, since a key that [a repeated export adds](repeated-export-changes-resumed-rope.md) is recognized.
 
 **Test.** `tests/models/test_export_tokenizer.py::test_an_added_rope_key_counts_if_an_override_changes_its_default`.

@@ -6,8 +6,8 @@
 
 **Cause.** An older, differing token file counted as [evidence](replaced-tokenizer-exported.md) that the whole project had been replaced.
 
-**Fix.** It does not if one of its own directories has the times of a rename.
+**Fix.** It does not if the job's token file is [found in a sibling](chmod-hides-replaced-tokenizer.md) of the renamed directory.
 
-**Cost.** A hidden rename of the project is missed if its corpus directory was renamed as well.
+**Cost.** The tokenizer is still omitted if the corpus has left the project.
 
 **Test.** `tests/models/test_unrecorded_tokenizer.py::test_a_renamed_corpus_directory_does_not_exclude_the_tokenizer`.

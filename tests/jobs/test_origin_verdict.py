@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from soapstone.cli import origin
 from soapstone.cli.connection import TOKEN_VARIABLE
 from soapstone.client import ClusterUnavailableError
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError, InputWarning
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, InitialState
 from tests.simulation.training import build_job
@@ -31,10 +32,20 @@ def create_source(controller, **verdict):
     return Ancestor(job_id, 5, controller.client.cancel_job(job_id).submitted_at)
 
 
-def check_verdict(address, reference, *ancestors):
+def build_resumed_job(*ancestors):
     state = InitialState((), (), (), "0", ancestors=ancestors)
-    job = replace(build_job(start_step=5), initial_state=state)
-    origin.OriginOptions(reference, None, address, None).check_verdict(job)
+    return replace(build_job(start_step=5), initial_state=state)
+
+
+def check_verdict(address, reference, *ancestors, directory=None):
+    job = build_resumed_job(*ancestors)
+    origin.OriginOptions(reference, None, address, None).check_verdict(job, directory)
+
+
+def record_origin(path, reference):
+    directory = OutputDirectory(path)
+    origin.OriginOptions(reference, None, None, None).record_origin(directory)
+    return directory
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -102,3 +113,35 @@ def test_a_job_without_ancestors_sends_no_request(monkeypatch):
     monkeypatch.setattr(origin, "create_client", create_client := Mock())
     origin.OriginOptions(None, None, "cluster", None).check_verdict(build_job())
     create_client.assert_not_called()
+
+
+def test_a_recorded_job_id_needs_an_address_and_a_valid_token(controller, tmp_path, monkeypatch):
+    source = create_source(controller, wrong_step=3)
+    (tmp_path / "child").mkdir()
+    directory = record_origin(tmp_path / "child", source.job_id)
+    with pytest.raises(InputError, match="first wrong step is step 3"):
+        check_verdict(controller.address, None, directory=directory)
+    with pytest.raises(InputError, match=f"--resume-from {source.job_id} .*no cluster given"):
+        check_verdict(None, None, source, directory=directory)
+    monkeypatch.setenv(TOKEN_VARIABLE, "revoked")
+    with pytest.raises(InputError, match="Repeat the command with valid credentials"):
+        check_verdict(controller.address, None, source, directory=directory)
+
+
+def test_the_record_of_a_replaced_job_needs_no_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(origin, "create_client", create_client := Mock())
+    directory = record_origin(tmp_path, "job-0123456789ab")
+    origin.OriginOptions(None, None, None, None).check_verdict(build_job(), directory)
+    create_client.assert_not_called()
+
+
+def test_a_deleted_origin_directory_is_no_job_id(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "job-1").mkdir()
+    directory = record_origin(tmp_path, "job-1")
+    (tmp_path / "job-1").rmdir()
+    job = build_resumed_job(Ancestor("job-0123456789ab", 5))
+    options = origin.OriginOptions("job-1", None, None, None)
+    with pytest.warns(InputWarning, match="continuing from the stored state.*/job-1"):
+        options.check_same_origin(directory, job)
+    options.check_verdict(job, directory)

@@ -1,13 +1,19 @@
 """Open bugs of models, their arithmetic and their exports."""
 
 import json
+import shutil
 
 import pytest
 
 from soapstone.jobs.resolve import resolve_job
+from soapstone.models.attachments import collect_tokenizer
 from soapstone.optimizer.adamw import build_update
 from soapstone.spec.metrics import StepMetrics
-from tests.models.test_unrecorded_tokenizer import collect_from_url, prepare_projects
+from tests.models.test_unrecorded_tokenizer import (
+    build_project_job,
+    prepare_projects,
+    replace_project,
+)
 from tests.optimizer.test_gradient_scale import check_first_gradient
 from tests.optimizer.test_refinement import resolve_job_with_tiny_row
 from tests.support.checkpoints import write_constant_model
@@ -19,13 +25,12 @@ pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarn
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new entry hides the rename")
-def test_a_first_release_job_exports_no_tokenizer_from_a_renamed_directory(tmp_path):
+def test_a_first_release_job_exports_no_tokenizer_from_a_copy_of_its_project(tmp_path):
+    job = build_project_job(tmp_path)
+    shutil.copytree(tmp_path / "project/data", tmp_path / "other/data")
     submitted_at = prepare_projects(tmp_path)
-    (tmp_path / "project").rename(tmp_path / "old")
-    (tmp_path / "other").rename(tmp_path / "project")
-    (tmp_path / "project/notes.txt").touch()
-    source = str(tmp_path / "project/tokenizer")
-    assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == {}
+    replace_project(tmp_path)
+    assert collect_tokenizer(job, submitted_at=submitted_at) == {}
 
 
 @pytest.mark.xfail(

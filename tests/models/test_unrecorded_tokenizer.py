@@ -89,16 +89,50 @@ def test_an_older_corpus_shows_a_rename_that_a_new_entry_hides(tmp_path, change)
         corpus_path.unlink()
     for directory in (tmp_path, tmp_path / "project"):
         (directory / "notes.txt").touch()
-    expected = {} if change == "rename" else FILES
+    expected = FILES if change == "new_entry" else {}
     assert collect_tokenizer(job, submitted_at=submitted_at) == expected
 
 
+def build_project_job(directory):
+    job = build_tiny_job(directory / "project/data")
+    return replace(job, model=replace(job.model, tokenizer=str(directory / "project/tokenizer")))
+
+
+def replace_project(directory):
+    """Rename `other` to `project`, and add an entry, which overwrites the times of the rename."""
+    (directory / "project").rename(directory / "old")
+    (directory / "other").rename(directory / "project")
+    (directory / "project/notes.txt").touch()
+
+
+def test_a_chmod_of_the_corpus_directory_hides_no_replaced_tokenizer(tmp_path):
+    job = build_project_job(tmp_path)
+    corpus_path = Path(job.data.files[0].file.url)
+    (tmp_path / "other/data").mkdir(parents=True)
+    (tmp_path / "other/data" / corpus_path.name).write_bytes(corpus_path.read_bytes()[::-1])
+    submitted_at = prepare_projects(tmp_path)
+    replace_project(tmp_path)
+    (tmp_path / "project/data").chmod(0o750)
+    assert collect_tokenizer(job, submitted_at=submitted_at) == {}
+
+
+@pytest.mark.parametrize("name", ["project", "link"])
+def test_a_replaced_project_without_a_job_input_is_no_source(tmp_path, name):
+    (tmp_path / "link").symlink_to("project")
+    submitted_at = prepare_projects(tmp_path)
+    source = str(tmp_path / name / "tokenizer")
+    assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == FILES
+    replace_project(tmp_path)
+    with pytest.warns(InputWarning, match="copy its files into the export"):
+        assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == {}
+
+
 def test_a_renamed_corpus_directory_does_not_exclude_the_tokenizer(tmp_path):
-    job = build_tiny_job(data_directory := tmp_path / "project/data")
-    job = replace(job, model=replace(job.model, tokenizer=str(tmp_path / "project/tokenizer")))
+    job, data_directory = build_project_job(tmp_path), tmp_path / "project/data"
     (tmp_path / "corpus").mkdir()
     (tmp_path / "corpus" / Path(job.data.files[0].file.url).name).write_bytes(bytes(100))
     submitted_at = prepare_projects(tmp_path)
-    data_directory.rename(tmp_path / "old")
+    (tmp_path / "notes.txt").touch()
+    data_directory.rename(tmp_path / "project/old")
     (tmp_path / "corpus").rename(data_directory)
     assert collect_tokenizer(job, submitted_at=submitted_at) == FILES

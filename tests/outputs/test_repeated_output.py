@@ -9,6 +9,7 @@ import pytest
 from soapstone.cli.connection import JobConnection
 from soapstone.cli.jobs import _mirror_job
 from soapstone.jobs.resolve import resolve_job
+from soapstone.models.export_layout import FILE_RECORD_NAME
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
 from soapstone.spec.errors import InputError
@@ -17,11 +18,16 @@ from tests.support.commands import write_job_file
 
 
 @pytest.mark.filterwarnings("ignore:.*the tokenizer has settings")
-def test_the_initial_weights_of_another_job_are_accepted_only_if_equal(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_file_record", [True, False])
+def test_the_initial_weights_of_another_job_are_accepted_only_if_equal(
+    tmp_path, monkeypatch, has_file_record
+):
     job = resolve_job(job_path := write_job_file(tmp_path))
     directory = OutputDirectory(tmp_path / "output")
     files = {"chat_template.jinja": b"old"}
     write_constant_model(job, directory.model_path, 0.5, tokenizer_files=files)
+    if not has_file_record:  # The second release wrote none.
+        (directory.model_path / FILE_RECORD_NAME).unlink()
     monkeypatch.setattr(PinnedStep, "_collect_tokenizer", Mock(return_value=files))
     child = resolve_job(job_path, ["model.config=", "model.init_from=output/model"])
     client = Mock(get_job={"parent": job, "child": child}.get)

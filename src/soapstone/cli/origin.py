@@ -1,13 +1,13 @@
 """`--resume-from`: the job and step whose full state a new job starts from."""
 
 import contextlib
+import dataclasses
 import functools
 import os
 import re
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
@@ -24,7 +24,7 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
 from soapstone.protocol.api import AncestorVerdict, JobStatus
 from soapstone.protocol.identity import JOB_ID_PREFIX
-from soapstone.spec.errors import InputError, SoapstoneError, warn_user
+from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors, warn_user
 from soapstone.spec.job import Ancestor, Job
 
 _RECORD_NAME = "origin"
@@ -51,8 +51,10 @@ def _apply_verdict(
     """Raise for a wrong step or `fatal_errors`. The job has its state, and needs no `source`."""
     try:
         verdict = read_verdict()
-    except fatal_errors:
-        raise
+    except fatal_errors as error:
+        raise InputError(
+            f"{error}. Repeat the command with valid credentials; `train` keeps its committed steps"
+        ) from None
     except (SoapstoneError, OSError) as error:
         warn_user(f"continuing without the verdicts of {source}: {error}")
         return
@@ -65,7 +67,7 @@ def _apply_verdict(
         warn_user(f"the job's initial weights are not known to be right: {verdict.warning}")
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class OriginOptions:
     """The values of `--resume-from`, `--step` and `--new-epoch`, and the cluster of a job id."""
 
@@ -117,7 +119,13 @@ class OriginOptions:
         or has named for the job's `directory`. Either may be gone, or hold other jobs now.
         """
         ancestors = list_backup_ancestors(job)
-        reference = self.reference or (self._read_reference(directory) if directory else None)
+        # Without an initial state, a record is that of a job that was replaced before its step 1.
+        recorded = self._read_reference(directory) if directory and job.initial_state else None
+        if origin_id := self._find_origin_id(recorded):
+            ancestors = ancestors or (Ancestor(origin_id, job.start_step),)
+            self._require_cluster_verdict(origin_id, ancestors)
+            return
+        reference = self.reference or recorded
         # A state that an earlier release has copied names no ancestors.
         if reference is not None and is_train_directory(reference) and job.initial_state:
 
@@ -126,16 +134,29 @@ class OriginOptions:
                     return client.get_verdict(ancestors or [Ancestor(job_id, job.start_step)])
 
             _apply_verdict(f"--resume-from {reference}", read_verdict)
-        elif reference is not None and self._is_job_id:
-            ancestors = ancestors or (Ancestor(reference, job.start_step),)
         self._check_cluster_verdict(ancestors)
 
-    def _check_cluster_verdict(self, ancestors: tuple[Ancestor, ...]) -> None:
-        if ancestors and self._is_job_id:  # This needs the credentials that the first run had.
+    def _find_origin_id(self, recorded: str | None) -> str | None:
+        """Return the job id that `--resume-from` is, or was in the run that `recorded` it."""
+        if recorded is not None and recorded.startswith(JOB_ID_PREFIX):  # A path is absolute.
+            return recorded
+        return self.reference if self._apply_record(recorded)._is_job_id else None
+
+    def _apply_record(self, recorded: str | None) -> Self:
+        """Return options in which a deleted directory that is `recorded` is not a job id."""
+        if self._is_job_id and recorded == get_absolute_url(str(self.reference)):
+            return dataclasses.replace(self, reference=recorded)
+        return self
+
+    def _require_cluster_verdict(self, origin_id: str, ancestors: tuple[Ancestor, ...]) -> None:
+        """Like `_check_cluster_verdict`, but require the credentials that the first run had."""
+        with prefix_errors(f"checking --resume-from {origin_id} for wrong steps"):
             client = create_client(self.address, self.ca_file)
             fatal_errors = (InvalidTokenError, UntrustedClusterError)
             _apply_verdict("the cluster", lambda: client.get_verdict(ancestors), fatal_errors)
-        elif ancestors and self.address:
+
+    def _check_cluster_verdict(self, ancestors: tuple[Ancestor, ...]) -> None:
+        if ancestors and self.address:
             _apply_verdict(
                 "the cluster",
                 lambda: create_client(self.address, self.ca_file).get_verdict(ancestors),
@@ -197,6 +218,9 @@ class OriginOptions:
     def check_same_origin(self, directory: OutputDirectory, previous: Job) -> None:
         """Refuse to resume `previous` unless these options name its starting state, or nothing."""
         if self.reference is None:
+            return
+        if (options := self._apply_record(self._read_reference(directory))) is not self:
+            options.check_same_origin(directory, previous)
             return
         refusal = InputError(
             f"--output {directory.path} holds a job that started after step {previous.start_step}, "

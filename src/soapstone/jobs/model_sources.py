@@ -8,10 +8,16 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from soapstone.data.files import exists
+from soapstone.data.files import exists, join_url, read_json_object, refuse_unreadable_files
 from soapstone.data.hub import find_cached_hub_id, is_hub_id
 from soapstone.data.locations import get_parent_url, locate_file
-from soapstone.data.tokenizer_files import ADDED_VOCABULARY_FILES, BYTES_TOKENIZER, Files
+from soapstone.data.tokenizer_files import (
+    ADDED_VOCABULARY_FILES,
+    BYTES_TOKENIZER,
+    CONFIG_NAME,
+    Files,
+    read_json_text,
+)
 from soapstone.models.attachments import (
     find_generation_config,
     get_tokenizer_source,
@@ -25,7 +31,7 @@ from soapstone.models.config import (
     locate_sources,
 )
 from soapstone.models.config_checks import check_new_config, warn_of_unused_window
-from soapstone.models.export import is_exported_alike
+from soapstone.models.export import is_exported_alike, is_exported_text
 from soapstone.models.overrides import override_model
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Model
@@ -33,6 +39,9 @@ from soapstone.spec.job_file import JobFile
 
 _ATTENTION_KEY = "_attn_implementation"
 """A repeated export of an earlier release's job may add this key, which training ignores."""
+
+_LENGTH_KEY = "max_position_embeddings"
+"""RoPE defaults depend on this key, and an export states them for its own value."""
 
 
 def resolve_model(
@@ -133,13 +142,31 @@ def _ignore_export_changes(model: Model, pinned: Model, overrides: dict[str, Any
     if _ATTENTION_KEY not in pinned_config:
         config.pop(_ATTENTION_KEY, None)
     model = override_model(replace(model, config=config, base_config=None), overrides)
-    if config == pinned_config or not model.weights or not is_exported_alike(config, pinned_config):
+    if config == pinned_config or not is_exported_alike(config, pinned_config):
         return model
-    with suppress(InputError):  # An override may change a default that only one config states.
+    if not model.weights and not _has_exported_config(model):
+        return model
+    try:
         kept = override_model(replace(model, config=pinned_config, base_config=None), overrides)
-        if is_exported_alike(model.config, kept.config):
-            return kept
-    return model
+    except InputError:
+        return model
+    if is_exported_alike(model.config, kept.config):
+        return kept
+    # An override changes a default that only one config states, after an edit or a new export.
+    has_same_length = kept.config.get(_LENGTH_KEY) == pinned.config.get(_LENGTH_KEY)
+    if not has_same_length or not _has_exported_config(model):
+        return model
+    warn_user(
+        "the model's config.json now states RoPE defaults, as after a repeated export; the job "
+        "keeps its own RoPE settings. To change them, set model.overrides.rope_scaling"
+    )
+    return kept
+
+
+@refuse_unreadable_files()
+def _has_exported_config(model: Model) -> bool:
+    url = model.sources.get("config") or join_url(get_parent_url(model.weights[0].url), CONFIG_NAME)
+    return is_exported_text(read_json_text(url), read_json_object(url))
 
 
 def _read_tokenizer_again(model: Model, pinned: Model, is_same_job: bool) -> Model:

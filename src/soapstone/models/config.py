@@ -86,7 +86,8 @@ def freeze_model(sources: dict[str, str], full_hash: bool, overrides: Mapping[st
         return override_model(Model(_read_config(sources["config"]), sources=sources), overrides)
     key = "model.init_from"
     directory = resolve_directory(sources["init_from"], key, _SMALL_FILE_PATTERNS, _SUBSTITUTES)
-    config = _read_config(sources.get("config") or join_url(directory, CONFIG_NAME))
+    config_url = sources.get("config") or join_url(directory, CONFIG_NAME)
+    config = _read_config(config_url)
     source = pin_revision(sources["init_from"], directory)
     # After a failed request, the hub client has returned whichever small files its cache had.
     resolve_directory(source, key, (*_SMALL_FILE_PATTERNS, WEIGHTS_NAME), _SUBSTITUTES)
@@ -95,6 +96,9 @@ def freeze_model(sources: dict[str, str], full_hash: bool, overrides: Mapping[st
         check = choose_check(sum(read_status(url).size_bytes for url in urls), full_hash)
     generation_config = read_generation_config(directory)
     weights = tuple(freeze_file(url, check).frozen for url in urls)
+    # `check_checkpoint` detects a replacement only after the first shard has been hashed.
+    if (config, generation_config) != (_read_config(config_url), read_generation_config(directory)):
+        raise InputError(f"{key} = {source!r} changed while it was read; repeat the command")
     model = Model(config, weights, generation_config=generation_config, sources=sources)
     model = override_model(replace(model, ancestors=read_ancestors(directory)), overrides)
     check_checkpoint(parse_architecture(model.config), weights)

@@ -91,6 +91,11 @@ def is_exported_alike(first: dict[str, Any], second: dict[str, Any]) -> bool:
     return _build_config(first, "float32") == _build_config(second, "float32")
 
 
+def is_exported_text(text: str, config: dict[str, Any]) -> bool:
+    """Return whether `text` is exactly the config file that an export writes for `config`."""
+    return text == _encode_json(_build_config(config, config.get("dtype", "float32")))
+
+
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
     kept = {k: value for k, value in config.items() if value is not None or k not in _NON_NULL_KEYS}
     kept = {key: value for key, value in kept.items() if has_loadable_type(key, value)}
@@ -102,7 +107,11 @@ def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
 
 
 def _write_json(path: Path, values: dict[str, Any]) -> None:
-    path.write_text(json.dumps(values, indent=2, sort_keys=True) + "\n")
+    path.write_text(_encode_json(values))
+
+
+def _encode_json(values: dict[str, Any]) -> str:
+    return json.dumps(values, indent=2, sort_keys=True) + "\n"
 
 
 def _write_weights(

@@ -34,12 +34,14 @@ def may_have_changed(directory: str, unix_time: float, job: Job) -> bool:
         return False
     paths = [Path(directory, name) for name in list_tokenizer_files(directory)]
     change_times = [status.st_ctime for path in paths for status in (path.stat(), path.lstat())]
-    directories = (Path(directory), *Path(directory).parents) if paths else ()
-    if any(_was_renamed(path, unix_time) for path in directories):
-        return True
-    inputs = [*job.model.weights[:1], *(item.file for item in job.data.files[:1])]
-    return any(change_time > unix_time for change_time in change_times) or any(
-        _shows_renamed_parent(file, Path(directory), unix_time) for file in inputs
+    roots = (Path(directory), Path(directory).resolve()) if paths else ()
+    directories = {path for root in roots for path in (root, *root.parents)}
+    return (
+        any(change_time > unix_time for change_time in change_times)
+        or any(_was_renamed(path, unix_time) for path in directories)
+        or not _hold_job_inputs(
+            [path for path in directories if _may_hide_rename(path, unix_time)], job, unix_time
+        )
     )
 
 
@@ -51,23 +53,51 @@ def _was_renamed(directory: Path, unix_time: float) -> bool:
     )
 
 
-def _shows_renamed_parent(file: InputFile, directory: Path, unix_time: float) -> bool:
-    """Return whether `file` was replaced, possibly together with `directory`, after `unix_time`.
+def _may_hide_rename(directory: Path, unix_time: float) -> bool:
+    """A rename sets the change times of `directory` and its parent, as do new entries in both."""
+    change_time = min(directory.lstat().st_ctime, directory.parent.stat().st_ctime)
+    return change_time > unix_time and not directory.is_mount()
 
-    A file with other content and an earlier change time has arrived in a renamed directory.
+
+def _hold_job_inputs(directories: list[Path], job: Job, unix_time: float) -> bool:
+    """Return whether each of `directories` has an input of `job`, and no other file in its stead.
+
+    Only the first token and weights files are compared with their stored fingerprints.
     """
+    files = [*job.model.weights[:1], *(item.file for item in job.data.files[:1])]
+    confirmed: set[Path] = set()
+    for file in files:
+        parents = {path for path in directories if _is_inside(Path(file.url), path)}
+        if is_url(file.url) or not parents:
+            continue
+        location = _find_input(file, unix_time)
+        holders = {path for path in parents if location and _is_inside(location, path)}
+        if holders != parents and Path(file.url).exists():
+            return False
+        confirmed |= holders
+    return confirmed == set(directories)
+
+
+def _is_inside(path: Path, directory: Path) -> bool:
+    return any(parent.resolve().is_relative_to(directory.resolve()) for parent in path.parents)
+
+
+def _find_input(file: InputFile, unix_time: float) -> Path | None:
+    """Return the path of `file`, whose directory may have been exchanged with a sibling."""
     path = Path(file.url)
-    shared_parents = (parent for parent in path.parents[:-1] if directory.is_relative_to(parent))
+    if _has_content(path, file):
+        return path
+    for parent in path.parents[:-1]:
+        with suppress(OSError):
+            for sibling in parent.parent.iterdir() if _was_renamed(parent, unix_time) else ():
+                if _has_content(candidate := sibling / path.relative_to(parent), file):
+                    return candidate
+    return None
+
+
+def _has_content(path: Path, file: InputFile) -> bool:
     with suppress(OSError, SoapstoneError):
-        if any(_was_renamed(parent, unix_time) for parent in path.parents):
-            return False  # That explains `file`, and the caller examines the shared parents.
-        # A rename sets the change times of the directory and of its new parent.
-        times = (min(p.lstat().st_ctime, p.parent.stat().st_ctime) for p in shared_parents)
-        if any(time > unix_time for time in times):
-            status = path.stat()
-            return max(status.st_ctime, path.lstat().st_ctime) <= unix_time and (
-                status.st_size != file.size_bytes
-                or file.fingerprint
-                != compute_fingerprint(file.url, file.size_bytes, has_full_fingerprint(file))
-            )
+        return path.stat().st_size == file.size_bytes and file.fingerprint == compute_fingerprint(
+            str(path), file.size_bytes, has_full_fingerprint(file)
+        )
     return False

@@ -23,6 +23,7 @@ from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
 from soapstone.models.export_layout import (
     ANCESTORS_NAME,
+    FILE_RECORD_NAME,
     has_weights,
     is_backup,
     list_export_entries,
@@ -58,10 +59,10 @@ def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
 
 
 def _is_same_export(old: Path, new: Path) -> bool:
-    """The ancestors may differ, because a second submission of a job has another id."""
+    """A second submission has other ancestors, and earlier releases wrote no file record."""
     names = {str(path.relative_to(new)) for path in new.rglob("*") if path.is_file()}
     names |= {path.name for path in list_export_entries(old, new) if path.is_file()}
-    names.discard(ANCESTORS_NAME)
+    names -= {ANCESTORS_NAME, FILE_RECORD_NAME}
     equal_names, _, _ = filecmp.cmpfiles(old, new, names, shallow=False)
     return set(equal_names) == names
 
