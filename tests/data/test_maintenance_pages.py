@@ -2,6 +2,7 @@
 
 import itertools
 
+import numpy as np
 import pytest
 
 from soapstone.data.files import read_file
@@ -13,6 +14,7 @@ from tests.support.file_server import serve_directory
 PAGE = "<!DOCTYPE html>\n<html><h1>Down for maintenance</h1></html>"
 TEXTS = {"short.txt": "Shorter than the page.", "long.txt": "Longer than the page. " * 9}
 MAX_REQUEST_COUNT = 14
+SIGNED_PATH = "/blobs/0f3a?X-Amz-Expires=60&X-Amz-Signature=9c1e"
 
 
 @pytest.fixture
@@ -91,3 +93,77 @@ def test_plain_text_may_start_with_an_html_tag(tmp_path, server):
     server.get_headers = lambda: {"Content-Type": "text/plain"}
     result = tokenize_files([f"{server.url}/README.md"], "bytes", tmp_path / "a.bin")
     assert result.token_count == len(text) + 1
+
+
+def read_with_tokenize(url, directory):
+    result = tokenize_files([url], "bytes", directory / "tokens.bin")
+    return bytes(np.fromfile(result.path, result.dtype)[:-1].tolist())
+
+
+@pytest.fixture(params=["corpus", "tokenizer"])
+def read_response(request, tmp_path):
+    """Return a function that reads `requested_path`, which redirects to another `served_path`."""
+
+    def read_text(requested_path, served_path, media_type, text):
+        def build_response(http_request):
+            if http_request.path != served_path:
+                return 302, b"", {"Location": served_path}
+            return 200, text.encode(), {"Content-Type": media_type}
+
+        with serve_directory(tmp_path) as server:
+            server.override_answer = build_response
+            url = server.url + requested_path
+            is_corpus = request.param == "corpus"
+            return (read_with_tokenize(url, tmp_path) if is_corpus else read_file(url)).decode()
+
+    return read_text
+
+
+@pytest.mark.parametrize(
+    ("requested_path", "served_path", "media_type", "text"),
+    [
+        ("/a.txt", "/maintenance", "text/html", "Down for maintenance.<br>"),
+        ("/a.txt", "/maintenance", "text/plain", PAGE),
+        ("/a.txt", "/maintenance?from=/a.txt", "Text/HTML; charset=utf-8", "Down"),
+        ("/a.txt", "/", "text/html", "Down"),
+        ("/a.txt", "/a.txt", "text/html", "<h1>Down</h1>"),
+        ("/a.txt", "/a.txt", "text/html", "<!-- Maintenance -->\n<p>Down"),
+        ("/a.txt", "/a.txt", "text/plain", PAGE),
+        ("/a.txt", "/a.txt", "application/octet-stream", '<html lang="en">Down'),
+        ("/a.txt", SIGNED_PATH, "text/html", PAGE),
+        ("/a.html", "/maintenance", "text/plain", PAGE),
+        ("/a.html", "/login?next=/a.html", "text/html", PAGE),
+        ("/guide/a.html", "/guide/", "text/html", PAGE),
+        ("/guide/index.html", "/", "text/html", PAGE),
+    ],
+)
+def test_a_page_in_place_of_a_file_is_refused(
+    read_response, requested_path, served_path, media_type, text
+):
+    with pytest.raises(InputError, match="HTML page"):
+        read_response(requested_path, served_path, media_type, text)
+
+
+@pytest.mark.parametrize(
+    ("requested_path", "served_path", "media_type", "text"),
+    [
+        ("/guide/index.html", "/guide/", "text/html", PAGE),
+        ("/index.html", "/", "text/html", PAGE),
+        ("/a.html", "/a/", "text/html", PAGE),
+        ("/a.html", "/mirror/a.html", "text/html", PAGE),
+        ("/a.html", SIGNED_PATH, "text/html", PAGE),
+        ("/a.html", "/blobs/0f3a?token=1", "application/octet-stream", PAGE),
+        ("/a.txt", "/a.txt", "text/html", "<|endoftext|> Some text."),
+        ("/a.txt", "/a.txt", "text/html", '<doc id="12">Some text.'),
+        ("/a.txt", "/a.txt", "text/html", "<s>[INST] Some text."),
+        ("/a.txt", SIGNED_PATH, "text/html", "Some text."),
+        ("/a.txt", SIGNED_PATH, "application/octet-stream", "Some text."),
+        ("/README.md", "/blobs/0f3a?token=1", "text/plain", "<h1>Project</h1>"),
+        ("/vocab.txt", "/vocab.txt", "text/plain", "<title>\n<div>\nword\n"),
+        ("/chat_template.jinja", SIGNED_PATH, "application/octet-stream", "<meta>{{ date }}"),
+    ],
+)
+def test_a_file_that_resembles_a_page_is_read(
+    read_response, requested_path, served_path, media_type, text
+):
+    assert read_response(requested_path, served_path, media_type, text) == text

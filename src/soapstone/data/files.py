@@ -13,10 +13,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 from urllib.parse import quote, unquote, urlsplit
 
 from soapstone.data.globbing import DirectoryEntry, match_segments, split_pattern
+from soapstone.data.html_pages import ResponseFlags, classify_response, refuse_html_page
 from soapstone.data.http_listing import parse_listing
 from soapstone.data.parallel import map_in_threads
 from soapstone.data.roots import check_access, check_descriptor, check_redirect, is_url
@@ -34,11 +35,6 @@ MAX_SMALL_FILE_BYTES = 1 << 28
 
 _PERCENT_ESCAPE = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
 _INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
-_HTML_START = re.compile(
-    rb"(?:\xef\xbb\xbf)?(?>\s|<!--.*?-->|<\?xml.*?>)*+"
-    rb"<(?:!doctype html|html|head|body|title|h1|meta|div|style|script)\b",
-    re.IGNORECASE | re.DOTALL,
-)
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
 _MAX_ERROR_MESSAGE_BYTES = 4096
 _ABSENT_STATUSES = (400, 404, 410)
@@ -407,14 +403,6 @@ def _list_empty_segment(filesystem: Any, prefix: str) -> list[DirectoryEntry]:
     return list(entries.values())
 
 
-def refuse_html_page(url: str, remedy: str = "") -> NoReturn:
-    """Raise DataUnavailableError for an HTML page in place of the file `url`."""
-    raise DataUnavailableError(
-        f"cannot read {url}: the server answers with an HTML page, as it may during "
-        f"maintenance{remedy}"
-    )
-
-
 def read_file(url: str) -> bytes:
     """Return the content of a file of at most `MAX_SMALL_FILE_BYTES`."""
     with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
@@ -426,8 +414,11 @@ def read_file(url: str) -> bytes:
                 content = bytearray()
                 while len(content) <= MAX_SMALL_FILE_BYTES:
                     if not (block := file.read(BLOCK_BYTES)):
-                        if is_http_url(url) and _HTML_START.match(content):
-                            refuse_html_page(url)
+                        if is_http_url(url):  # `file.r` is the response that had `content`.
+                            flags = classify_response(url, str(file.r.url), file.r.content_type)
+                            refuse_html_page(
+                                url, flags, content[:BLOCK_BYTES].decode("utf-8-sig", "replace")
+                            )
                         return bytes(content)
                     content += block
     raise InputError(
@@ -453,14 +444,14 @@ class FileStatus(NamedTuple):
     `version` changes with every write, but a copy or an editor can keep it: the modification time
     of a local file, or the ETag or modification time of a remote one. With `may_be_error_page`, a
     server answered with HTML, a short message or a redirect to text, as it does during maintenance.
-    `html_url` is the URL after redirects, if the answer has the media type `text/html`.
+    Only an HTTP URL has `response_flags`.
     """
 
     size_bytes: int
     version: str | None
     stamp: FileStamp | None = None
     may_be_error_page: bool = False
-    html_url: str | None = None
+    response_flags: ResponseFlags | None = None
 
 
 def read_status(url: str) -> FileStatus:
@@ -495,16 +486,16 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
     if entry["size"] is None:
         raise OSError("the server reports no size")
     versions = (str(entry[key]) for key in _REMOTE_VERSION_KEYS if entry.get(key))
-    media_type = entry.get("mimetype")
+    media_type, final_url = entry.get("mimetype"), entry.get("url", path)
     may_be_error_page = media_type == "text/html" or (
         media_type in ("text/plain", "application/json")
         and (
-            normalize_url(entry.get("url", path)) != normalize_url(path)
+            normalize_url(final_url) != normalize_url(path)
             or _may_be_error_message(path, media_type, entry["size"])
         )
     )
-    html_url = entry.get("url", path) if media_type == "text/html" else None
-    return FileStatus(entry["size"], next(versions, None), None, may_be_error_page, html_url)
+    flags = classify_response(path, final_url, media_type or "") if is_http_url(path) else None
+    return FileStatus(entry["size"], next(versions, None), None, may_be_error_page, flags)
 
 
 def _may_be_error_message(url: str, media_type: str, size_bytes: int) -> bool:

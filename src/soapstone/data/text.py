@@ -10,9 +10,16 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from soapstone.data.files import read_range
-from soapstone.data.text_formats import TextFile, TextFormat, choose_format, detect_encoding
+from soapstone.data.text_formats import (
+    TextFile,
+    TextFormat,
+    check_unchanged,
+    choose_format,
+    detect_encoding,
+)
 from soapstone.data.text_pieces import BoundaryCheck, Piece, split_piece
 from soapstone.spec.errors import DataUnavailableError, InputError, warn_user
 
@@ -68,14 +75,18 @@ def _decode_blocks(
     encoding = detect_encoding(file.head)
     bytes_decoder = codecs.getincrementaldecoder(encoding)(errors)
     decoder = io.IncrementalNewlineDecoder(bytes_decoder, translate=True)
+    digest = xxhash.xxh3_64()
     for start in range(0, size, _READ_BYTES):
         stop = min(start + _READ_BYTES, size)
         content = read_range(url, start, stop)
         if not content.startswith(file.head[start:stop]):
             raise DataUnavailableError(f"cannot read {url}: its content changed between two reads")
+        digest.update(content)
+        content_hash = digest.hexdigest() if start else None
         try:
             text = decoder.decode(content, stop == size)
         except UnicodeDecodeError as error:
+            check_unchanged(file, stop, content_hash)  # Two versions may divide a character.
             offset = stop - len(error.object) + error.start
             raise InputError(
                 f"{url} is not {error.encoding.upper()} text: {error.reason} at byte {offset}"
@@ -85,6 +96,8 @@ def _decode_blocks(
                 f"{url} has a NUL character, so it is binary, or UTF-16 without a byte-order mark; "
                 "convert it to UTF-8, or pass --format text if it is text"
             )
+        if stop == size:
+            check_unchanged(file, stop, content_hash)
         yield text, stop - start, stop == size
 
 

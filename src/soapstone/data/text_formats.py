@@ -4,9 +4,10 @@ import codecs
 import re
 from pathlib import PurePosixPath
 from typing import Literal, NamedTuple
-from urllib.parse import unquote, urlsplit
 
-from soapstone.data.files import FileStatus, is_http_url, read_range, read_status, refuse_html_page
+from soapstone.data.block_checksums import hash_file
+from soapstone.data.files import FileStatus, is_http_url, read_range, read_status
+from soapstone.data.html_pages import refuse_html_page
 from soapstone.data.roots import is_url
 from soapstone.spec.errors import DataUnavailableError, InputError, warn_user
 
@@ -16,7 +17,6 @@ _HEAD_BYTES = 4096
 _JSON_NAME = re.compile(r"\.json(?:$|[-_.](?:part|shard)?[-_.]?\d)|\.(?:jsonl|ndjson)")
 _JSON_START = re.compile(r'\s*(?:\[\s*)?\{\s*"')
 _TEXT_SUFFIXES = (".txt", ".text", ".md")
-_HTML_SUFFIXES = (".html", ".htm", ".shtml", ".xhtml")
 _BINARY_SUFFIXES = (".gz", ".zst", ".bz2", ".xz", ".zip", ".parquet", ".arrow")
 _SIGNATURES = {
     "gzip": rb"\x1f\x8b",
@@ -47,15 +47,31 @@ def read_head(url: str, initial_status: FileStatus) -> TextFile:
     try:
         return TextFile(url, status, read_range(url, 0, min(status.size_bytes, _HEAD_BYTES)))
     finally:  # Another size also explains a short read.
-        _check_served_size(url, status)
+        if is_http_url(url):
+            _check_size(url, status, read_status(url))
 
 
-def _check_served_size(url: str, status: FileStatus) -> None:
-    if is_http_url(url) and (size_bytes := read_status(url).size_bytes) != status.size_bytes:
+def _check_size(url: str, old: FileStatus, new: FileStatus) -> None:
+    if new.size_bytes != old.size_bytes:
+        other_cause = ", or one answer was a maintenance page" if is_http_url(url) else ""
         raise DataUnavailableError(
-            f"cannot read {url}: the server reported {status.size_bytes} bytes and then "
-            f"{size_bytes}; the file has changed, or one answer was a maintenance page"
+            f"cannot read {url}: it had {old.size_bytes} bytes and then {new.size_bytes}; "
+            f"the file has changed{other_cause}"
         )
+
+
+def check_unchanged(file: TextFile, stop: int, content_hash: str | None) -> None:
+    """Raise DataUnavailableError if `file` has changed while its first `stop` bytes were read.
+
+    Those bytes have `content_hash`, or None if one read returned them all. Another status alone
+    proves no change: each mirror has its own ETag, and `chmod` sets the change time.
+    """
+    status = read_status(file.url)
+    _check_size(file.url, file.status, status)
+    if content_hash is None or (status == file.status and status.version is not None):
+        return
+    if hash_file(file.url, stop)[0] != content_hash:
+        raise DataUnavailableError(f"cannot read {file.url}: its content changed between two reads")
 
 
 def detect_encoding(head: bytes) -> str:
@@ -65,29 +81,15 @@ def detect_encoding(head: bytes) -> str:
     return "utf-16" if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"
 
 
-def _is_unexpected_page(file: TextFile) -> bool:
-    """Return whether a server answers with an HTML page other than one that `file.url` names."""
-    if file.status.html_url is None:
-        return False
-    requested, served = (
-        PurePosixPath(unquote(urlsplit(url).path).lower())
-        for url in (file.url, file.status.html_url)
-    )
-    if requested.suffix in _HTML_SUFFIXES:
-        return served.name not in (requested.name, requested.stem)
-    # Some servers label every file as HTML.
-    text = file.head.decode(detect_encoding(file.head), "replace")
-    return served.suffix in _HTML_SUFFIXES or text.lstrip().startswith("<")
-
-
 def choose_format(
     file: TextFile, given_format: TextFormat | None, has_text_key: bool
 ) -> TextFormat:
     """Return the format of `file`. Refuse a compressed or binary one, even with `given_format`."""
-    url, _, head = file
+    url, status, head = file
     path = PurePosixPath((url.partition("?")[0] if is_url(url) else url).lower())
-    if _is_unexpected_page(file):
-        refuse_html_page(url, "; to tokenize that page, download it first")
+    text = head.decode(detect_encoding(head), "replace")
+    if status.response_flags is not None:
+        refuse_html_page(url, status.response_flags, text)
     kinds = [kind for kind, signature in _SIGNATURES.items() if re.match(signature, head)]
     if kinds or (given_format is None and path.suffix in _BINARY_SUFFIXES):
         kind = kinds[0] if kinds else path.suffix
@@ -96,7 +98,7 @@ def choose_format(
         return given_format
     if _JSON_NAME.search(path.name):
         return "jsonl"
-    if not _JSON_START.match(head.decode(detect_encoding(head), "replace")):
+    if not _JSON_START.match(text):
         return "text"
     if has_text_key or path.suffix not in _TEXT_SUFFIXES or ".json" in path.name:
         return "jsonl"
