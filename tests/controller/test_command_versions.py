@@ -28,6 +28,8 @@ def test_a_repeated_command_adds_a_version(tmp_path, command):
         is_retained = writer.confirmed.retained_at > previous.retained_at
         assert is_retained == (command is not Client.cancel_job)
         assert (writer.confirmed.updated_at > previous.updated_at) == (command is update_job)
+        has_requested_state = writer.confirmed.state_requested_at > previous.state_requested_at
+        assert has_requested_state == (command is not update_job)
 
 
 def test_the_record_has_the_last_unpinned_names(tmp_path):

@@ -19,14 +19,6 @@ def test_another_cluster_refuses_the_backup_of_a_wrong_step():
         second.submit_job(job, "child")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ancestor names no digest")
-def test_a_backup_of_a_returned_and_verified_step_is_not_suspect():
-    world = World(seed=1, node_count=3, stores_registry=True)
-    _, ancestors = descendants.verify_returned_steps(world)
-    verdicts = world.coordinator.verdicts.by_job_id
-    assert ancestry.find_inherited_suspicion(ancestors, verdicts, None) is None
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ancestor names no cluster")
 def test_a_quarantine_reaches_the_backup_of_a_job_that_a_restore_has_lost():
     world = World(seed=1, node_count=3, stores_registry=True)

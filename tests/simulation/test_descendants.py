@@ -693,6 +693,46 @@ def test_a_resume_from_a_returned_and_verified_step_is_not_suspect(world):
     assert world.get_status(grandchild_id).suspect_steps is None
 
 
+def test_a_backup_of_a_returned_and_verified_step_is_not_suspect(world):
+    job_id, ancestors = verify_returned_steps(world)
+    world.run_command(commands.resume_job, job_id)
+    for _ in range(2):
+        verdicts = world.coordinator.verdicts.by_job_id
+        assert ancestry.find_inherited_suspicion(ancestors, verdicts, None) is None
+        finish_job(world, job_id)
+        world.controllers[-1].kill()
+        world.queue.run_for(10)
+
+
+@pytest.mark.parametrize("outcome", ["verified", "wrong", "lost again"])
+def test_the_verdict_on_returned_steps_applies_to_an_earlier_descendant(world, outcome):
+    job_id = start_job(world, min_step=5, wrong_steps=[14] if outcome == "wrong" else [])
+    backup, holders = pause_and_snapshot(world, job_id), list(world.agents)
+    world.wait_for_status(job_id, min_step=22)
+    world.run_command(commands.cancel_job, job_id)
+    child_id = train_child(world, job_id, 20)
+    ancestors = list_step_ancestors(world, job_id, 20)
+    quarantine_node(world)
+    restore_without_holders(world, backup)
+    accept_restored_step(world, job_id)
+    world.run_command(commands.cancel_job, job_id)
+    restart_nodes(world, holders)
+    set_drained(world.coordinator, holders, False)
+    world.queue.run_for(20)
+    assert world.get_status(child_id).suspect_steps is not None
+    if outcome == "lost again":
+        world.agents.pop("other").kill()
+        restore_without_holders(world, backup)
+        accept_restored_step(world, job_id)
+        clear_suspect_steps(world, job_id)
+        verdicts = world.coordinator.verdicts.by_job_id
+        assert ancestry.find_inherited_suspicion(ancestors, verdicts, None).steps == (6, 20)
+        return
+    start_verification(world, job_id)
+    world.run_until(lambda: world.get_status(child_id).suspect_steps is None, 300)
+    assert world.get_status(child_id).state == ("failed" if outcome == "wrong" else "finished")
+
+
 def test_a_resume_before_a_restore_stays_suspect_for_the_lost_steps(world):
     parent_id = start_job(world, min_step=5)
     backup = pause_and_snapshot(world, parent_id)

@@ -6,7 +6,7 @@ tests/controller/test_command_versions.py shows that the routes call `record_com
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller import commands, quarantine
 from soapstone.controller.queue import accounts, reservations
 from soapstone.protocol.api import PinRequest
 from soapstone.protocol.identity import OPERATOR
@@ -51,9 +51,13 @@ def lose_command(world, command):
     return snapshot
 
 
+def request_state(world, job_id, command):
+    world.run_command(command, job_id)
+    load_job(world, job_id).writer.record_command("settings", command is not commands.cancel_job)
+
+
 def resume_job(world, job_id):
-    world.run_command(commands.resume_job, job_id)
-    load_job(world, job_id).writer.record_command("settings")
+    request_state(world, job_id, commands.resume_job)
 
 
 def pin_step(world, job_id, name):
@@ -142,6 +146,48 @@ def test_an_update_applies_after_a_later_cancel(world, job_id):
     restart_absent_node(world)
     machine = load_job(world, job_id)
     assert (machine.job.name, machine.record.state) == ("updated", "cancelled")
+
+
+@pytest.mark.parametrize("later_event", ["update", "quarantine"])
+@pytest.mark.parametrize(
+    ("command", "expected_state"),
+    [(commands.pause_job, "paused"), (commands.cancel_job, "cancelled")],
+)
+def test_a_stop_applies_after_a_later_change_of_other_settings(
+    world, job_id, command, expected_state, later_event
+):
+    world.slow_seconds = 20
+    resume_job(world, job_id)
+    world.queue.run_for(3)
+    lose_command(world, lambda: request_state(world, job_id, command))
+    if later_event == "update":
+        update_job(world, job_id, name="updated")
+    else:
+        quarantine.quarantine_node(world.coordinator, "node1", "core 3 is wrong")
+    restart_absent_node(world)
+    record = load_job(world, job_id).record
+    assert record.visible_state == expected_state
+    assert record.name == "updated" if later_event == "update" else record.suspect_steps
+
+
+def test_a_resume_applies_after_a_later_update(world, job_id):
+    lose_command(world, lambda: resume_job(world, job_id))
+    update_job(world, job_id, name="updated")
+    restart_absent_node(world)
+    assert world.wait_for_status(job_id, "finished").name == "updated"
+
+
+def test_an_update_that_resumes_a_failed_job_outranks_an_earlier_cancel(world, job_id):
+    world.step_errors[20] = "overflow"
+    resume_job(world, job_id)
+    world.wait_for_status(job_id, "failed")
+    world.queue.run_for(20)
+    lose_command(world, lambda: request_state(world, job_id, commands.cancel_job))
+    world.step_errors.clear()
+    world.slow_seconds = 60
+    update_job(world, job_id, skip_steps=(20,))
+    restart_absent_node(world)
+    assert load_job(world, job_id).is_active
 
 
 def test_a_repeated_update_outranks_an_earlier_update(world, job_id):

@@ -184,12 +184,15 @@ def update_job(
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
+    record = machine.record
+    resumes_job = record.visible_state == "failed" and has_new_skips and record.wrong_step is None
+    if resumes_job:
+        machine.writer.record_command("settings")
     if machine.is_active:
-        record = machine.record
-        if record.visible_state == "failed" and has_new_skips and record.wrong_step is None:
+        if resumes_job:
             machine.recomputer.resume_afterwards()
         machine.restart("queued", "the job was updated")
-    elif machine.record.state == "failed" and has_new_skips:
+    elif resumes_job:
         _queue_again(machine, "the job was updated")
 
 

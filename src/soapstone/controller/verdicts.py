@@ -19,7 +19,7 @@ from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry, format_sort_key
 from soapstone.protocol.record import JobRecord, get_origin_step
-from soapstone.protocol.registry import LostSteps, Registry, Verdict, limit_verdicts
+from soapstone.protocol.registry import LostSteps, Registry, RetainedSteps, Verdict, limit_verdicts
 from soapstone.spec.job import Ancestor
 
 if TYPE_CHECKING:
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 
 ENTRIES_PER_ADVANCE = 500
 MAX_LOADING_JOB_COUNT = 64
+MAX_LOSS_COUNT = 4
 
 
 class VerdictTracker:
@@ -82,6 +83,7 @@ class VerdictTracker:
             ancestry.adopt_own_verdict(machine, self.by_job_id)
         machine.writer.flush()
         self.publish_verdict(machine.record)
+        self._publish_retained_steps(machine.record)
         return True
 
     def update_with_ancestors(self, machine: JobMachine) -> bool:
@@ -142,8 +144,21 @@ class VerdictTracker:
         if (known := earlier.lost_steps) is not None:
             first_step, since = min(first_step, known.first_step), min(since, known.since)
         lost_steps = LostSteps(first_step, record.last_step, since)
+        self._store_verdicts({key: self._add_loss(replace(earlier, lost_steps=lost_steps))})
+        self._publish_retained_steps(record)
+
+    def _add_loss(self, verdict: Verdict) -> Verdict:
         lost_at = self._coordinator.environment.get_unix_time()
-        self._store_verdicts({key: replace(earlier, lost_at=lost_at, lost_steps=lost_steps)})
+        retained_steps = (*verdict.retained_steps, RetainedSteps(verdict.lost_at or 0.0, lost_at))
+        return replace(verdict, lost_at=lost_at, retained_steps=retained_steps[-MAX_LOSS_COUNT:])
+
+    def _publish_retained_steps(self, record: JobRecord) -> None:
+        """Exempt the steps that `record` has, also returned ones, from the lost steps' verdict."""
+        key = format_sort_key(record.submitted_at, record.job_id)
+        if (verdict := self.by_job_id.get(key)) is not None:
+            steps = tuple(_update_retained_steps(item, record) for item in verdict.retained_steps)
+            if steps != verdict.retained_steps:
+                self._store_verdicts({key: replace(verdict, retained_steps=steps)})
 
     def _select_lost_verdicts(self, record: JobRecord, known: Verdict) -> dict[str, Verdict]:
         """Return the part of `known` on steps that `record` lacks after a restore, by sort key.
@@ -161,8 +176,7 @@ class VerdictTracker:
         bounds = (*(steps or ()), *(earlier.suspect_steps or ()))
         steps = (min(bounds), max(bounds)) if bounds else None
         wrong_step = wrong_step or earlier.wrong_step
-        lost_at = self._coordinator.environment.get_unix_time()
-        return {key: replace(earlier, wrong_step=wrong_step, suspect_steps=steps, lost_at=lost_at)}
+        return {key: self._add_loss(replace(earlier, wrong_step=wrong_step, suspect_steps=steps))}
 
     def _suspect_lost_steps(self) -> None:
         for key, verdict in self.by_job_id.items():
@@ -242,3 +256,11 @@ class VerdictTracker:
             return status.wrong_step != get_origin_step(status.start_step)
         known = status.inherited_suspicion
         return ancestry.find_inherited_suspicion(entry.ancestors, verdicts, known) != known
+
+
+def _update_retained_steps(steps: RetainedSteps, record: JobRecord) -> RetainedSteps:
+    """The time of the last commit of `record` shows which history that step belongs to."""
+    committed_at = record.latest.checkpoint.row.committed_at if record.latest else 0.0
+    if committed_at > steps.lost_at:
+        return replace(steps, last_step=min(steps.last_step, record.step))
+    return replace(steps, last_step=record.step if committed_at > steps.since else 0)

@@ -156,7 +156,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     the last command that needs the job to exist. No earlier deletion is repeated after a restore.
     While it `has_unchecked_pins`, adopted pins have yet to be compared with the history.
     `updated_at` is the Unix time of the last `update`. `unpinned_names` has the Unix time and the
-    pin name of the last `unpin` commands, oldest first.
+    pin name of the last `unpin` commands, oldest first. `state_requested_at` is the Unix time of
+    the last command that pauses, resumes or cancels the job.
     """
 
     job_id: str
@@ -208,6 +209,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     has_unchecked_pins: bool = False
     updated_at: float = 0.0
     unpinned_names: tuple[tuple[float, str], ...] = ()
+    state_requested_at: float = 0.0
 
     @property
     def owner(self) -> str:

@@ -100,12 +100,23 @@ class LostSteps(msgspec.Struct, frozen=True, array_like=True):
     since: float
 
 
+class RetainedSteps(msgspec.Struct, frozen=True, array_like=True):
+    """A job had one history after the Unix time `since`, until a restore's loss at `lost_at`.
+
+    Its record has that history up to `last_step`.
+    """
+
+    since: float
+    lost_at: float
+    last_step: int = 0
+
+
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
     """What a job's record says about its steps, for its descendants. It outlasts the job.
 
     `verified_step` is the newest stored step before `wrong_step`. With `lost_at`, the verdict is on
     steps that a restore had removed from the record by that Unix time. Any node may have computed
-    its `lost_steps`.
+    its `lost_steps`. It does not apply to `retained_steps`, which the job's own verdict covers.
     """
 
     submitted_at: float
@@ -115,6 +126,14 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
     is_awaiting_verification: bool = False
     lost_at: float | None = None
     lost_steps: LostSteps | None = None
+    retained_steps: tuple[RetainedSteps, ...] = ()
+
+    def is_retained(self, step: int, confirmed_at: float) -> bool:
+        """Return whether the job still has, despite the loss, its `step` of time `confirmed_at`."""
+        return (self.lost_at is not None and confirmed_at > self.lost_at) or any(
+            item.since < confirmed_at <= item.lost_at and step <= item.last_step
+            for item in self.retained_steps
+        )
 
 
 def limit_verdicts(verdicts: dict[str, Verdict]) -> dict[str, Verdict]:

@@ -80,8 +80,8 @@ def find_inherited_suspicion(
     if known is not None and known.job_id not in verdicts:
         return known
     for ancestor, verdict in _match_verdicts(ancestors, verdicts):
-        if (ancestor.confirmed_at or 0.0) > (verdict.lost_at or inf):
-            continue  # The job had this state after the loss, so its record's verdict covers it.
+        if verdict.is_retained(ancestor.step, ancestor.confirmed_at or 0.0):
+            continue
         if verdict.suspect_steps is not None and verdict.suspect_steps[0] <= ancestor.step:
             steps = (verdict.suspect_steps[0], min(verdict.suspect_steps[1], ancestor.step))
             return InheritedSuspicion(ancestor.job_id, steps, verdict.is_awaiting_verification)

@@ -79,17 +79,20 @@ class RecordWriter:
         """Make a user's command outrank all earlier ones, even if it changes nothing.
 
         A restored record may lack the opposite command, which an absent node has. One that
-        `needs_job` also outranks a deletion.
+        `needs_job` also outranks a deletion. One of the `kind` "settings" requests a state.
         """
+        unix_time = self._environment.get_unix_time()
         if needs_job:
-            unix_time = self._environment.get_unix_time()
             self.update(retained_at=max(self.desired.retained_at, unix_time))
+        if kind == "settings":
+            self.update(state_requested_at=max(self.desired.state_requested_at, unix_time))
         self.add_version(kind)
 
     def record_update(self) -> None:
         """Make the specification outrank that of every earlier `update`."""
         self.update(updated_at=max(self.desired.updated_at, self._environment.get_unix_time()))
-        self.record_command("settings")
+        self.record_command("pins")
+        self.add_version("settings")
 
     def record_unpin(self, name: str) -> None:
         """Make an `unpin` outrank every earlier pin `name`, even one that the record lacks."""

@@ -57,9 +57,9 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     """Add to the record what it has forgotten of `manifest`, except for the latest step.
 
     If the manifest descends from the record, it replaces the record's settings and lasting pins.
-    Otherwise both have changed: the later settings apply, as does a later `update` of the manifest,
-    and only a later `unpin` of the record releases a pin. The earlier `wrong_step` applies in both
-    cases, with its state.
+    Otherwise both have changed: the state and the specification each follow their later command,
+    or else the later settings, and only a later `unpin` of the record releases a pin. The earlier
+    `wrong_step` applies in both cases, with its state.
     """
     record = writer.desired
     stored = manifest.record
@@ -68,19 +68,25 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     is_later = is_descendant or stored_version > own_version
     earlier, later = (record, stored) if is_later else (stored, record)
     changes = _merge_suspicions(earlier, later, has_unknown_steps=not is_later)
-    if (stored.wrong_step or inf, not is_later) <= (record.wrong_step or inf, False):
+    has_later_state = (stored.state_requested_at, is_later) > (record.state_requested_at, False)
+    has_later_update = (stored.updated_at, is_later) > (record.updated_at, False)
+    if is_later and record.due_version == "settings":  # Its commands are not acknowledged.
+        has_later_state = has_later_update = True
+    if (stored.wrong_step or inf, not has_later_state) <= (record.wrong_step or inf, False):
         changes |= _select_state(record, stored)
+        changes["state_requested_at"] = stored.state_requested_at
     if is_later:
         changes["missing_backups"] = stored.missing_backups
         changes["due_version"] = record.due_version and "pins"
-    if manifest.specification is not None and (is_later or stored.updated_at > record.updated_at):
+    if manifest.specification is not None and has_later_update:
         writer.add_blob(manifest.specification)
         changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}
     if stored.request_count > record.request_count:
         changes |= {"request_count": stored.request_count, "request_ids": stored.request_ids}
-    if stored_version >= own_version:  # A `resume` resets the time, and is a change of settings.
-        own_seconds = record.used_seconds if stored_version == own_version else 0.0
-        changes["used_seconds"] = max(own_seconds, stored.used_seconds)
+    if stored_version == own_version:
+        changes["used_seconds"] = max(record.used_seconds, stored.used_seconds)
+    elif has_later_state:  # A `resume` resets the time.
+        changes["used_seconds"] = stored.used_seconds
     writer.update(
         pins=_merge_pins(writer, stored, is_descendant),
         lineage=merge_lineages(record.lineage, stored.lineage),
