@@ -4,8 +4,7 @@ import pytest
 
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
-from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
-from tests.simulation.test_lost_history import HOLDERS, train_twice
+from tests.simulation.test_late_nodes import kill_nodes
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.world import World
@@ -50,13 +49,3 @@ def test_no_older_step_is_shown_after_every_disk_was_rolled_back(world):
     restore_with_join_order(world, backup, list(world.agents))
     status = world.get_status(job_id)
     assert status is None or status.step >= step
-
-
-@mark_open("a checkpoint does not name the digests of the steps before it")
-def test_a_longer_diverged_history_is_not_adopted():
-    world = World(seed=1, node_count=3, stores_registry=True)
-    job_id = train_twice(world, lost_step=30, new_step=20)
-    expected_step = world.get_status(job_id).step
-    restart_nodes(world, HOLDERS)
-    world.queue.run_for(20)
-    assert world.get_status(job_id).step == expected_step

@@ -77,7 +77,8 @@ class Store:
         if fence.job_id in self._ledgers and self._ledgers[fence.job_id].is_foreign(fence):
             self._remove_job(fence.job_id)
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
-        if ledger.is_superseded(fence.latest) and not self.disk.is_failing:
+        ledger.compare_history(fence, lambda step: self.disk.rows[fence.job_id].values())
+        if ledger.has_lost_rows(fence) and not self.disk.is_failing:
             self.disk.rows.pop(fence.job_id, None)
         if (record := ledger.decide_fence(fence)) and not self.disk.is_failing:
             ledger.record = self.disk.records[fence.job_id] = record
@@ -149,6 +150,8 @@ class Store:
     def retain(self, retain):
         ledger = self._ledgers.get(retain.job_id)
         if ledger and (record := ledger.decide_retain(retain)) and not self.disk.is_failing:
+            if ledger.is_superseded(retain.confirmed):
+                self.disk.rows.pop(retain.job_id, None)
             ledger.record = self.disk.records[retain.job_id] = record
             self.disk.rows[retain.job_id][retain.confirmed.key.step] = retain.confirmed.row
             for segment_id in ledger.remove_obsolete(retain):

@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from soapstone.controller import commands, quarantine
 from soapstone.controller.queue import accounts, reservations
+from soapstone.controller.restore import deletions
 from soapstone.protocol.api import PinRequest
 from soapstone.protocol.identity import OPERATOR
+from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Limits, Reservation
-from tests.simulation.test_descendants import archive_jobs, delete_job, load_job
+from tests.simulation.test_descendants import archive_jobs, build_child, delete_job, load_job
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
 from tests.simulation.test_suspect_steps import start_job
@@ -105,6 +107,34 @@ def test_only_a_deletion_after_the_resume_applies(
     world.queue.run_for(20)
     world.run_until(lambda: world.coordinator.archive.load_job(job_id))
     assert job_id in world.coordinator.deleted
+
+
+def test_a_resume_outranks_the_copy_of_an_earlier_tombstone(world, job_id, monkeypatch):
+    monkeypatch.setattr(deletions, "MAX_DELETION_COUNT", 1)
+
+    def delete_and_reconnect():
+        with monkeypatch.context() as patch:  # The write of the registry is slow.
+            patch.setattr(world.controllers[-1], "_store_registry", lambda: None)
+            delete_job(world, job_id)
+            restart_absent_node(world)
+
+    lose_command(world, delete_and_reconnect)
+    resume_job(world, job_id)
+    restart_absent_node(world)
+    finish_job(world, job_id)
+    restore_metadata(world, dict(world.store.entries), is_detected=True)
+    world.queue.run_for(20)
+    assert job_id not in world.coordinator.deleted
+
+
+def test_a_child_outranks_the_earlier_deletion_of_its_parent(world, job_id):
+    lose_command(world, lambda: delete_job(world, job_id))
+    child_id = world.submit_job(build_child(10), "child", Origin(job_id, 10))
+    world.run_command(commands.pause_job, child_id)
+    restart_absent_node(world)
+    resume_job(world, child_id)
+    finish_job(world, child_id)
+    assert job_id not in world.coordinator.deleted
 
 
 def test_a_second_deletion_outranks_the_resume_in_the_snapshot(world, job_id):

@@ -325,3 +325,40 @@ def test_a_superseded_store_keeps_pinned_states_and_no_rows(open_store, states):
     inventory = served.store.read_inventory(JOB_ID)
     assert inventory.confirmed == latest
     assert [holding.key for holding in inventory.holdings] == [pinned_key]
+
+
+@pytest.mark.parametrize(
+    ("logged_digest", "confirmed_step", "stored_steps"),
+    [("1", 5, [2, 5]), ("0", 3, [2]), (None, 3, [2, 5])],
+)
+def test_the_logged_row_decides_on_a_longer_lost_history(
+    open_store, states, logged_digest, confirmed_step, stored_steps
+):
+    served, pinned_key, lost_key = open_store("a", 2), StateKey(2, 2), StateKey(5, 2)
+    files = ManifestFiles(served.store)
+
+    def build_commit(key, digest):
+        retain = build_retain(key.generation, key)
+        generation = key.generation
+        row = replace(retain.confirmed.row, digest=digest * 32, generation=generation)
+        confirmed = replace(retain.confirmed, row=replace(row, committed_at=float(generation)))
+        return replace(retain, confirmed=confirmed, pinned=(pinned_key,))
+
+    for key in (pinned_key, lost_key):
+        write_states([served], key, states)
+    if logged := logged_digest and build_commit(StateKey(3, 2), logged_digest):
+        files.store_row(logged)
+    served.store.apply_retain(build_commit(lost_key, "5"))
+    files.store_row(build_commit(lost_key, "5"))
+    retain = build_commit(StateKey(3, 9), "1")
+    fence = messages.Fence(job_id=JOB_ID, generation=9, latest=retain.confirmed, min_generation=8)
+    for _ in range(2):
+        assert served.store.apply_fence(fence).compared_row == (logged and logged.confirmed.row)
+    served.store.apply_retain(retain)
+    inventory = served.store.read_inventory(JOB_ID)
+    assert inventory.confirmed.key.step == confirmed_step
+    assert sorted(holding.key.step for holding in inventory.holdings) == stored_steps
+    rows = files.read_rows(messages.ReadRows(job_id=JOB_ID, generation=9, page=0)).rows
+    assert bool(rows) == (confirmed_step == 5)
+    served.store.apply_retain(build_commit(StateKey(6, 9), "6"))
+    assert [item.key for item in served.store.read_inventory(JOB_ID).holdings] == [pinned_key]

@@ -47,9 +47,19 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     skip_steps: tuple[tuple[int, int], ...] = ()
     used_seconds: float = 0.0
 
-    def supersedes(self, other: "Checkpoint") -> bool:
-        """Return whether a restore had lost `other`, and this is another result of its step."""
-        is_different = self.key.step == other.key.step and self.row.digest != other.row.digest
+    def supersedes(self, other: "Checkpoint", other_row: HistoryRow | None = None) -> bool:
+        """Return whether a restore had lost `other`, which is not known to follow from this state.
+
+        `other_row` is this step's row in the history of a later `other`. Generations never
+        decrease within one history.
+        """
+        if self.key.step == other.key.step:
+            other_row = other.row
+        elif self.key.step > other.key.step:
+            return False
+        elif other_row is None or other_row.metrics.step != self.key.step:
+            return self.row.generation > other.row.generation
+        is_different = self.row.digest != other_row.digest
         return is_different and self.row.committed_at > other.row.committed_at
 
 

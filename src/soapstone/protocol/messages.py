@@ -260,12 +260,14 @@ class Fence(JobMessage, frozen=True, kw_only=True):
     A store that has a newer generation keeps it, and still answers. `job_hash` is that of the job's
     checkpoints, if it has any. A store first moves aside a job with this id and another hash,
     or whose history contradicts the record's `latest` checkpoint.
-    `lineage` is that of the job's record. Generation 0 asks about a job that has no record.
+    `lineage` is that of the job's record, and `min_generation` that of the registry.
+    Generation 0 asks about a job that has no record.
     """
 
     job_hash: str | None = None
     latest: Checkpoint | None = None
     lineage: Lineage = ()
+    min_generation: int = 0
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -284,6 +286,8 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     The store's `manifest` is included unless the fence's lineage has its `manifest_version`.
     `prepared` is the checkpoint of the last `PrepareCommit`, unless a `Retain` has settled it.
     A store that `is_compacting` needs a `Retain` to free the links that its snapshots replace.
+    `compared_step` is that of the fence's `latest`, or 0 without one. `compared_row` is its row in
+    the history of a different `confirmed`, if the store has that.
     """
 
     store_generation: int
@@ -293,6 +297,8 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     manifest: Manifest | None = None
     prepared: Checkpoint | None = None
     is_compacting: bool = False
+    compared_step: int | None = None
+    compared_row: HistoryRow | None = None
 
 
 class ReadInventories(Message, frozen=True, kw_only=True):

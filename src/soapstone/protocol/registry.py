@@ -181,6 +181,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     limit are only in the records and tombstones.
     `request_count` and `request_ids` are the registry's `RequestLog`. `refused_submissions` has the
     reasons of the last refusals, by a hash of the job id and the request id.
+    Jobs run above `min_generation`, which exceeds every generation that a restore may have lost.
     """
 
     sequence: int = 0
@@ -204,6 +205,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     refused_submissions: dict[str, str] = {}
     is_cluster_id_provisional: bool = False
     merged_cluster_ids: tuple[str, ...] = ()
+    min_generation: int = 0
 
     def list_quarantines(self, since: float) -> list[tuple[str, Quarantine]]:
         """Return the current quarantines and the lifted ones that began `since`, by node."""

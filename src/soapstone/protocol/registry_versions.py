@@ -31,6 +31,8 @@ def add_setting_versions(
 def merge_registries(own: Registry, copy: Registry) -> dict[str, Any]:
     """Return the fields of `own` that change if each entry takes its newer value or removal."""
     changes: dict[str, Any] = merge_request_logs(own, copy)
+    if copy.min_generation > own.min_generation:
+        changes["min_generation"] = copy.min_generation
     if newer := _select_newer(_get_account_versions(own), _get_account_versions(copy)):
         changes["accounts"] = _merge_entries(own.accounts, copy.accounts, newer)
         changes["account_ids"] = _merge_entries(own.account_ids, copy.account_ids, newer)

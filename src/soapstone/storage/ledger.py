@@ -6,23 +6,28 @@ The caller makes each change durable before it applies it here: a `StoreRecord` 
 
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from soapstone.protocol.checkpoint import Checkpoint, StateKey
+from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.messages import Fence, Holding, Inventory, PrepareCommit, Retain
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 
 
 class StoreRecord(msgspec.Struct, frozen=True):
-    """What a store has fsynced about a job. No fence has generation 0."""
+    """What a store has fsynced about a job. No fence has generation 0.
+
+    States up to `lost_generation` stay until `confirmed` reaches their step. They are of a lost
+    history, and another store may yet show that they follow from the job's.
+    """
 
     generation: int = 0
     confirmed: Checkpoint | None = None
     prepared: Checkpoint | None = None
+    lost_generation: int = 0
 
 
 class SegmentId(NamedTuple):
@@ -47,6 +52,8 @@ class Ledger:
         self._logged_chunks: dict[SegmentId, frozenset[int]] = {}
         self._unreadable_segments: set[SegmentId] = set()
         self._segments: dict[StateKey, list[SegmentId]] = {}
+        self._compared_row: HistoryRow | None = None
+        self._superseded: Checkpoint | None = None
 
     def accepts_generation(self, generation: int) -> bool:
         """Return whether `generation` may write, be acknowledged and delete."""
@@ -57,15 +64,41 @@ class Ledger:
         is_confirmed = self.record.confirmed == retain.confirmed
         return is_confirmed and self.accepts_generation(retain.generation)
 
-    def is_superseded(self, latest: Checkpoint | None) -> bool:
+    def compare_history(
+        self, fence: Fence, read_rows: Callable[[int], Iterable[HistoryRow]]
+    ) -> None:
+        """Look up the step of `fence.latest`. `read_rows` returns at least a step's logged rows."""
+        confirmed, latest = self.record.confirmed, fence.latest
+        if confirmed is None or latest is None:
+            return
+        step = latest.key.step
+        rows = (
+            row
+            for row in (read_rows(step) if step < confirmed.key.step else [confirmed.row])
+            if row.metrics.step == step and row.generation <= confirmed.row.generation
+        )
+        self._compared_row = max(rows, key=lambda row: row.generation, default=None)
+        self._superseded = confirmed if latest.supersedes(confirmed, self._compared_row) else None
+
+    def is_superseded(self, latest: Checkpoint) -> bool:
         """Return whether `latest` replaces the confirmed checkpoint, which a restore has lost."""
         confirmed = self.record.confirmed
-        return latest is not None and confirmed is not None and latest.supersedes(confirmed)
+        if confirmed is None or confirmed == latest:
+            return False
+        return confirmed == self._superseded or latest.supersedes(confirmed, self._compared_row)
+
+    def has_lost_rows(self, fence: Fence) -> bool:
+        """Return whether the job has passed the logged rows, which may be of a lost history."""
+        confirmed, latest = self.record.confirmed, fence.latest
+        if confirmed is None or latest is None or confirmed.key.step > latest.key.step:
+            return False
+        return latest.supersedes(confirmed) or self._precedes_restore(fence)
 
     def is_foreign(self, fence: Fence) -> bool:
         """Return whether the stored job is another one than that of `fence`, with the same id.
 
-        The hash excludes the skipped steps, which two histories of one job must agree on.
+        The hash excludes the skipped steps, which two histories of one job must agree on, unless
+        a restore has given their states different keys.
         """
         confirmed, latest = self.record.confirmed, fence.latest
         if confirmed is not None and fence.job_hash not in (None, confirmed.job_hash):
@@ -82,7 +115,7 @@ class Ledger:
             {step for step in iterate_chunks(item.skip_steps) if step <= last_step}
             for item in (confirmed or latest, latest)
         )
-        return stored_steps != expected_steps
+        return stored_steps != expected_steps and not self._precedes_restore(fence)
 
     def decide_fence(self, fence: Fence) -> StoreRecord | None:
         """Return the record to fsync before answering `fence`, or None if `fence` is stale."""
@@ -106,7 +139,10 @@ class Ledger:
         prepared = self.record.prepared
         if prepared and (prepared.key == retain.confirmed.key or retain.is_obsolete(prepared.key)):
             prepared = None
-        return StoreRecord(retain.generation, retain.confirmed, prepared)
+        lost_generation = self.record.lost_generation
+        if confirmed and confirmed.key.step > retain.confirmed.key.step and not self._compared_row:
+            lost_generation = confirmed.key.generation
+        return StoreRecord(retain.generation, retain.confirmed, prepared, lost_generation)
 
     def add_segment(
         self,
@@ -132,7 +168,13 @@ class Ledger:
 
     def remove_obsolete(self, retain: Retain) -> list[SegmentId]:
         """Remove and return the segments to delete, once the record for `retain` is durable."""
-        retained = [segment for segment in self.valid_chunks if not retain.is_obsolete(segment.key)]
+        step, lost_generation = retain.confirmed.key.step, self.record.lost_generation
+        retained = [
+            segment
+            for segment in self.valid_chunks
+            if not retain.is_obsolete(segment.key)
+            or (segment.key.step > step and segment.key.generation <= lost_generation)
+        ]
         needed = self._find_needed_segments(retained)
         obsolete = [segment_id for segment_id in self.valid_chunks if segment_id not in needed]
         for segment_id in obsolete:
@@ -224,6 +266,7 @@ class Ledger:
 
     def build_inventory(self, fence: Fence) -> Inventory:
         """Return the answer to `fence`."""
+        is_compared = fence.latest not in (None, self.record.confirmed)
         return Inventory(
             job_id=fence.job_id,
             generation=fence.generation,
@@ -231,7 +274,16 @@ class Ledger:
             confirmed=self.record.confirmed,
             holdings=self.list_holdings(),
             prepared=self.record.prepared,
+            compared_step=fence.latest.key.step if fence.latest else 0,
+            compared_row=self._compared_row if is_compared else None,
         )
+
+    def _precedes_restore(self, fence: Fence) -> bool:
+        """Return whether a restore lies between the confirmed checkpoint and `fence.latest`."""
+        confirmed, latest = self.record.confirmed, fence.latest
+        if confirmed is None or latest is None:
+            return False
+        return confirmed.key.generation <= fence.min_generation < latest.row.generation
 
     def _get_previous_key(self, key: StateKey) -> StateKey:
         """Return the state that a gradient of `key` applies to. A generation loads only one."""

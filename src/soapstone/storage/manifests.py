@@ -133,7 +133,7 @@ class ManifestFiles:
         job_id, key = retain.job_id, retain.confirmed.key
         if self._logged_keys.get(job_id) == key or not self._is_fenced(job_id, retain.generation):
             return
-        path = self._get_rows_path(job_id, key.step // ROW_PAGE_STEPS)
+        path = self._store.get_rows_path(job_id, key.step // ROW_PAGE_STEPS)
         if self._append_values(path, [retain.confirmed.row]):
             self._logged_keys[job_id] = key
             if (key.step + 1) % ROW_PAGE_STEPS == 0:
@@ -146,7 +146,7 @@ class ManifestFiles:
         job_id, last_step = request.job_id, request.last_step
         is_logged = self._is_fenced(job_id, request.generation)
         if is_logged and request.rows:
-            path = self._get_rows_path(job_id, last_step // ROW_PAGE_STEPS)
+            path = self._store.get_rows_path(job_id, last_step // ROW_PAGE_STEPS)
             with self._store.disk.track_call():
                 keys = {(row.metrics.step, row.generation) for row in read_values(path, HistoryRow)}
             rows = [row for row in request.rows if (row.metrics.step, row.generation) not in keys]
@@ -160,7 +160,7 @@ class ManifestFiles:
     def read_rows(self, request: ReadRows) -> RowsRead:
         """Return the answer to `request`."""
         with self._store.disk.track_call():
-            rows = read_values(self._get_rows_path(request.job_id, request.page), HistoryRow)
+            rows = read_values(self._store.get_rows_path(request.job_id, request.page), HistoryRow)
         return RowsRead(
             job_id=request.job_id,
             generation=request.generation,
@@ -211,7 +211,7 @@ class ManifestFiles:
             recorded_step = max(read_values(path, int), default=0)
             step = max(recorded_step, min_step)
             page = (step + 1) // ROW_PAGE_STEPS
-            rows = read_values(self._get_rows_path(job_id, page), HistoryRow)
+            rows = read_values(self._store.get_rows_path(job_id, page), HistoryRow)
         logged_steps = {row.metrics.step for row in rows}
         while step + 1 in logged_steps:
             step += 1
@@ -238,9 +238,6 @@ class ManifestFiles:
     def _get_specification_path(self, record: JobRecord) -> Path:
         name = f"{record.specification_id}.specification"
         return self._directory / JOBS_DIRECTORY_NAME / record.job_id / name
-
-    def _get_rows_path(self, job_id: str, page: int) -> Path:
-        return self._directory / JOBS_DIRECTORY_NAME / job_id / f"rows-{page}"
 
     def _is_fenced(self, job_id: str, generation: int) -> bool:
         try:

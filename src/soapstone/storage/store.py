@@ -9,13 +9,15 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from soapstone.atomic_files import create_directory, sync_path
-from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.checkpoint import HistoryRow, StateKey
 from soapstone.protocol.messages import (
+    ROW_PAGE_STEPS,
     ChunksLost,
     CommitPrepared,
     Fence,
@@ -26,6 +28,7 @@ from soapstone.protocol.messages import (
 )
 from soapstone.protocol.ranges import subtract_ranges
 from soapstone.storage import segment
+from soapstone.storage.append_log import read_values
 from soapstone.storage.catalog import Catalog, StoredChunk
 from soapstone.storage.chunk_reader import ChunkReader
 from soapstone.storage.deletions import Deletions
@@ -111,7 +114,8 @@ class ChunkStore(Catalog):
                 with self.disk.track_write():
                     self._move_job_aside(fence.job_id, "foreign")
             job = job or self._create_job(fence.job_id)
-            if job.ledger.is_superseded(fence.latest):
+            job.ledger.compare_history(fence, partial(self._read_row_page, fence.job_id))
+            if job.ledger.has_lost_rows(fence):
                 self._delete_rows(job)
             if job.is_complete and (record := job.ledger.decide_fence(fence)):
                 self._write_record(job, record)
@@ -152,6 +156,8 @@ class ChunkStore(Catalog):
         if job is None or (record := job.ledger.decide_retain(retain)) is None:
             return True
         try:
+            if job.ledger.is_superseded(retain.confirmed):
+                self._delete_rows(job)
             self._write_record(job, record)
         except DiskError:
             return False
@@ -232,6 +238,10 @@ class ChunkStore(Catalog):
         """Raise StoreError unless the store is fenced at `generation`."""
         self._get_fenced_job(job_id, generation)
 
+    def get_rows_path(self, job_id: str, page: int) -> Path:
+        """Return the log of the history rows of `page`."""
+        return self._jobs_directory / job_id / f"rows-{page}"
+
     def _open_jobs(self) -> dict[str, JobFiles]:
         if not self._jobs_directory.exists():
             create_directory(self._jobs_directory)
@@ -263,6 +273,10 @@ class ChunkStore(Catalog):
             self.jobs[job_id] = reopened
         self.reader.add_job(reopened)
         return reopened
+
+    def _read_row_page(self, job_id: str, step: int) -> list[HistoryRow]:
+        with self.disk.track_call():
+            return read_values(self.get_rows_path(job_id, step // ROW_PAGE_STEPS), HistoryRow)
 
     def _delete_rows(self, job: JobFiles) -> None:
         """Delete `rows-complete` and the row logs, so that no restore adopts a lost history's."""

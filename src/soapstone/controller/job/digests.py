@@ -35,6 +35,14 @@ class CommittedDigests:
         """Ignore the pending answer, and ask again when a digest is needed."""
         self._request = None
 
+    def contains_row(self, row: HistoryRow) -> bool:
+        """Return whether the prepared page has the digest of `row`."""
+        return self._digests.get(row.metrics.step) == row.digest
+
+    def discard_page(self) -> None:
+        """Forget the prepared page, whose rows are being replaced."""
+        self._steps, self._digests, self._request = range(0), {}, None
+
     def get_digest(self, step: int) -> str | None:
         """Return the digest of `step`, or None if restored metadata lacks it."""
         if step in self._digests:

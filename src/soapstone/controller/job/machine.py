@@ -273,6 +273,8 @@ class JobMachine:
         if membership.pause_reason is not None:
             self.show_state("paused", membership.pause_reason)
             return
+        if self.record.generation <= self.context.rollback.min_generation:
+            self._begin_generation(self.context.rollback.min_generation)
         source = self.startup.find_source()
         if isinstance(source, BlockedReason) and not self.replicas.is_verified:
             return

@@ -38,7 +38,8 @@ class Participation:
             name: (first, last or step - 1) for name, (first, last) in self._spans.items()
         }
         if unknown:
-            spans[_UNKNOWN_NODE] = (spans.get(_UNKNOWN_NODE, unknown)[0], unknown[-1])
+            first_unknown_step = min(spans.get(_UNKNOWN_NODE, unknown)[0], unknown[0])
+            spans[_UNKNOWN_NODE] = (first_unknown_step, unknown[-1])
         for name in names:
             spans[name] = (spans[name][0] if name in spans else first_step, None)
         self._spans = spans
@@ -86,4 +87,5 @@ class Participation:
         record = self._writer.desired
         if not self._spans:
             return range(record.start_step + 1, last_step + 1)
-        return range((record.participation_step or last_step) + 1, last_step + 1)
+        known_step = last_step if record.participation_step is None else record.participation_step
+        return range(known_step + 1, last_step + 1)

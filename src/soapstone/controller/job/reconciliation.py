@@ -10,6 +10,11 @@ from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.suspect_steps import reopen_quarantines
 from soapstone.controller.replication.backup_schedule import schedule_backup
 from soapstone.controller.restore.evidence import RollbackCause
+from soapstone.controller.restore.lost_history import (
+    list_later_checkpoints,
+    remove_diverged_steps,
+    replace_diverged_rows,
+)
 from soapstone.controller.restore.manifests import (
     describes_job,
     is_unknown,
@@ -51,10 +56,16 @@ def adopt_inventory(
 ) -> Restart | None:
     """Add to the record what only the store of node `name` knows, if anything."""
     replicas = machine.replicas
-    manifest = inventory.manifest
     previous = machine.record
     replicas.note_inventory(inventory)
     machine.context.rollback.check_manifest(name, inventory)
+    source = f"the store of node {name}"
+    later_checkpoints = list_later_checkpoints(inventory, previous)
+    if later_checkpoints and inventory.compared_step not in (None, previous.step):
+        # The job has committed a step since the fence. The next one compares that step.
+        return _build_restart(machine, source, inventory.store_generation)
+    inventory = remove_diverged_steps(inventory, previous)
+    manifest = inventory.manifest
     is_new = manifest is not None and _is_adoptable(machine, manifest)
     if manifest and is_new and lacks_specification(manifest, previous):
         is_new = False
@@ -62,20 +73,26 @@ def adopt_inventory(
             replicas.partial_manifests.append(manifest)
     if manifest and is_new:
         replicas.adopt_manifest(manifest)
-    elif not replicas.is_behind(inventory):
+    elif not replicas.is_behind(inventory) and all(
+        item.key.generation < previous.generation for item in later_checkpoints
+    ):
         return None
     step = machine.record.step
     replicas.adopt_checkpoint(inventory.confirmed)
+    replace_diverged_rows(machine.writer, previous, inventory)
+    machine.recomputer.digests.discard_page()
     reopen_quarantines(machine, previous, manifest if is_new else None)
     if inventory.confirmed is not None and machine.record.step > step:
         used_seconds = max(machine.record.used_seconds, inventory.confirmed.used_seconds)
         machine.writer.update(used_seconds=used_seconds)
         schedule_backup(machine.writer, machine.job, has_disk=True)
-        if inventory.manifest_version is None:
+        # A store without `compared_row` may have supplied the manifest, without its later pins.
+        needs_row = previous.latest and previous.latest.checkpoint.supersedes(inventory.confirmed)
+        if inventory.manifest_version is None or (needs_row and not is_new):
             protect_steps(machine.writer, step + 1, machine.record.step)
     if machine.record.step > previous.step or machine.record.lineage != previous.lineage:
         machine.context.rollback.reporting_nodes.add(name)
-    return _build_restart(machine, f"the store of node {name}", inventory.store_generation)
+    return _build_restart(machine, source, inventory.store_generation)
 
 
 def adopt_remaining_changes(machine: "JobMachine") -> Restart | None:
@@ -128,6 +145,7 @@ def _adopt_prepared_step(machine: "JobMachine") -> Restart | None:
         is_listed = key.step in skipped_steps  # A step without samples is skipped, but not listed.
         is_current = checkpoint.row.metrics.is_skipped if is_listed else not checkpoint.skip_steps
         is_current &= not _is_rejected(machine, checkpoint)
+        is_current &= not (record.latest and record.latest.checkpoint.supersedes(checkpoint))
         if key.step == record.step + 1 and is_current and replicas.survey.is_available(checkpoint):
             checkpoint = replace(checkpoint, skip_steps=build_ranges(skipped_steps))
             stored = locate_checkpoint(machine.writer, checkpoint)

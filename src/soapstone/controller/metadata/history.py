@@ -9,6 +9,7 @@
 
 A block sorts where its rows did, and one transaction replaces them by it. Every range read
 therefore contains each row. A job that has returned from the nodes may have some twice.
+Then the first applies, which was written later, and may replace that of a lost history.
 See journal/history-blocks.md.
 """
 
@@ -38,7 +39,7 @@ def read_rows(store: MetadataStore, job_id: str, after_step: int, limit: int) ->
     cursor, page_size = _get_cursor(job_id, after_step), BLOCK_PAGE_SIZE
     while True:
         entries = store.read_range(f"history/{job_id}/", cursor, page_size)
-        rows |= _decode_entries(entries)
+        rows = _decode_entries(entries) | rows
         steps = sorted(step for step in rows if step > after_step)[:limit]
         if len(entries) < page_size:
             break
@@ -63,7 +64,7 @@ def pack_block(
     packed_key = f"history/{job_id}/-packed"
     packed = store.read_value(packed_key)
     after = _get_cursor(job_id, int(packed) * BLOCK_STEPS - 1 if packed else 0)
-    entries = store.read_range(f"history/{job_id}/", after, BLOCK_STEPS)
+    entries = store.read_range(f"history/{job_id}/", after, BLOCK_STEPS + 1)
     if not entries:
         return False
     first_key, first_value = entries[0]
@@ -80,10 +81,11 @@ def pack_block(
         store.apply(Transaction(conditions, puts, tuple(prefix + digit for digit in digits)))
         return True
     last_key = get_row_key(job_id, committed_step)
-    entries = [entry for entry in entries if entry[0] <= last_key]
+    entries = [entry for entry in entries if entry[0] <= last_key + BLOCK_SUFFIX]
     if has_ended and len(entries) > 1:
         puts = {last_key + BLOCK_SUFFIX: _encode_block(entries)}
-        store.apply(Transaction(conditions, puts, deleted_keys=tuple(key for key, _ in entries)))
+        deleted_keys = tuple(key for key, _ in entries if key not in puts)
+        store.apply(Transaction(conditions, puts, deleted_keys=deleted_keys))
     return False
 
 
@@ -104,7 +106,7 @@ def _has_all_rows(job_id: str, steps: list[int], after_step: int, cursor: str) -
 
 
 def _decode_entries(entries: list[tuple[str, bytes]]) -> dict[int, HistoryRow]:
-    return {row.metrics.step: row for entry in entries for row in _decode_entry(*entry)}
+    return {row.metrics.step: row for entry in reversed(entries) for row in _decode_entry(*entry)}
 
 
 def _get_cursor(job_id: str, step: int) -> str:

@@ -121,8 +121,8 @@ class Replicas:
         self.trimming = Trimming(self._context, self.survey)
         self.unlisted_steps = UnlistedSteps(self._context, self.survey)
         self.manifests = ManifestPublisher(self._context, self.survey)
-        self.missing_rows = MissingRows(self._context, self.survey)
         self.digests = CommittedDigests(self._context)
+        self.missing_rows = MissingRows(self._context, self.survey, self.digests)
         self.rows = RowPublisher(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
@@ -279,6 +279,8 @@ class Replicas:
         latest = self._context.writer.desired.latest
         if checkpoint is None or latest is None:
             return checkpoint is not None
+        if checkpoint.key.step > latest.step:  # `remove_diverged_steps` has checked its history.
+            return True
         return checkpoint.key > latest.checkpoint.key and not latest.checkpoint.supersedes(
             checkpoint
         )

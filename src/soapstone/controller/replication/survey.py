@@ -238,6 +238,7 @@ class Survey:
             job_hash=job_hash,
             latest=latest.checkpoint if latest else None,
             lineage=context.writer.desired.lineage,
+            min_generation=context.rollback.min_generation,
         )
         context.environment.send(names, fence)
 

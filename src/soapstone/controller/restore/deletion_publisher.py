@@ -77,11 +77,11 @@ class DeletionPublisher:
         self._coordinator.environment.send([name], StoreDeletions(deletions=tuple(page)))
 
     def _list_deletions(self) -> list[Deletion]:
-        """A tombstone has no time of deletion, which only the registry needs."""
+        """Only the registry has the time of a deletion, without which no command outranks it."""
         coordinator = self._coordinator
         records = filter(None, (writer.confirmed for writer in coordinator.deleted.values()))
         entries = coordinator.archive.index.entries.values()
-        return [
+        deletions = [
             *(build_deletion(0.0, r.submitted_at, r) for r in records if r.is_deleted),
             *(
                 build_deletion(0.0, parse_submission_time(entry.sort_key), entry)
@@ -89,3 +89,5 @@ class DeletionPublisher:
                 if entry.state is None
             ),
         ]
+        recent = {item.key: item for item in coordinator.queue.registry.deleted_jobs}
+        return [recent.get(item.key, item) for item in deletions]

@@ -50,6 +50,7 @@ class RollbackEvidence:
     or None once another has answered with one. The metadata `may_be_stale_majority` until every
     etcd member has been seen to agree with it.
     `accepted_steps` has, by job id, the step that an operator has accepted or a new job starts at.
+    `min_generation` is that of the registry.
     """
 
     cause: RollbackCause | None = None
@@ -58,6 +59,7 @@ class RollbackEvidence:
     has_missing_hosts: bool = False
     may_be_stale_majority: bool = False
     is_resolved: bool = True
+    min_generation: int = 0
     reported_hosts: dict[str, str] = field(default_factory=dict)
     accepted_steps: dict[str, int] = field(default_factory=dict)
     reporting_nodes: set[str] = field(default_factory=set)

@@ -1,6 +1,7 @@
 """Returns the history rows that restored metadata lacks, from the stores' logs."""
 
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.messages import ROW_PAGE_STEPS, ReadRows, RowsRead
@@ -14,11 +15,14 @@ class MissingRows:
 
     It asks one store, and all others if that one lacks a row. Rows that none has stay in
     `missing_rows` for another pass, until every node that is not drained has been asked.
+    While the record `has_unchecked_pins`, the metadata or a store may have a lost history's rows,
+    so it asks all stores, and writes the rows that differ from the metadata's.
     """
 
-    def __init__(self, context: JobContext, survey: Survey) -> None:
+    def __init__(self, context: JobContext, survey: Survey, digests: CommittedDigests) -> None:
         self._context = context
         self._survey = survey
+        self._digests = digests
         self._next_step: int | None = None
         self._absent_steps: tuple[int, int] | None = None
         self._asked_names: set[str] | None = None
@@ -61,17 +65,22 @@ class MissingRows:
             self._page, self._rows = page, {}
             self._answered_names, self._asked_at = set(), {}
         steps = range(first_step, min(last_step + 1, (page + 1) * ROW_PAGE_STEPS))
-        if all(step in self._rows for step in steps) or not self._request_page(page):
+        if writer.desired.has_unchecked_pins:
+            if not self._request_page(page) and self._digests.prepare_step(first_step):
+                self._write_rows(steps, last_step)
+        elif all(step in self._rows for step in steps) or not self._request_page(page):
             self._write_rows(steps, last_step)
 
     def _write_rows(self, steps: range, last_step: int) -> None:
         writer = self._context.writer
-        found_steps = [step for step in steps if step in self._rows]
-        stop = self._next_step = next(iter(found_steps[MAX_ROWS_PER_WRITE:]), steps.stop)
+        found_rows = (self._rows[step] for step in steps if step in self._rows)
+        new_steps = [row.metrics.step for row in found_rows if not self._digests.contains_row(row)]
+        self._digests.discard_page()
+        stop = self._next_step = next(iter(new_steps[MAX_ROWS_PER_WRITE:]), steps.stop)
+        for step in new_steps[:MAX_ROWS_PER_WRITE]:
+            writer.append_row(self._rows[step])
         for step in range(steps.start, stop):
-            if step in self._rows:
-                writer.append_row(self._rows[step])
-            else:
+            if step not in self._rows:
                 self._absent_steps = (self._absent_steps[0] if self._absent_steps else step, step)
         if stop <= last_step:
             remaining = (self._absent_steps[0] if self._absent_steps else stop, last_step)

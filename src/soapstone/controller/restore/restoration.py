@@ -146,6 +146,7 @@ class Restoration:
         """Ask the stores while nodes are awaited, and stop waiting once enough have reported."""
         coordinator, evidence = self._coordinator, self.evidence
         now = self._environment.get_time()
+        evidence.min_generation = coordinator.queue.registry.min_generation
         is_known = evidence.cause is RollbackCause.ROLLBACK
         if not is_known and evidence.reporting_nodes - coordinator.membership.drained_by_operator:
             self.await_nodes(RollbackCause.ROLLBACK)
@@ -287,6 +288,8 @@ class Restoration:
         self.evidence.has_missing_hosts = self._has_missing_hosts()
         if self.evidence.has_missing_hosts and self.evidence.is_strong and self._load_hidden_jobs():
             return
+        if self.evidence.has_missing_hosts:
+            self._skip_lost_generations()
         for machine in coordinator.jobs.values():
             with machine.isolate_errors():
                 machine.apply_restart(adopt_remaining_changes(machine))
@@ -297,6 +300,13 @@ class Restoration:
         self._audit_deadline = now + coordinator.timeouts.startup_seconds
         coordinator.membership.start_timers()
         self.deletions.schedule_deletions(coordinator.queue.registry.deleted_jobs)
+
+    def _skip_lost_generations(self) -> None:
+        """Keep new states from having the keys of those on the missing hosts."""
+        evidence = self.evidence
+        unix_milliseconds = int(self._environment.get_unix_time() * 1e3)
+        evidence.min_generation = max(evidence.min_generation, unix_milliseconds)
+        self._coordinator.queue.update_registry(min_generation=evidence.min_generation)
 
     def _load_hidden_jobs(self) -> bool:
         """Restore the archived jobs that no member stores. Return whether any may be left."""
