@@ -4,7 +4,10 @@ import pytest
 
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
-from tests.simulation.test_late_nodes import kill_nodes
+from soapstone.controller.restore.restoration import Restoration
+from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
+from tests.simulation.test_lost_history import HOLDERS, train_twice
+from tests.simulation.test_restore import list_pins
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.world import World
@@ -49,3 +52,26 @@ def test_no_older_step_is_shown_after_every_disk_was_rolled_back(world):
     restore_with_join_order(world, backup, list(world.agents))
     status = world.get_status(job_id)
     assert status is None or status.step >= step
+
+
+@mark_open("a controller that notices no restore reuses the lost generations")
+def test_a_correct_pin_returns_if_two_last_states_have_the_same_key(monkeypatch):
+    monkeypatch.setattr(Restoration, "_skip_lost_generations", lambda self: None)
+    world = World(seed=1, node_count=3, stores_registry=True)
+    job_id = train_twice(world, 30, 30, wrong_step=18, restart_count=2)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(20)
+    assert "best" in list_pins(world, job_id)
+
+
+@mark_open("without a row, only skipped generations show that a later step is of a lost history")
+def test_a_diverged_step_of_stores_without_rows_is_not_adopted(monkeypatch):
+    monkeypatch.setattr(Restoration, "_skip_lost_generations", lambda self: None)
+    world = World(seed=1, node_count=3, stores_registry=True)
+    job_id = train_twice(world, lost_step=30, new_step=20)
+    expected_step = world.get_status(job_id).step
+    for name in HOLDERS:
+        world.agents[name].store.disk.rows.clear()
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(20)
+    assert world.get_status(job_id).step == expected_step

@@ -85,7 +85,8 @@ class Ledger:
         confirmed = self.record.confirmed
         if confirmed is None or confirmed == latest:
             return False
-        return confirmed == self._superseded or latest.supersedes(confirmed, self._compared_row)
+        is_same_step = confirmed.key.step == latest.key.step  # Otherwise only a fence can tell.
+        return confirmed == self._superseded or (is_same_step and latest.supersedes(confirmed))
 
     def has_lost_rows(self, fence: Fence) -> bool:
         """Return whether the job has passed the logged rows, which may be of a lost history."""
