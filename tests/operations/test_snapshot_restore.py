@@ -126,3 +126,11 @@ def test_a_member_that_missed_the_restore_does_not_rejoin(servers, tmp_path):  #
         servers.start_service(address, "etcd")
     assert read_cluster_id(endpoints[0]) != old_id
     servers.run_etcdctl("put", "key", "second")
+
+    servers.stop_service(missed, "etcd")
+    selection = re.search(r"etcdctl member remove \$\((.*)\)", GUIDE)[1]
+    environment = os.environ | servers.environment | {"host": missed}
+    member_id = subprocess.check_output(["sh", "-c", selection], env=environment, text=True).strip()
+    assert member_id
+    servers.run_etcdctl("member", "remove", member_id)
+    assert f"//{missed}:" not in servers.run_etcdctl("member", "list")
