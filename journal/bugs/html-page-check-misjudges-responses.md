@@ -16,8 +16,11 @@ type, a redirect to another name, and a leading HTML tag. data.md again promises
 Requesting an absent name for comparison would refuse every file of a server that ignores the last segment of a path.
 
 **Cost.** A served `.txt` file that starts as a whole HTML document must be downloaded first, also as `text/plain`. So must
-Markdown that starts with a tag, behind an unsigned redirect to a name without its suffix. An HTML fragment with neither the media
-type nor a redirect now passes for a tokenizer file.
+Markdown that starts with a tag, behind an unsigned redirect to a name without its suffix. So must a tokenizer with an invalid
+JSON file.
 
-**Test.** `test_a_page_in_place_of_a_file_is_refused` and `test_a_file_that_resembles_a_page_is_read` in
-`tests/data/test_maintenance_pages.py`.
+**Regression.** At first, an HTML fragment with neither the media type nor a redirect passed for a tokenizer file. The tag alone
+now suffices if the content cannot have the format of the file's name, and a served JSON file must parse.
+
+**Test.** `test_a_page_in_place_of_a_file_is_refused`, `test_a_file_that_resembles_a_page_is_read` and
+`test_a_served_json_file_of_a_tokenizer_must_parse` in `tests/data/test_maintenance_pages.py`.

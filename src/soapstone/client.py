@@ -75,6 +75,53 @@ class _Result(NamedTuple):
     is_repeated: bool
 
 
+class _EtagCache:
+    """The last ETag that each thread has received for each path."""
+
+    def __init__(self) -> None:
+        self._etags: dict[tuple[int, str], str] = {}
+        self._reader_ids: dict[str, set[int]] = {}
+
+    def record_etag(self, method: str, path: str, etag: str) -> None:
+        """Record the `etag` of the response to this thread's request."""
+        thread_id = threading.get_native_id()
+        self._etags[thread_id, path] = etag
+        if method == "GET":
+            self._reader_ids.setdefault(path, set()).add(thread_id)
+
+    def get_precondition(self, path: str) -> str | None:
+        """Return this thread's ETag of `path`, or else the common one of all threads that read it.
+
+        A thread without an ETag may write what any of those has read, so all must be current.
+        """
+        if (etag := self._etags.get((threading.get_native_id(), path))) is not None:
+            return etag
+        reader_ids = self._reader_ids.get(path, set()).copy()
+        etags = {self._etags[thread_id, path] for thread_id in reader_ids}
+        if len(etags) > 1:
+            raise UpdateConflictError(
+                f"other threads have read different versions of {path}; read it again in the "
+                "thread that updates it, or use modify_job"
+            )
+        return next(iter(etags), None)
+
+
+def check_token(token: str, name: str = "token") -> None:
+    """Raise InputError unless `token`, the value of `name`, fits a header. It omits the value."""
+    if not (token.isascii() and token.isprintable()):
+        raise InputError(f"{name}: expected one line of printable ASCII characters")
+
+
+def create_tls_context(ca_file: Path | None, name: str = "ca_file") -> ssl.SSLContext | None:
+    """Return a context that trusts `ca_file`, the value of `name`, or None without one."""
+    try:
+        return ssl.create_default_context(cafile=ca_file) if ca_file else None
+    except ssl.SSLError:
+        raise InputError(f"{name} {ca_file}: expected a certificate in PEM format") from None
+    except OSError as error:
+        raise InputError(f"{name} {ca_file}: {error.strerror}") from None
+
+
 def parse_address(address: str) -> SplitResult:
     """Parse the URL of one controller. `host:port` means `http://host:port`."""
     try:
@@ -131,7 +178,7 @@ def find_channel_address(
     addresses: Sequence[str], ca_file: Path | None = None, timeout_seconds: float = 1.0
 ) -> Address | None:
     """Ask each controller once, and return the active one's address for nodes, or None."""
-    context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+    context = create_tls_context(ca_file)
     for url in map(parse_address, addresses):
         try:
             _, body = send_request(url, "GET", "/controller", context, timeout_seconds)
@@ -154,11 +201,12 @@ class Client:
         self, address: str, token: str, timeout_seconds: float = 30.0, ca_file: Path | None = None
     ) -> None:
         self._urls = [parse_address(part.strip()) for part in address.split(",")]
+        check_token(token)
         self._token = token
         self._timeout_seconds = timeout_seconds
-        self._context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        self._context = create_tls_context(ca_file)
         self._active_index = 0
-        self._etags: dict[tuple[int, str], str] = {}  # The last one received, by thread and path.
+        self._etags = _EtagCache()
 
     def submit_job(
         self,
@@ -174,8 +222,12 @@ class Client:
 
         With `origin`, the job starts from that job's kept step, which must be `job.start_step`.
         """
-        if not self._store_attachments(job) and job.start_step == 0:
-            raise _build_tokenizer_error(job)
+        if not self._store_attachments(job):
+            # Blocks that were lost earlier must not prevent a resume, or a repeated submission.
+            is_repeated = idempotency_key and self.find_submission(idempotency_key)
+            if not (is_repeated or self._inherits_attachments(job, origin)):
+                raise _build_tokenizer_error(job)
+            self._store_attachments(job)  # A backup's server may have returned in the meantime.
         specification = api.Specification(job, api.Planning(strategy, search_seed, plan))
         key = idempotency_key or uuid.uuid4().hex
         submission = api.Submission(specification, key, origin)
@@ -223,15 +275,13 @@ class Client:
         """Change the job's name, resources, checkpoint settings or planning options.
 
         Raises `UpdateConflictError`, instead of undoing an update that another caller has made
-        since this thread last read or wrote the specification.
+        since this thread last read or wrote the specification. If it has done neither, that
+        applies to every thread that has read the specification through this client.
         """
         job = specification.job
-        if not self._store_attachments(job):
-            reader = copy.copy(self)
-            reader._etags = {}  # The precondition stays that of the caller's own read.
-            # Blocks that the cluster has already lost must not prevent other changes.
-            if job.model.attachments != reader.get_job(job_id).model.attachments:
-                raise _build_tokenizer_error(job)
+        # Blocks that the cluster has already lost must not prevent other changes.
+        if not (self._store_attachments(job) or self._has_same_attachments(job, job_id)):
+            raise _build_tokenizer_error(job)
         return self._call(
             "PUT", _get_job_path(job_id, "specification"), api.JobStatus, specification
         )
@@ -421,6 +471,22 @@ class Client:
             self._call("PUT", _join_path("attachments", block_id), type(None), zlib.compress(block))
         return len(blocks) == len(missing_ids)
 
+    def _has_same_attachments(self, job: Job, job_id: str) -> bool:
+        reader = copy.copy(self)
+        reader._etags = _EtagCache()  # A precondition stays that of the caller's own read.
+        return job.model.attachments == reader.get_job(job_id).model.attachments
+
+    def _inherits_attachments(self, job: Job, origin: Origin | None) -> bool:
+        """Return whether `job` resumes from a job or a backup that has the same attachments."""
+        from soapstone.models.attachments import find_backup_job
+
+        if origin is not None:
+            return self._has_same_attachments(job, origin.job_id)
+        with suppress(InputError):
+            source = find_backup_job(job, lambda url: self.get_backup(url).job)
+            return source is not None and source.model.attachments == job.model.attachments
+        return False
+
     def _call(
         self,
         method: str,
@@ -452,6 +518,8 @@ class Client:
             REQUEST_ID_HEADER: secrets.token_hex(REQUEST_ID_BYTES),
             REQUEST_COUNT_HEADER: "0",
         }
+        if method == "PUT" and (etag := self._etags.get_precondition(path)) is not None:
+            headers["If-Match"] = etag
         may_have_applied = False
         while True:
             status, response, is_repeated = self._send_to_active(method, path, body, headers)
@@ -477,9 +545,6 @@ class Client:
         timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
         timeout_seconds += len(body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
         is_repeated = False
-        etag_key = (threading.get_native_id(), path)
-        if method == "PUT" and etag_key in self._etags:
-            headers["If-Match"] = self._etags[etag_key]
         while True:
             failures, untrusted_count = [], 0
             summary = "no controller answered"
@@ -497,7 +562,7 @@ class Client:
                     untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
                     continue
                 if etag is not None:
-                    self._etags[etag_key] = etag
+                    self._etags.record_etag(method, path, etag)
                 if status != 503:
                     self._active_index = index
                     return _Result(status, response, is_repeated)

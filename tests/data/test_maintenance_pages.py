@@ -8,6 +8,7 @@ import pytest
 from soapstone.data.files import read_file
 from soapstone.data.fingerprints import Check, freeze_file
 from soapstone.data.tokenize import tokenize_files
+from soapstone.data.tokenizer_files import TOKENIZER_FILES, read_tokenizer_files
 from soapstone.spec.errors import DataUnavailableError, InputError
 from tests.support.file_server import serve_directory
 
@@ -61,6 +62,13 @@ def test_a_page_is_no_tokenizer_file(server):
     redirect_requests(server, range(MAX_REQUEST_COUNT))
     with pytest.raises(InputError, match=r"chat_template\.jinja.*HTML page"):
         read_file(f"{server.url}/chat_template.jinja")
+
+
+def test_a_served_json_file_of_a_tokenizer_must_parse(tmp_path, server):
+    (tmp_path / "tokenizer_config.json").write_text("Down for maintenance")
+    server.get_headers = dict
+    with pytest.raises(InputError, match=r"tokenizer_config\.json is not valid JSON"):
+        read_tokenizer_files(server.url)
 
 
 @pytest.mark.parametrize("media_type", ["text/plain", "application/json"])
@@ -135,6 +143,8 @@ def read_response(request, tmp_path):
         ("/a.html", "/login?next=/a.html", "text/html", PAGE),
         ("/guide/a.html", "/guide/", "text/html", PAGE),
         ("/guide/index.html", "/", "text/html", PAGE),
+        *((f"/{name}", f"/{name}", "text/plain", "<h1>Down</h1>") for name in TOKENIZER_FILES),
+        ("/vocab.txt", "/vocab.txt", "text/plain", "<div>\nDown for maintenance\n</div>\n"),
     ],
 )
 def test_a_page_in_place_of_a_file_is_refused(

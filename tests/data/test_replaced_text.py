@@ -56,6 +56,24 @@ def test_an_input_that_is_replaced_between_two_blocks_is_refused(
     assert not (tmp_path / "a.bin").exists()
 
 
+def test_a_link_that_switches_to_another_file_and_back_is_refused(tmp_path, monkeypatch):
+    (tmp_path / "old").write_bytes(CONTENT)
+    (tmp_path / "new").write_bytes(b"new " * BLOCK_BYTES)
+    link = tmp_path / "a.txt"
+    link.symlink_to("old")
+
+    def read_block(url, start, stop):
+        link.unlink()
+        link.symlink_to("new" if start == BLOCK_BYTES else "old")
+        return read_range(url, start, stop)
+
+    monkeypatch.setattr(text, "_READ_BYTES", BLOCK_BYTES)
+    monkeypatch.setattr(text, "read_range", read_block)
+    with pytest.raises(InputError, match=r"a\.txt: .*changed"):
+        tokenize_files([str(link)], "bytes", tmp_path / "a.bin")
+    assert not (tmp_path / "a.bin").exists()
+
+
 def test_an_input_may_be_replaced_by_an_equal_copy(tmp_path, monkeypatch, url):
     replace_after_first_block(monkeypatch, tmp_path / "a.txt", CONTENT)
     result = tokenize_files([url], "bytes", tmp_path / "a.bin")

@@ -1,5 +1,6 @@
 """An update of a stored job applies as a whole, or is refused."""
 
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pytest
@@ -46,6 +47,33 @@ def test_a_lost_tokenizer_prevents_no_update_and_hides_no_conflict(tmp_path, mon
         with pytest.raises(UpdateConflictError):
             client.update_job(job_id, rename_job(stale, "second"))
         assert client.get_status(job_id).name == "first"
+
+
+def call_in_new_thread(function, *arguments):
+    with ThreadPoolExecutor() as executor:
+        return executor.submit(function, *arguments).result()
+
+
+@pytest.mark.parametrize("shares_client", [False, True])
+def test_an_update_from_a_stale_read_of_another_thread_is_refused(tmp_path, shares_client):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        other = client if shares_client else Client(controller.address, TOKEN)
+        call_in_new_thread(other.modify_job, job_id, lambda old: rename_job(old, "first"))
+        with pytest.raises(UpdateConflictError):
+            call_in_new_thread(client.update_job, job_id, rename_job(stale, "second"))
+        assert client.get_status(job_id).name == "first"
+
+
+def test_an_update_from_a_current_read_of_another_thread_applies(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        for name in ("first", "second", "third"):
+            renamed = rename_job(client.get_specification(job_id), name)
+            assert call_in_new_thread(client.update_job, job_id, renamed).name == name
 
 
 def test_a_repeated_train_renames_a_finished_job(tmp_path):

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from soapstone.cli.stored_job import find_stored_job
-from soapstone.client import Client
+from soapstone.client import Client, check_token
 from soapstone.outputs.directory import DirectoryLockedError, OutputDirectory
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, warn_user
@@ -39,8 +39,7 @@ def create_client(address: str | None, ca_file: Path | None) -> Client:
     token = os.environ.get(TOKEN_VARIABLE, "").strip()
     if not token:
         raise InputError(f"{TOKEN_VARIABLE} is not set; it holds your token for {address}")
-    if not (token.isascii() and token.isprintable()):
-        raise InputError(f"{TOKEN_VARIABLE}: expected one line of printable ASCII characters")
+    check_token(token, TOKEN_VARIABLE)
     return Client(address, token, ca_file=ca_file)
 
 

@@ -1,7 +1,6 @@
 """Arguments and options that several commands share."""
 
 import math
-import ssl
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -35,11 +34,10 @@ def _check_job_id(text: str) -> str:
 
 
 def _check_ca_file(path: Path | None) -> Path | None:
-    try:
-        if path is not None:
-            ssl.create_default_context(cafile=path)
-    except ssl.SSLError:
-        raise InputError(f"--ca-file {path}: expected a certificate in PEM format") from None
+    if path is not None:
+        from soapstone.client import create_tls_context
+
+        create_tls_context(path, "--ca-file")
     return path
 
 

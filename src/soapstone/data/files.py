@@ -217,6 +217,26 @@ def exists(url: str) -> bool:
             raise
 
 
+def list_existing_files(urls: Sequence[str], known_url: str | None = None) -> list[str]:
+    """Return those of the optional files `urls` that exist beside the file `known_url`.
+
+    While a server denies every request, or a directory is gone, every file seems absent. So an
+    absent one is requested again once `known_url`, by default the first one found, has answered.
+    """
+    found_urls = [url for url in urls if exists(url)]
+    known_url = known_url or next(iter(found_urls), None)
+    if known_url is None or len(found_urls) == len(urls):
+        return found_urls
+    check_readable(known_url)
+    return [url for url in urls if url in found_urls or exists(url)]
+
+
+def check_readable(url: str) -> None:
+    """Raise InputError unless the file system or server of the file `url` reports its status."""
+    with refuse_unreadable_files():
+        read_status(url)
+
+
 def _is_file(filesystem: Any, path: str) -> bool:
     try:
         return bool(filesystem.info(path)["type"] == "file")
@@ -296,17 +316,20 @@ def list_matches(pattern: str) -> list[str]:
         return sorted(map(get_absolute_url, matches))
 
 
-def list_file_names(directory: str) -> list[str] | None:
+def list_file_names(directory: str, known_url: str) -> list[str] | None:
     """Return the names of the files in `directory`, which may be absent, or raise InputError.
 
-    It returns None for a server that denies every listing, also that of an absent directory.
+    It returns None for a server that denies every listing, also that of an absent directory, but
+    not the file `known_url`.
     """
     with refuse_unreadable_files():
         try:
             entries = _list_directory(directory, may_be_absent=True)
         except DataUnavailableError as error:
-            if is_url(directory) and _is_denial(error) and _denies_absent_directory(directory):
-                return None
+            if is_url(directory) and _is_denial(error):
+                check_readable(known_url)
+                if _denies_absent_directory(directory):
+                    return None
             raise
     return sorted(entry.name for entry in entries if entry.kind != "directory")
 

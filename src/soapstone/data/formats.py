@@ -9,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 
 from soapstone.data.content_types import describe_non_token_file
-from soapstone.data.files import exists, read_range, remove_query
+from soapstone.data.files import list_existing_files, read_range, remove_query
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import DatatroveIndex, MegatronIndex, get_megatron_index_url
 from soapstone.spec.errors import InputError
@@ -33,11 +33,11 @@ def freeze_token_file(
     """
     file = freeze_file(url).frozen
     megatron_url, datatrove_url = get_megatron_index_url(url), url + ".index"
-    if remove_query(url) == url and exists(megatron_url):
+    if remove_query(url) == url and list_existing_files([megatron_url], url):
         index_file = freeze_file(megatron_url)
         index = MegatronIndex(index_file)
         token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file.frozen)
-    elif url.endswith(".ds") and exists(datatrove_url):
+    elif url.endswith(".ds") and list_existing_files([datatrove_url], url):
         token_file = _describe_datatrove(file, freeze_file(datatrove_url), dtype)
     else:
         token_file = _describe_unindexed(file, dtype, checks_content)

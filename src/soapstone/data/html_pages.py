@@ -14,6 +14,10 @@ _HTML_START = re.compile(
     r"|link|style|script|h[1-6]|div|span|p|pre|a|b|br|img|font|table|center|section|main)[\s/>]",
     re.IGNORECASE | re.DOTALL,
 )
+_UNTAGGED_SUFFIXES = (".json", ".jsonl", ".model", ".py")
+_VOCABULARY_NAMES = ("vocab.txt", "merges.txt")
+_PAGE_TEXT = re.compile(r">[^<\n]+</|\S +\S+ +\S")
+"""An element's text, or three words: a line of a vocabulary has one token or one pair."""
 
 
 class ResponseFlags(NamedTuple):
@@ -43,16 +47,28 @@ def _is_alias(url: str, final_url: str) -> bool:
     )
 
 
+def _may_start_with_tag(path: PurePosixPath, head: str) -> bool:
+    """Return whether `head`, which starts with an HTML tag, may have the format of `path`."""
+    if path.suffix == ".jinja":
+        return "{{" in head or "{%" in head
+    if path.name in _VOCABULARY_NAMES:
+        return _PAGE_TEXT.search(head) is None
+    return path.suffix not in _UNTAGGED_SUFFIXES
+
+
 def refuse_html_page(url: str, flags: ResponseFlags, head: str) -> None:
     """Raise DataUnavailableError if a response that starts with `head` is a page other than `url`.
 
     A page declares itself as HTML, or has two of: either of `flags`, and a leading HTML tag.
     Each alone is ordinary: servers mislabel files and redirect, and Markdown may start with a tag.
+    The tag suffices if the content cannot have the format that `url` names.
     """
-    if _get_path(url).suffix in _HTML_SUFFIXES and not flags.has_other_name:
+    path = _get_path(url)
+    if path.suffix in _HTML_SUFFIXES and not flags.has_other_name:
         return
     tag = _HTML_START.match(head)
-    if (tag and tag["declaration"]) or sum(flags) + bool(tag) >= 2:
+    is_page = tag and (tag["declaration"] or not _may_start_with_tag(path, head))
+    if is_page or sum(flags) + bool(tag) >= 2:
         raise DataUnavailableError(
             f"cannot read {url}: the server answers with an HTML page, as it may during "
             "maintenance; if that page is the file, download it first"

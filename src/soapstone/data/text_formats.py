@@ -63,14 +63,11 @@ def _check_size(url: str, old: FileStatus, new: FileStatus) -> None:
 def check_unchanged(file: TextFile, stop: int, content_hash: str | None) -> None:
     """Raise DataUnavailableError if `file` has changed while its first `stop` bytes were read.
 
-    Those bytes have `content_hash`, or None if one read returned them all. Another status alone
-    proves no change: each mirror has its own ETag, and `chmod` sets the change time.
+    Those bytes have `content_hash`, or None if one read returned them all. The version proves
+    nothing: each mirror has its own ETag, and a link or a server may switch files and switch back.
     """
-    status = read_status(file.url)
-    _check_size(file.url, file.status, status)
-    if content_hash is None or (status == file.status and status.version is not None):
-        return
-    if hash_file(file.url, stop)[0] != content_hash:
+    _check_size(file.url, file.status, read_status(file.url))
+    if content_hash is not None and hash_file(file.url, stop)[0] != content_hash:
         raise DataUnavailableError(f"cannot read {file.url}: its content changed between two reads")
 
 

@@ -5,8 +5,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from soapstone.data.files import (
-    exists,
+    is_http_url,
     join_url,
+    list_existing_files,
     list_file_names,
     read_file,
     read_status,
@@ -61,15 +62,16 @@ Files = dict[str, bytes]
 
 def list_tokenizer_files(directory: str) -> list[str]:
     """Return the relative paths of the tokenizer files in `directory`."""
-    names = [name for name in TOKENIZER_FILES if exists(join_url(directory, name))]
-    return names + _list_templates(directory, _TEMPLATE_NAME in names) if names else []
+    names_by_url = {join_url(directory, name): name for name in TOKENIZER_FILES}
+    names = [names_by_url[url] for url in list_existing_files(list(names_by_url))]
+    return names + _list_templates(directory, names) if names else []
 
 
-def _list_templates(directory: str, has_default_template: bool) -> list[str]:
+def _list_templates(directory: str, found_names: list[str]) -> list[str]:
     """Transformers saves further templates beside a default one."""
     url = join_url(directory, TEMPLATE_DIRECTORY)
-    file_names = list_file_names(url)
-    if file_names is None and has_default_template:
+    file_names = list_file_names(url, join_url(directory, found_names[0]))
+    if file_names is None and _TEMPLATE_NAME in found_names:
         warn_user(
             f"the server of {remove_query(url)} lists no directories, so exports lack any chat "
             "templates in it; to keep them, name a local copy as model.tokenizer"
@@ -110,7 +112,8 @@ def read_tokenizer_files(directory: str) -> Files:
         name: read_json_text(url).encode() if name.endswith(".json") else read_file(url)
         for name, url in urls.items()
     }
-    if names and exists(config_url := join_url(directory, CONFIG_NAME)):
+    config_url = join_url(directory, CONFIG_NAME)
+    if names and list_existing_files([config_url], urls[names[0]]):
         with suppress(ValueError, RecursionError, TypeError):  # It may be no model's config.
             files[CONFIG_NAME] = encode_class_keys(json.loads(read_file(config_url)))
     return files
@@ -126,9 +129,12 @@ def read_json_text(url: str) -> str:
     """Return the text of a JSON file without a byte-order mark, which Transformers refuses."""
     content = read_file(url)
     try:
-        return content.decode(json.detect_encoding(content))
-    except UnicodeDecodeError as error:
+        text = content.decode(json.detect_encoding(content))
+        if is_http_url(url):  # A server may send an error message with status 200.
+            json.loads(text)
+    except (ValueError, RecursionError) as error:
         raise InputError(f"{url} is not valid JSON: {error}") from error
+    return text
 
 
 def write_files(files: Files, directory: Path) -> None:

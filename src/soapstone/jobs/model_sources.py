@@ -86,14 +86,15 @@ def _read_model(
             sources[key] = locate_file(name, directory)
             pinned_sources[key] = sources[key]
     changed_keys = {key for key, _ in sources.items() ^ pinned_sources.items()}
-    if changed_keys <= {"tokenizer"}:
+    has_same_model = changed_keys <= {"tokenizer"}
+    if has_same_model:
         model = _read_model_again(sources, file, pinned)
     else:
         model = freeze_model(sources, file.data.full_hash, table.overrides)
     tokenizer_keys = {"tokenizer"} if "tokenizer" in sources else {"tokenizer", "init_from"}
     if changed_keys.isdisjoint(tokenizer_keys):
         return _read_tokenizer_again(model, pinned, is_same_job)
-    model = attach_tokenizer(model, *find_tokenizer(model))
+    model = attach_tokenizer(model, *find_tokenizer(model, may_lack_weights=has_same_model))
     if (model.attachments or model.tokenizer) != (pinned.attachments or pinned.tokenizer):
         warn_user(
             f"the tokenizer changes from {pinned.tokenizer or 'none'} to "

@@ -6,7 +6,13 @@ from typing import Annotated
 
 import msgspec
 
-from soapstone.data.files import exists, join_url, read_range, read_status, refuse_unreadable_files
+from soapstone.data.files import (
+    join_url,
+    list_existing_files,
+    read_range,
+    read_status,
+    refuse_unreadable_files,
+)
 from soapstone.models.export_layout import ANCESTORS_NAME, MANIFEST_NAME
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor
@@ -27,14 +33,17 @@ def write_ancestors(ancestors: tuple[Ancestor, ...], directory: Path) -> None:
 
 
 @refuse_unreadable_files()
-def read_ancestors(directory: str) -> tuple[Ancestor, ...]:
-    """Return the ancestors of the model or backup in `directory`. Other checkpoints have none."""
-    if exists(url := join_url(directory, ANCESTORS_NAME)):
+def read_ancestors(directory: str, weights_url: str) -> tuple[Ancestor, ...]:
+    """Return the ancestors of the model or backup in `directory`, which has `weights_url`.
+
+    Other checkpoints have none.
+    """
+    if list_existing_files([url := join_url(directory, ANCESTORS_NAME)], weights_url):
         try:
             return _decode_file(url)
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
             raise InputError(f"{url} is invalid: {error}; export again, or remove it") from None
-    if exists(url := join_url(directory, MANIFEST_NAME)):
+    if list_existing_files([url := join_url(directory, MANIFEST_NAME)], weights_url):
         # Another program, or an earlier release, may have written a file of this name.
         with suppress(InputError, ValueError, RecursionError, msgspec.DecodeError):
             return _decode_file(url)

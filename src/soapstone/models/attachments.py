@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
+import msgspec
+
 from soapstone.data.files import exists, join_url, read_status, refuse_unreadable_files
 from soapstone.data.hub import get_repository
 from soapstone.data.locations import get_parent_url
@@ -17,7 +19,7 @@ from soapstone.data.tokenizer_files import (
     read_json_text,
     read_tokenizer_files,
 )
-from soapstone.models.export_layout import GENERATION_CONFIG_NAME
+from soapstone.models.export_layout import GENERATION_CONFIG_NAME, MANIFEST_NAME
 from soapstone.models.unrecorded_tokenizer import may_have_changed
 from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
@@ -27,6 +29,12 @@ _MAX_GENERATION_CONFIG_BYTES = 1 << 20
 
 BlockReader = Callable[[str], bytes | None]
 """Returns the compressed block with the given id, if it is stored."""
+
+
+class _BackupJob(msgspec.Struct):
+    """A part of a backup's manifest."""
+
+    job: Job
 
 
 @refuse_unreadable_files()
@@ -83,6 +91,19 @@ def find_source_blocks(job: Job, block_ids: set[str], may_convert: bool = True) 
 
 def _list_origin_backups(job: Job) -> list[str]:
     return [get_parent_url(job.initial_state.weights[0].url)] if job.initial_state else []
+
+
+def find_backup_job(job: Job, read_private_job: Callable[[str], Job]) -> Job | None:
+    """Return the job that wrote the backup `job.initial_state`, if there is one.
+
+    `read_private_job` gets the directory of a backup that this process cannot read.
+    """
+    for directory in _list_origin_backups(job):
+        with suppress(InputError, ValueError, RecursionError, msgspec.DecodeError):
+            text = read_json_text(join_url(directory, MANIFEST_NAME))
+            return msgspec.json.decode(text, type=_BackupJob).job
+        return read_private_job(directory)
+    return None
 
 
 def _iterate_sources(job: Job, may_convert: bool) -> Iterator[Files]:

@@ -8,8 +8,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from soapstone.data.files import (
+    check_readable,
     exists,
     join_url,
+    list_existing_files,
     read_json_object,
     read_status,
     refuse_unreadable_files,
@@ -100,13 +102,16 @@ def freeze_model(sources: dict[str, str], full_hash: bool, overrides: Mapping[st
     if (config, generation_config) != (_read_config(config_url), read_generation_config(directory)):
         raise InputError(f"{key} = {source!r} changed while it was read; repeat the command")
     model = Model(config, weights, generation_config=generation_config, sources=sources)
-    model = override_model(replace(model, ancestors=read_ancestors(directory)), overrides)
+    model = override_model(replace(model, ancestors=read_ancestors(directory, urls[0])), overrides)
     check_checkpoint(parse_architecture(model.config), weights)
     return model
 
 
-def find_tokenizer(model: Model) -> tuple[str | None, Files]:
-    """Return `bytes`, None or the directory of the model's tokenizer, and its present files."""
+def find_tokenizer(model: Model, may_lack_weights: bool = False) -> tuple[str | None, Files]:
+    """Return `bytes`, None or the directory of the model's tokenizer, and its present files.
+
+    Unless it `may_lack_weights`, a checkpoint that shows no tokenizer must still be readable.
+    """
     source = model.sources.get("tokenizer")
     if source == BYTES_TOKENIZER or not (source or model.weights):
         return source, {}
@@ -118,6 +123,11 @@ def find_tokenizer(model: Model) -> tuple[str | None, Files]:
             source = pin_revision(source, get_parent_url(model.weights[0].url))
         directory = resolve_tokenizer(source, "model.tokenizer")
     files = read_tokenizer_files(directory)
+    if not files and source is not None:
+        raise InputError(f"model.tokenizer = {source!r} became unreadable; repeat the command")
+    if not files and not may_lack_weights:
+        check_readable(model.weights[0].url)
+        files = read_tokenizer_files(directory)  # An outage may have ended since the first read.
     if not files and is_hub_id(checkpoint):
         warn_user(
             f"model.init_from = {checkpoint!r} has no tokenizer, or the hub cannot be reached and "
@@ -183,8 +193,8 @@ def list_weight_urls(source: str, directory: str, key: str) -> list[str]:
 
 
 def _list_weight_names(directory: str) -> list[str]:
-    index_url = join_url(directory, WEIGHTS_INDEX_NAME)
-    if exists(join_url(directory, WEIGHTS_NAME)) or not exists(index_url):
+    url, index_url = join_url(directory, WEIGHTS_NAME), join_url(directory, WEIGHTS_INDEX_NAME)
+    if exists(url) or list_existing_files([url, index_url]) != [index_url]:
         return [WEIGHTS_NAME]
     weight_map = read_json_object(index_url).get("weight_map")
     if not isinstance(weight_map, dict) or not all(isinstance(n, str) for n in weight_map.values()):
