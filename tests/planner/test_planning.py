@@ -192,6 +192,7 @@ def test_planning_does_not_load_numba():
     subprocess.run([sys.executable, "-c", code], check=True)
 
 
-def test_a_disk_that_bounds_the_step_does_not_leave_a_node_idle():
-    plan = plan_job(describe_job(batch_size=8), describe_cluster(2, disk_write_mb_s=4.8))
+@pytest.mark.parametrize("write_mb_s", [2.0, 4.8])
+def test_a_disk_that_bounds_the_step_does_not_leave_a_node_idle(write_mb_s):
+    plan = plan_job(describe_job(batch_size=8), describe_cluster(2, disk_write_mb_s=write_mb_s))
     assert plan.node_count == 2

@@ -38,9 +38,9 @@ class Candidate(NamedTuple):
     estimate: Estimate
 
 
-def count_nodes(strategy: Strategy) -> int:
-    """Return the number of nodes that are in any replica."""
-    groups = {stage.replicas for stage in strategy.stages}
+def count_nodes(strategy: Strategy, max_replica_count: int | None = None) -> int:
+    """Return the number of nodes in the first `max_replica_count` replicas of any stage."""
+    groups = {stage.replicas[:max_replica_count] for stage in strategy.stages}
     return len({node for replicas in groups for replica in replicas for node in replica})
 
 
@@ -53,7 +53,8 @@ def get_penalty(strategy: Strategy, hardware: Hardware, task_count: int) -> floa
     stages = strategy.stages
     is_resident = all(stage.resident_weights and stage.resident_accumulators for stage in stages)
     is_coupled = not is_resident or len(stages) > 1 or stages[0].width > 1
-    penalty = 0.02 * (count_nodes(strategy) < len(hardware))
+    micro_batch_count = task_count // sum(2 + stage.defer_weight_gradients for stage in stages)
+    penalty = 0.02 * (count_nodes(strategy, micro_batch_count) < len(hardware))
     penalty += max(0.015, hardware.speed_deviation / 2) * is_coupled
     penalty += 0.005 * (not is_resident)
     penalty += 0.002 * any(split.recompute for stage in stages for split in stage.splits)
