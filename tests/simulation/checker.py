@@ -68,6 +68,12 @@ class Checker:
     def check_job_deletion(self, job_id):
         require(self.records[job_id].is_deleted, f"a store deleted the live job {job_id}")
 
+    def check_foreign_job(self, job_id, store_record):
+        """A store is about to remove the job of `store_record` as another one with the same id."""
+        if (confirmed := store_record.confirmed) is not None:
+            rows = Metadata(self._world.store).read_history(job_id, confirmed.key.step - 1, 1)
+            require(confirmed.row not in rows, f"P1: a store removed {job_id} as a foreign job")
+
     def check_allocation(self, coordinator):
         runs = [job.run for job in coordinator.jobs.values() if job.run is not None]
         names = [name for run in runs for name in run.outline.nodes]

@@ -75,6 +75,7 @@ class Store:
 
     def fence(self, fence):
         if fence.job_id in self._ledgers and self._ledgers[fence.job_id].is_foreign(fence):
+            self._world.checker.check_foreign_job(fence.job_id, self._ledgers[fence.job_id].record)
             self._remove_job(fence.job_id)
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
         ledger.compare_history(fence, lambda step: self.disk.rows[fence.job_id].values())

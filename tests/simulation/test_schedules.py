@@ -106,6 +106,10 @@ def delete_pinned_steps(monkeypatch):
     )
 
 
+def treat_own_job_as_foreign(monkeypatch):
+    monkeypatch.setattr(Ledger, "is_foreign", lambda ledger, fence: fence.latest is not None)
+
+
 def delete_links(monkeypatch):
     monkeypatch.setattr(Ledger, "_find_needed_segments", lambda ledger, retained: set(retained))
 
@@ -137,6 +141,7 @@ def acknowledge_gradients_without_snapshot(monkeypatch):
         (serve_status_from_memory, "P2: clients saw step"),
         (ignore_timeouts_of_writes, "P1: a store deleted"),
         (delete_pinned_steps, "P1: a store deleted"),
+        (treat_own_job_as_foreign, "P1: a store removed .* as a foreign job"),
         (delete_links, "P1: a store deleted .* a link"),
         (delete_links_of_earlier_generations, "P1: a store deleted .* a link"),
         (acknowledge_gradients_without_snapshot, "P1: chunk .* was fsynced on"),
