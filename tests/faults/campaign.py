@@ -10,7 +10,7 @@ from soapstone.spec.job import Checkpoint
 from tests.faults import disks
 from tests.faults.host_loss import check_host_loss
 from tests.faults.patches import SLOWDOWNS, get_disk_fault_path
-from tests.faults.scenario import RECOVERY_LIMIT_SECONDS, start_scenario
+from tests.faults.scenario import start_scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 
 JOB_STEP_COUNT = 40
@@ -30,8 +30,7 @@ def run_campaign(
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
     The seed fixes the job, the cluster and the random draws. Timing differs from run to run.
-    The campaign ends with `check_availability`, at the limit for a hang. If it `is_extended`, that
-    has its default limit, and `check_host_loss` follows. Both then need cores that are not busy.
+    A campaign that `is_extended` ends with `check_host_loss`, which needs cores that are not busy.
     """
     generator = random.Random(seed)
     job = build_tiny_job(
@@ -57,9 +56,7 @@ def run_campaign(
         while campaign.fault_count < fault_count:
             campaign.run_episode()
         scenario.check_promises()
-        scenario.check_availability(RECOVERY_LIMIT_SECONDS)
         if is_extended:
-            scenario.check_availability()
             print(f"lost steps: {check_host_loss(scenario, generator)}", file=sys.stderr)
 
 

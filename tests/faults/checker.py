@@ -162,11 +162,25 @@ def check_record(record, reference, recovery_limit_seconds=RECOVERY_LIMIT_SECOND
     ]
 
 
+def check_computed_samples(record, reference, computed_samples):
+    """Yield a violation for each committed step whose workers computed other samples than its own.
+
+    `computed_samples` is a result of `read_computed_samples`.
+    """
+    for key in sorted({(job_id, row.generation, row.metrics.step) for job_id, row in record.rows}):
+        job_id, _, step = key
+        actual, expected = sorted(computed_samples.get(key, ())), sorted(reference[step].samples)
+        if actual != expected:
+            message = f"step {step} of {job_id} computed samples {actual}, expected {expected}"
+            yield Violation("P3", message)
+
+
 def check_availability(record, limit_seconds=UNAVAILABILITY_LIMIT_SECONDS):
     """Yield a violation for unavailability without a fault. `record` must have every fault.
 
     A fault lasts until the second new step after its end, because the first may be an earlier one.
-    A standby refuses requests, so an operation may fail for all clients for `limit_seconds`.
+    A standby refuses requests, so an operation may fail for all clients for `limit_seconds`. A
+    client repeats a refused request until its timeout, so that limit also applies to a success.
     """
     advances = [item.request for item in record.list_advances()]
     intervals = []
@@ -176,10 +190,14 @@ def check_availability(record, limit_seconds=UNAVAILABILITY_LIMIT_SECONDS):
     failing_since, failed_at = {}, {}
     for request in record.requests:
         reply = request.reply
-        if not isinstance(reply, history.Failure) or any(
-            request.sent_at <= end and start <= request.received_at for start, end in intervals
-        ):
+        if any(request.sent_at <= end and start <= request.received_at for start, end in intervals):
             failing_since.pop(request.operation, None)
+            continue
+        if not isinstance(reply, history.Failure):
+            failing_since.pop(request.operation, None)
+            if (seconds := request.received_at - request.sent_at) > limit_seconds:
+                message = f"took {seconds:.1f} s while no fault was active"
+                yield Violation("unavailable", f"{_describe_request(request)} {message}")
             continue
         if request.sent_at - failed_at.get(request.operation, 0.0) > MAX_REQUEST_GAP_SECONDS:
             failing_since.pop(request.operation, None)
@@ -299,7 +317,7 @@ def _check_histories(record):
 
 
 def _check_samples(record, reference):
-    """The cluster reports the reference's samples, and equal digests show that it used them."""
+    """`steps.jsonl` lists the reference's samples, each of which occurs once in its epoch."""
     reports = {reply.job_id: reply for _, reply in record.list_replies(history.Samples)}
     for job_id, last_step in {item.job_id: item.step for item in record.list_advances()}.items():
         reported = reports[job_id].step_samples if job_id in reports else {}

@@ -175,11 +175,12 @@ class CorruptionCampaign(Campaign):
         nodes = self._cluster.nodes
         nodes = self._random.sample(nodes, self._random.choice((1, 2, len(nodes))))
         paths = [get_disk_fault_path(node.directory, "unreadable") for node in nodes]
-        for path in paths:
-            path.touch()
-        yield
-        for path in paths:
-            path.unlink(missing_ok=True)
+        with self._scenario.record_fault("read errors", ",".join(node.name for node in nodes)):
+            for path in paths:
+                path.touch()
+            yield
+            for path in paths:
+                path.unlink(missing_ok=True)
 
     def _draw_etcd_flip(self):
         members = [self._corrupt_member] if self._corrupt_member else self._cluster.etcd_members

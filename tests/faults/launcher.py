@@ -18,6 +18,7 @@ from soapstone.node.agent import run_node
 from soapstone.node.processes import fork_child
 from soapstone.node.zygote import prepare_kernels
 from tests.faults import patches
+from tests.faults.sample_log import install_sample_log
 
 REPOSITORY_PATH = Path(__file__).parents[2]
 
@@ -52,6 +53,7 @@ def run_patched_node(options, breakpoint_directory, mutations):
     patches.install_disk_faults(Path(options.directory))
     patches.install_fsync_log(Path(options.directory))
     patches.install_slowdowns(Path(options.directory))
+    install_sample_log(Path(options.directory))
     _patch_member(options.name, breakpoint_directory, mutations)
     run_node(options)
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.active import ActiveController
 from soapstone.controller.job import partners
 from soapstone.controller.metadata.etcd_store import EtcdStore
+from soapstone.data.schedule import SampleSchedule
 from soapstone.storage.ledger import Ledger
 from tests.faults.patches import wrap_function
 
@@ -39,6 +40,15 @@ def serve_status_from_memory():
         pass
 
     ActiveController.verify_term = skip_verification
+
+
+def repeat_samples():
+    """Step 3 trains on the samples of step 2."""
+
+    def get_step(original, schedule, step):
+        return original(schedule, 2 if step == 3 else step)
+
+    wrap_function(SampleSchedule, "get_step", get_step)
 
 
 def delay_deposition():

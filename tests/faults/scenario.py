@@ -11,6 +11,7 @@ from tests.faults.cluster import TOKEN, Cluster, kill_processes, send_signal, st
 from tests.faults.history import read_events
 from tests.faults.patches import get_disk_fault_path
 from tests.faults.recorder import Recorder
+from tests.faults.sample_log import read_computed_samples
 from tests.support.commands import wait_until
 from tests.support.jobs import build_tiny_job
 
@@ -30,10 +31,16 @@ def check_recorded_run(recorder, limit_seconds=RECOVERY_LIMIT_SECONDS) -> list[c
     return _find_violations(recorder, limit_seconds)
 
 
-def _find_violations(recorder, limit_seconds):
+def _find_violations(recorder, limit_seconds, cluster=None):
+    """With the `cluster` of patched members, every fault must have been recorded."""
     record = checker.Record(read_events(recorder.path))
     reference = checker.Reference(record.job).get_steps(record.highest_step)
-    return checker.check_record(record, reference, limit_seconds)
+    violations = checker.check_record(record, reference, limit_seconds)
+    if cluster is not None:
+        computed_samples = read_computed_samples(cluster.directory)
+        violations += checker.check_computed_samples(record, reference, computed_samples)
+        violations += checker.check_availability(record)
+    return violations
 
 
 @contextlib.contextmanager
@@ -131,13 +138,20 @@ class Scenario:
 
         return self.wait_until(find_node)
 
-    def check_promises(self):
-        """Check the records, the stored steps' copies, and that no member has crashed."""
+    def list_violations(self) -> list[checker.Violation]:
+        """End the records, and return their violations."""
         for recorder in self.recorders:
             recorder.finish(RECOVERY_LIMIT_SECONDS)
-        for recorder in self.recorders:
-            violations = _find_violations(recorder, RECOVERY_LIMIT_SECONDS)
-            assert not violations, violations[:10]
+        return [
+            violation
+            for recorder in self.recorders
+            for violation in _find_violations(recorder, RECOVERY_LIMIT_SECONDS, self.cluster)
+        ]
+
+    def check_promises(self):
+        """Check the records, the stored steps' copies, and that no member has crashed."""
+        violations = self.list_violations()
+        assert not violations, violations[:10]
         for status in self.client.list_jobs():
             if status.latest is not None:
                 self.wait_for_two_copies(status)
@@ -146,13 +160,6 @@ class Scenario:
             log = member.log_path.read_text()
             assert member.is_running, f"{member.name} has ended: {log[-2000:]}"
             assert "Traceback" not in log, f"{member.name}: {log[log.index('Traceback') :][:4000]}"
-
-    def check_availability(self, limit_seconds=checker.UNAVAILABILITY_LIMIT_SECONDS):
-        """Check that requests were refused only during faults, all of which must be recorded."""
-        for recorder in self.recorders:
-            record = checker.Record(read_events(recorder.path))
-            violations = list(checker.check_availability(record, limit_seconds))
-            assert not violations, violations[:10]
 
     @contextlib.contextmanager
     def record_fault(self, kind, target, is_outage=False):

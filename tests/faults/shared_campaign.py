@@ -46,7 +46,6 @@ def run_shared_campaign(launcher, directory, seed, fault_count, is_extended=Fals
         scenario.check_promises()
         check_backups(scenario, recorders[1], directory / "backups")
         if is_extended:
-            scenario.check_availability()
             check_host_loss(scenario, generator)
 
 

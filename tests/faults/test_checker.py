@@ -235,3 +235,12 @@ def test_unavailability_without_a_fault_is_rejected(events, error_type, sent_tim
     failures = [build_request(time, Failure(error_type, "")) for time in sent_times]
     record = checker.Record([*events.values(), build_request(52, build_status(3)), *failures])
     assert any(checker.check_availability(record)) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("sent_at", "seconds", "is_violation"), [(10, 30, False), (60, 5, False), (60, 30, True)]
+)
+def test_a_late_success_without_a_fault_is_rejected(events, sent_at, seconds, is_violation):
+    request = Request("exporter", "export", sent_at, sent_at + seconds, Exported("a", 2, "digest2"))
+    record = checker.Record([*events.values(), build_request(52, build_status(3)), request])
+    assert any(checker.check_availability(record)) == is_violation

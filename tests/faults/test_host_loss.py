@@ -21,7 +21,6 @@ def test_a_step_is_lost_only_with_both_copies(create_scenario, tmp_path, are_par
     scenario.wait_for_progress()
     scenario.wait_until(lambda: scenario.client.get_status(job_id).state == "finished")
     scenario.check_promises()
-    scenario.check_availability()
     nodes = scenario.cluster.nodes
     copies = disks.find_valid_copies(nodes, job_id, scenario.client.get_status(job_id).latest)
     groups = [{copy.node_name for copy in holders} for holders in copies.values()]

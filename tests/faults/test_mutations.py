@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from tests.faults import checker, history, mutations
+from tests.faults.patches import get_disk_fault_path
 from tests.faults.scenario import check_recorded_run
 
 PAUSED_TIMEOUT_SECONDS = 2
@@ -75,3 +76,42 @@ def test_checker_catches_a_lost_step(create_scenario, mutate, inject_fault):
     scenario.wait_for_status(lambda status: "copy lost" in (status.reason or ""))
     violations = check_recorded_run(scenario.recorder, PAUSED_TIMEOUT_SECONDS)
     assert {"P1", "hang"} <= {violation.promise for violation in violations}
+
+
+def test_checker_catches_workers_that_repeat_samples(create_scenario):
+    violations = create_scenario(mutations=[mutations.repeat_samples]).list_violations()
+    (message,) = (item.message for item in violations if item.promise == "P3")
+    assert message.startswith("step 3 of") and "computed samples" in message
+
+
+def stop_controller_without_record(scenario):
+    (controller,) = scenario.cluster.controllers
+    controller.kill()
+    wait_for_unavailability(scenario, "ClusterUnavailableError")
+    controller.start()
+
+
+def fail_reads_without_record(scenario):
+    paths = [get_disk_fault_path(node.directory, "unreadable") for node in scenario.cluster.nodes]
+    for path in paths:
+        path.touch()
+    wait_for_unavailability(scenario, "no reachable valid copy")
+    for path in paths:
+        path.unlink()
+
+
+def wait_for_unavailability(scenario, expected_text):
+    def has_violation():
+        record = checker.Record(history.read_events(scenario.recorder.path))
+        return any(expected_text in item.message for item in checker.check_availability(record))
+
+    scenario.wait_until(has_violation)
+
+
+@pytest.mark.parametrize(
+    "cause_outage", [stop_controller_without_record, fail_reads_without_record]
+)
+def test_checker_catches_unavailability_without_a_fault(create_scenario, cause_outage):
+    scenario = create_scenario(node_count=2)
+    cause_outage(scenario)
+    assert {violation.promise for violation in scenario.list_violations()} == {"unavailable"}
