@@ -7,7 +7,8 @@ from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.restore.restoration import Restoration
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, train_twice
-from tests.simulation.test_restore import list_pins
+from tests.simulation.test_prepared_steps import kill_nodes_at_preparation
+from tests.simulation.test_restore import list_pins, restore_metadata
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.world import World
@@ -75,3 +76,17 @@ def test_a_diverged_step_of_stores_without_rows_is_not_adopted(monkeypatch):
     restart_nodes(world, HOLDERS)
     world.queue.run_for(20)
     assert world.get_status(job_id).step == expected_step
+
+
+@mark_open("no second host is connected to record the adopted step")
+def test_a_step_that_the_only_host_prepared_survives_a_restore_without_that_host(world):
+    job_id = start_job(world)
+    backup = dict(world.store.entries)
+    name = kill_nodes_at_preparation(world, job_id)
+    steps = []
+    for present_name in (name, *(world.agents.keys() - {name})):
+        restore_metadata(world, backup, is_detected=True)
+        world.restart_node(present_name)
+        steps.append(world.wait_for_status(job_id).step)
+        kill_nodes(world, [present_name])
+    assert steps == sorted(steps)

@@ -147,6 +147,9 @@ def _adopt_prepared_step(machine: "JobMachine") -> Restart | None:
         is_current &= not _is_rejected(machine, checkpoint)
         is_current &= not (record.latest and record.latest.checkpoint.supersedes(checkpoint))
         if key.step == record.step + 1 and is_current and replicas.survey.is_available(checkpoint):
+            replicas.survey.replicate_prepared(checkpoint)  # Another rollback must find it too.
+            if replicas.survey.is_preparing:
+                return None
             checkpoint = replace(checkpoint, skip_steps=build_ranges(skipped_steps))
             stored = locate_checkpoint(machine.writer, checkpoint)
             commit_step(machine.context, machine.job, stored, has_disk=True)

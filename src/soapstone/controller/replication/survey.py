@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import abbreviate_list
 from soapstone.controller.replication.placement import (
+    COPY_COUNT,
     build_placement,
     count_hosts,
     get_missing_chunks,
@@ -13,7 +14,7 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey, StateLocation
 from soapstone.protocol.encoding import decompress_value
-from soapstone.protocol.messages import Fence, Holding, Inventory
+from soapstone.protocol.messages import Fence, Holding, Inventory, PrepareCommit
 from soapstone.protocol.ranges import ChunkRanges, format_ranges, merge_ranges, subtract_ranges
 from soapstone.protocol.record import StoredCheckpoint
 
@@ -38,6 +39,8 @@ class Survey:
         self.failed_replays: set[StateKey] = set()
         self.has_confirmed_step = False
         self.prepared: dict[StateKey, Checkpoint] = {}
+        self._prepared_steps: dict[str, int] = {}
+        self._preparing: set[str] = set()
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -60,6 +63,11 @@ class Survey:
     def is_current(self) -> bool:
         """Whether every member that may hold chunks has been asked."""
         return self._membership_version == self._context.membership.version
+
+    @property
+    def is_preparing(self) -> bool:
+        """Whether a store has yet to answer `replicate_prepared`."""
+        return not self._preparing.isdisjoint(self._awaited)
 
     def advance(self) -> None:
         """Fence the members that hold the job, and repeat the fences that have not succeeded."""
@@ -85,6 +93,24 @@ class Survey:
         self._send_fences(unasked)
         return not unfenced
 
+    def replicate_prepared(self, checkpoint: Checkpoint) -> None:
+        """Ask a second host to prepare `checkpoint`, if only one has. Each store is asked once.
+
+        A store answers in order, so the inventory for a further fence shows the result.
+        """
+        context, known = self._context, self._context.membership.known
+        steps = self._prepared_steps.items()
+        hosts = {known[name].host for name, step in steps if step >= checkpoint.key.step}
+        names = sorted(n for n in self.fenced - self._preparing if known[n].host not in hosts)[:1]
+        if len(hosts) < COPY_COUNT and names and not self.is_preparing:
+            request = PrepareCommit(
+                job_id=context.job_id, generation=self.generation, checkpoint=checkpoint
+            )
+            context.environment.send(names, request)
+            self._preparing.update(names)
+            self.fenced.difference_update(names)
+            self.fence(names)
+
     def handle_inventory(self, name: str, inventory: Inventory) -> bool:
         """Replace the holdings of node `name`. Return False for an inventory that is a repeat."""
         if inventory.generation != self.generation or name not in self._fence_sent_at:
@@ -101,6 +127,7 @@ class Survey:
         self.has_confirmed_step |= inventory.confirmed is not None
         if inventory.prepared is not None:
             self.prepared[inventory.prepared.key] = inventory.prepared
+            self._prepared_steps[name] = inventory.prepared.key.step
         for holding in inventory.holdings:
             self.add_holding(name, holding)
         return True
@@ -111,6 +138,8 @@ class Survey:
         self.unanswered.discard(name)
         self._awaited.discard(name)
         self._new_stores.discard(name)
+        self._preparing.discard(name)
+        self._prepared_steps.pop(name, None)
         self._fence_sent_at.pop(name, None)
         self._remove_holdings(name)
 

@@ -293,6 +293,8 @@ class Restoration:
         for machine in coordinator.jobs.values():
             with machine.isolate_errors():
                 machine.apply_restart(adopt_remaining_changes(machine))
+        if any(machine.replicas.survey.is_preparing for machine in coordinator.jobs.values()):
+            return
         for name in self.reports.find_empty_nodes():  # It may have joined before another named it.
             coordinator.membership.checks.clean_times.pop(name, None)
         self.evidence.is_awaiting_nodes = False

@@ -1,0 +1,15 @@
+# A second rollback undid a step that the first had adopted
+
+**Found by.** New seeds of the fault simulator: 400083 of the random rollbacks in `test_late_nodes.py`.
+
+**Symptom.** Clients saw step 9, and then step 8 (P2).
+
+**Cause.** All nodes crashed when one host had prepared step 9. After a rollback, the controller adopted and showed that step, although
+only that host knew it. The nodes crashed again before the first `Retain`. A second rollback did not wait for a single absent host.
+
+**Fix.** Before it adopts such a step, the controller has a second host prepare it. The wait for the nodes includes that answer.
+
+**Cost and limits.** One round trip with two fsyncs, in this case only. If no other host can store, the step is still adopted with one
+record, and the README lists that. The alternative is to refuse the job's status and exports until a second host joins.
+
+**Tests.** `tests/simulation/test_prepared_steps.py`, and an expected failure in `tests/known_issues/test_restore.py`.
