@@ -16,6 +16,9 @@ sum is the same in every plan.
 its large blocks is further away, unless they cancel. Above exponent 8, `epsilon` alone decides whether a step is refined. The other rows' errors
 are now near 1e-8, at norms near 0.05.
 
+The first tolerance allowed one unit for each token block. An independent model tester, clients, showed that 20 rows of frequent bytes still got wrong
+updates (`frequent_embedding_row_not_refined`), because an embedding rounds each token. It now allows one for each token, but less than one overflowing term.
+
 Two consequences needed changes of their own:
 
 - A failed computation has already changed the kept gradients, so all earlier computations are repeated before its retry. Otherwise a flipped bit would change the digest.

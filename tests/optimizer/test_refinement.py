@@ -6,8 +6,10 @@ import torch
 import transformers
 from msgspec.structs import replace
 
+from soapstone.graph.batch import get_block_limit
 from soapstone.jobs.resolve import resolve_job
-from soapstone.optimizer.resolution import changes_updates
+from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.optimizer.resolution import changes_updates, compute_refinement_tolerance
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
@@ -38,10 +40,15 @@ def build_spike_job(directory, max_gradient_norm=0.0):
     return build_padded_job(directory, SPIKE_CONFIG, 1, **options)[0]
 
 
-def resolve_job_with_tiny_row(directory, deviation, config, *overrides):
-    """Return a job whose samples start with a token whose embedding has `deviation`."""
+def resolve_job_with_tiny_row(directory, deviation, config, *overrides, token_ids=None):
+    """Return a job whose samples start with a token whose embedding has `deviation`.
+
+    With `token_ids`, the corpus repeats those.
+    """
     path = write_job_file(directory, config=config)
     write_padded_tokens(directory / "tokens.bin", range(240))
+    if token_ids:
+        np.resize(token_ids, 8000).astype("uint16").tofile(directory / "tokens.bin")
     model = peer.create_peer_model(directory / "base", resolve_job(path).model.config)
     model.get_input_embeddings().weight.data[PAD_TOKEN_ID].normal_(0, deviation)
     model.save_pretrained(directory / "base")
@@ -95,6 +102,47 @@ def test_a_huge_gradient_of_one_row_leaves_the_other_rows_resolved(tmp_path, is_
 def test_every_plan_refines_the_other_rows_as_the_reference_does(tmp_path, strategy, seed):
     job, _ = resolve_huge_row_job(tmp_path, is_tied=True)
     assert run_engines(job, plan_job(job, build_cluster(3), strategy, seed)) == run_reference(job)
+
+
+def test_the_row_of_a_frequent_token_is_refined(tmp_path):
+    config = {"rms_norm_eps": 1e-36, "tie_word_embeddings": False}
+    overrides = ["optimizer.max_gradient_norm=0", "training.token_block=32"]
+    job, model = resolve_job_with_tiny_row(
+        tmp_path, 1e-17, config, *overrides, token_ids=[PAD_TOKEN_ID, *[7] * 31]
+    )
+    peer.compute_peer_loss(model, peer.read_step_samples(job, 1)).backward()
+    expected = model.get_input_embeddings().weight.grad[7]
+    trainer = ReferenceTrainer(job, 1)
+    trainer.run_step(1)
+    gradients = peer.export_tensors(job, trainer.graph, trainer.gradients, tmp_path / "gradients")
+    assert (gradients["model.embed_tokens.weight"][7] - expected).norm() < 1e-3 * expected.norm()
+
+
+@pytest.mark.parametrize("token_count", [128, 1 << 22, 1 << 28])
+def test_the_tolerance_excludes_the_omission_of_one_token(tmp_path, token_count):
+    job = build_spike_job(tmp_path)
+    graph = ReferenceTrainer(job, 1).graph
+    block_limit = get_block_limit(token_count // job.token_block, graph.max_use_count)
+    omitted = block_limit / job.token_block / token_count * 2.0**-FIXED_POINT_BITS
+    assert 0 < compute_refinement_tolerance(job, graph, token_count, 16, 0) < omitted / 2
+
+
+def test_a_skipped_non_finite_gradient_ends_the_refinement_in_every_plan(tmp_path):
+    config = {"num_hidden_layers": 2, "pad_token_id": 99, "rms_norm_eps": 1e-30}
+    path = write_job_file(
+        tmp_path, "qwen2", config=config | {"tie_word_embeddings": False}, steps=1
+    )
+    token_ids = [99, *range(31), 98, *range(31)]
+    np.resize(token_ids, 8000).astype("uint16").tofile(tmp_path / "tokens.bin")
+    torch.manual_seed(0)
+    model = transformers.AutoModelForCausalLM.from_config(
+        transformers.AutoConfig.from_pretrained(tmp_path)
+    )
+    model.get_input_embeddings().weight.data[98] *= 1e-11
+    model.save_pretrained(tmp_path / "base")
+    job = resolve_job(path, ["model.config=", "model.init_from=base", "optimizer.epsilon=1e-30"])
+    plan = plan_job(job, build_cluster(job.global_batch_size), "data")
+    assert run_engines(job, plan) == run_reference(job)
 
 
 def test_a_spike_is_refined_although_it_dominates_every_matrix(tmp_path):

@@ -63,8 +63,10 @@ class PassInspector:
         """
         if context.headroom_mask % (1 << MIN_REFINED_HEADROOM):
             context.large_parameters |= parameters
-        are_kept = all(map(self._scale.keeps_gradient, parameters))
-        if not context.overflow or (are_kept and all(np.isfinite(item).all() for item in reads)):
+        kept = set(filter(self._scale.keeps_gradient, parameters))
+        if kept and not all(np.isfinite(item).all() for item in reads):
+            context.has_failed_refinement = True
+        if not context.overflow or kept == parameters:
             context.headroom_mask = 0
         elif not self._scale.is_final:
             context.has_failed_refinement = True

@@ -7,6 +7,7 @@ ordinary step, and that of a key's bias is always zero but for rounding.
 import math
 from collections.abc import Iterable
 
+from soapstone.graph.batch import get_block_limit
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operators.linear import Linear
 from soapstone.kernels.constants import FIXED_POINT_BITS
@@ -46,10 +47,20 @@ def estimate_rounding_error(job: Job, token_count: float, exponent: int = 0) -> 
     return math.ldexp(math.sqrt(block_count / 12) / token_count, exponent - FIXED_POINT_BITS)
 
 
-def estimate_max_rounding_error(job: Job, graph: Graph, token_count: int, exponent: int) -> float:
-    """Return the error of a mean over `token_count` tokens if each block errs by a whole unit."""
-    block_count = _estimate_block_count(job, token_count) * graph.max_use_count
-    return math.ldexp(block_count / token_count, exponent - FIXED_POINT_BITS)
+def compute_refinement_tolerance(
+    job: Job, graph: Graph, token_count: int, exponent: int, lower_exponent: int
+) -> float:
+    """Return by how much a mean gradient at `exponent` may change at `lower_exponent`.
+
+    An embedding rounds each token's term, so the mean can err by a unit for each use. In a large
+    batch, the tolerance stays below one term that overflows at `lower_exponent`.
+    """
+    block_count = math.ceil(_estimate_block_count(job, token_count))
+    term_limit = get_block_limit(block_count, graph.max_use_count) / job.token_block
+    return min(
+        math.ldexp(graph.max_use_count, exponent - FIXED_POINT_BITS),
+        math.ldexp(term_limit / token_count / 4, lower_exponent - FIXED_POINT_BITS),
+    )
 
 
 def _estimate_block_count(job: Job, token_count: float) -> float:

@@ -16,8 +16,8 @@ from soapstone.kernels.constants import MAX_HEADROOM_BITS
 from soapstone.optimizer import adamw
 from soapstone.optimizer.resolution import (
     changes_updates,
+    compute_refinement_tolerance,
     compute_resolution,
-    estimate_max_rounding_error,
     find_smallest_magnitude,
 )
 from soapstone.optimizer.scale import (
@@ -212,7 +212,9 @@ def _refine_gradients(
     while _needs_refinement(job, exponent, totals):
         final_parameters = final_parameters.union(totals.list_large_parameters(graph))
         lower_exponent = max(exponent - REFINEMENT_BITS, MIN_REFINED_EXPONENT)
-        tolerance = estimate_max_rounding_error(job, graph, totals.target_tokens, exponent)
+        tolerance = compute_refinement_tolerance(
+            job, graph, totals.target_tokens, exponent, lower_exponent
+        )
         scale = StepScale(lower_exponent, True, False, final_parameters, tolerance)
         totals = backend.compute_gradients(step, scale)
         if not totals.failed_refinement_count:
