@@ -281,3 +281,13 @@ def test_a_merge_with_an_unused_source_continues_a_shared_file(corpus):
     job = corpus.resolve_job({"": "ab"}, "epochs=1", origin=(parent, 5))
     targets = read_targets(parent, 5) + read_targets(job, job.last_step)
     assert len(set(targets)) == len(targets) == 3999 // 8 * 8
+
+
+@pytest.mark.parametrize("names", [("", "x", "y"), ("x", "", "y"), ("x", "y", "")])
+def test_a_merge_with_an_added_file_continues_the_epoch(corpus, names):
+    first = corpus.resolve_job({names[0]: "a"})
+    second = corpus.resolve_job({names[1]: "b"}, origin=(first, 2))
+    job = corpus.resolve_job({names[2]: "abc"}, origin=(second, 4))
+    targets = read_targets(first, 2) + read_targets(second, 4) + read_targets(job, job.last_step)
+    tokens = [token for epoch, token in targets if epoch == 0]
+    assert len(set(tokens)) == len(tokens) == 3 * (1999 // 8 * 8)

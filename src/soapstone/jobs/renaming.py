@@ -72,4 +72,6 @@ def _merge_groups(data: Dataset, groups: list[Mixture]) -> Mixture:
             replace(item, first_index=offset + item.first_index, original_name=item.order_name)
             for item in group.sources
         ]
-    return Mixture(tuple(sources), epoch=max(group.epoch for group in groups))
+    # `join_groups` names them. Different names would make several groups of this one.
+    unnamed = tuple(replace(source, name="") for source in sources)
+    return Mixture(unnamed, epoch=max(group.epoch for group in groups))
