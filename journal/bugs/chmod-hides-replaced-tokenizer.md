@@ -2,14 +2,17 @@
 
 - **Found by:** an independent model tester, clients.
 - **Symptom:** Another project was renamed to the path of a first-release job and gained an entry, and its corpus directory got
-  another mode. The export had the other project's tokenizer, with a warning. So it had if the project held no input of the job.
-- **Cause:** `models/unrecorded_tokenizer.py` trusted the source unless a differing input proved a rename, and a `chmod` discarded
-  that proof.
-- **Fix:** A directory whose times allow a rename now counts only if it holds the job's first token or weights file, and no other
-  file at their paths. A corpus directory may have been exchanged with a sibling. The targets of symbolic links are examined too.
-- **Still undetected:** A replacement with the same token or weights file (`tests/known_issues/test_models.py`). Refusing it would
-  refuse every project that gained an entry, as did its parent, which was [a bug](switched-corpus-drops-tokenizer.md) too.
-- **Cost:** An untouched source in such a directory without those files no longer counts. The export takes the tokenizer of the
-  job's earlier export, or has none and says so.
+  another mode. The export had the other project's tokenizer, with a warning.
+- **Cause:** In `models/unrecorded_tokenizer.py`, an older, differing input proves a rename, unless its own directory was renamed.
+  A `chmod` counted as that rename.
+- **Fix:** It does not if the parent's change time is earlier, or if the job's original file is in a renamed sibling of the project.
+  The targets of symbolic links are examined too.
+- **Failed attempt:** 71080b8 trusted a directory whose times allow a rename only if it held an input of the job. A new file in a
+  project and one in its parent give the same times, so plain use lost an untouched tokenizer whenever the corpus was elsewhere,
+  rewritten or deleted (an independent model tester, clients: `untouched_tokenizer_dropped`). That rule is undone, and the three test
+  cases that it had weakened are restored.
+- **Still undetected:** A replacement without an input of the job, or with the same one (`tests/known_issues/test_models.py`). The
+  job stored no inode. Also a `chmod` that an entry of the project follows, or precedes by under 0.1 s, once the old project is gone.
+- **Cost:** Another listing and fingerprint, only if an input differs.
 - **Test:** `test_a_chmod_of_the_corpus_directory_hides_no_replaced_tokenizer` and
-  `test_a_replaced_project_without_a_job_input_is_no_source` in `tests/models/test_unrecorded_tokenizer.py`.
+  `test_a_project_without_a_job_input_is_a_source_until_it_is_replaced` in `tests/models/test_unrecorded_tokenizer.py`.

@@ -29,10 +29,10 @@ and the warning tells the user to copy the files (`tests/models/test_unrecorded_
 `samples` applies the same rules. At first it omitted the earlier export, and so printed ids after a project had moved
 (an independent model tester, `samples_loses_text_after_move`).
 
-A new entry overwrites a directory's only trace of a rename. So such a directory must
-[still hold an input of the job](chmod-hides-replaced-tokenizer.md).
+A new entry overwrites a directory's only trace of a rename. So the job's first token and weights files
+[are examined too](chmod-hides-replaced-tokenizer.md): other content with a change time before the submission arrived by a rename.
 
-Still undetected: a replacement with the same input, and an earlier export that 61a24c2 had already filled from a replaced source.
+Still undetected: a replacement without such a file, and an earlier export that 61a24c2 had already filled from a replaced source.
 Preferring the earlier export would keep the [defects](export-omits-vocabulary.md) of earlier releases' exports.
 
 ## Cost

@@ -6,8 +6,8 @@
 
 **Cause.** An older, differing token file counted as [evidence](replaced-tokenizer-exported.md) that the whole project had been replaced.
 
-**Fix.** It does not if the job's token file is [found in a sibling](chmod-hides-replaced-tokenizer.md) of the renamed directory.
+**Fix.** It does not if a directory that holds only the corpus [was renamed](chmod-hides-replaced-tokenizer.md).
 
-**Cost.** The tokenizer is still omitted if the corpus has left the project.
+**Cost.** That rename can hide an earlier one of the project, if the old project is gone.
 
 **Test.** `tests/models/test_unrecorded_tokenizer.py::test_a_renamed_corpus_directory_does_not_exclude_the_tokenizer`.

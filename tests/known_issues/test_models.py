@@ -25,9 +25,11 @@ pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarn
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new entry hides the rename")
-def test_a_first_release_job_exports_no_tokenizer_from_a_copy_of_its_project(tmp_path):
+@pytest.mark.parametrize("has_corpus", [False, True])
+def test_a_first_release_job_exports_no_tokenizer_from_a_renamed_directory(tmp_path, has_corpus):
     job = build_project_job(tmp_path)
-    shutil.copytree(tmp_path / "project/data", tmp_path / "other/data")
+    if has_corpus:
+        shutil.copytree(tmp_path / "project/data", tmp_path / "other/data")
     submitted_at = prepare_projects(tmp_path)
     replace_project(tmp_path)
     assert collect_tokenizer(job, submitted_at=submitted_at) == {}

@@ -1,5 +1,6 @@
 """A job of the first release exports no tokenizer that has replaced its own."""
 
+import shutil
 import time
 from email.utils import formatdate
 from pathlib import Path
@@ -89,7 +90,7 @@ def test_an_older_corpus_shows_a_rename_that_a_new_entry_hides(tmp_path, change)
         corpus_path.unlink()
     for directory in (tmp_path, tmp_path / "project"):
         (directory / "notes.txt").touch()
-    expected = FILES if change == "new_entry" else {}
+    expected = {} if change == "rename" else FILES
     assert collect_tokenizer(job, submitted_at=submitted_at) == expected
 
 
@@ -105,34 +106,44 @@ def replace_project(directory):
     (directory / "project/notes.txt").touch()
 
 
-def test_a_chmod_of_the_corpus_directory_hides_no_replaced_tokenizer(tmp_path):
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_chmod_of_the_corpus_directory_hides_no_replaced_tokenizer(tmp_path, is_deleted):
     job = build_project_job(tmp_path)
     corpus_path = Path(job.data.files[0].file.url)
     (tmp_path / "other/data").mkdir(parents=True)
     (tmp_path / "other/data" / corpus_path.name).write_bytes(corpus_path.read_bytes()[::-1])
     submitted_at = prepare_projects(tmp_path)
     replace_project(tmp_path)
+    if is_deleted:
+        shutil.rmtree(tmp_path / "old")
+        time.sleep(0.2)  # Longer than the times that one rename sets can differ.
     (tmp_path / "project/data").chmod(0o750)
     assert collect_tokenizer(job, submitted_at=submitted_at) == {}
 
 
 @pytest.mark.parametrize("name", ["project", "link"])
-def test_a_replaced_project_without_a_job_input_is_no_source(tmp_path, name):
+def test_a_project_without_a_job_input_is_a_source_until_it_is_replaced(tmp_path, name):
     (tmp_path / "link").symlink_to("project")
     submitted_at = prepare_projects(tmp_path)
     source = str(tmp_path / name / "tokenizer")
+    for directory in (tmp_path, tmp_path / "project"):
+        (directory / "notes.txt").touch()
     assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == FILES
-    replace_project(tmp_path)
+    (tmp_path / "project").rename(tmp_path / "old")
+    (tmp_path / "other").rename(tmp_path / "project")
     with pytest.warns(InputWarning, match="copy its files into the export"):
         assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == {}
 
 
-def test_a_renamed_corpus_directory_does_not_exclude_the_tokenizer(tmp_path):
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("old_name", ["old", "project/old"])
+def test_a_renamed_corpus_directory_does_not_exclude_the_tokenizer(tmp_path, old_name, has_backup):
     job, data_directory = build_project_job(tmp_path), tmp_path / "project/data"
     (tmp_path / "corpus").mkdir()
     (tmp_path / "corpus" / Path(job.data.files[0].file.url).name).write_bytes(bytes(100))
     submitted_at = prepare_projects(tmp_path)
-    (tmp_path / "notes.txt").touch()
-    data_directory.rename(tmp_path / "project/old")
+    if has_backup:
+        shutil.copytree(tmp_path / "project", tmp_path / "backup")
+    data_directory.rename(tmp_path / old_name)
     (tmp_path / "corpus").rename(data_directory)
     assert collect_tokenizer(job, submitted_at=submitted_at) == FILES

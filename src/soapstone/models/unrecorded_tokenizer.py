@@ -16,6 +16,9 @@ from soapstone.data.tokenizer_files import list_tokenizer_files
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.job import InputFile, Job
 
+# The change times that one rename sets differ by less than this.
+_MAX_RENAME_SECONDS = 0.1
+
 
 @refuse_unreadable_files()
 def may_have_changed(directory: str, unix_time: float, job: Job) -> bool:
@@ -36,12 +39,11 @@ def may_have_changed(directory: str, unix_time: float, job: Job) -> bool:
     change_times = [status.st_ctime for path in paths for status in (path.stat(), path.lstat())]
     roots = (Path(directory), Path(directory).resolve()) if paths else ()
     directories = {path for root in roots for path in (root, *root.parents)}
+    inputs = [*job.model.weights[:1], *(item.file for item in job.data.files[:1])]
     return (
         any(change_time > unix_time for change_time in change_times)
         or any(_was_renamed(path, unix_time) for path in directories)
-        or not _hold_job_inputs(
-            [path for path in directories if _may_hide_rename(path, unix_time)], job, unix_time
-        )
+        or any(_shows_renamed_parent(file, directories, unix_time) for file in inputs)
     )
 
 
@@ -59,45 +61,45 @@ def _may_hide_rename(directory: Path, unix_time: float) -> bool:
     return change_time > unix_time and not directory.is_mount()
 
 
-def _hold_job_inputs(directories: list[Path], job: Job, unix_time: float) -> bool:
-    """Return whether each of `directories` has an input of `job`, and no other file in its stead.
+def _shows_renamed_parent(file: InputFile, directories: set[Path], unix_time: float) -> bool:
+    """Return whether `file` was replaced together with one of `directories` after `unix_time`.
 
-    Only the first token and weights files are compared with their stored fingerprints.
+    A file with other content and an earlier change time has arrived in a renamed directory. That
+    may be a parent of `file` alone, unless the original has left with one of `directories`.
     """
-    files = [*job.model.weights[:1], *(item.file for item in job.data.files[:1])]
-    confirmed: set[Path] = set()
-    for file in files:
-        parents = {path for path in directories if _is_inside(Path(file.url), path)}
-        if is_url(file.url) or not parents:
-            continue
-        location = _find_input(file, unix_time)
-        holders = {path for path in parents if location and _is_inside(location, path)}
-        if holders != parents and Path(file.url).exists():
-            return False
-        confirmed |= holders
-    return confirmed == set(directories)
-
-
-def _is_inside(path: Path, directory: Path) -> bool:
-    return any(parent.resolve().is_relative_to(directory.resolve()) for parent in path.parents)
-
-
-def _find_input(file: InputFile, unix_time: float) -> Path | None:
-    """Return the path of `file`, whose directory may have been exchanged with a sibling."""
     path = Path(file.url)
-    if _has_content(path, file):
-        return path
-    for parent in path.parents[:-1]:
-        with suppress(OSError):
-            for sibling in parent.parent.iterdir() if _was_renamed(parent, unix_time) else ():
-                if _has_content(candidate := sibling / path.relative_to(parent), file):
-                    return candidate
-    return None
+    with suppress(OSError, SoapstoneError):
+        shared = [p for p in path.parents if p in directories and _may_hide_rename(p, unix_time)]
+        if not shared or not _is_older(path, unix_time) or _has_content(path, file):
+            return False
+        if not any(_changed_with_parent(p, unix_time) for p in set(path.parents) - directories):
+            return True
+        return any(_is_in_sibling(file, parent, unix_time) for parent in shared)
+    return False
+
+
+def _changed_with_parent(directory: Path, unix_time: float) -> bool:
+    """A rename also sets the change time of the new parent, and a `chmod` does not."""
+    delay_seconds = directory.lstat().st_ctime - directory.parent.stat().st_ctime
+    return _was_renamed(directory, unix_time) and delay_seconds < _MAX_RENAME_SECONDS
+
+
+def _is_in_sibling(file: InputFile, directory: Path, unix_time: float) -> bool:
+    """Return whether a renamed sibling of `directory` has the original `file`, not a later copy."""
+    for sibling in directory.parent.iterdir():
+        path = sibling / Path(file.url).relative_to(directory)
+        with suppress(OSError, SoapstoneError):
+            has_moved = _was_renamed(sibling, unix_time) and _is_older(path, unix_time)
+            if has_moved and _has_content(path, file):
+                return True
+    return False
+
+
+def _is_older(path: Path, unix_time: float) -> bool:
+    return max(path.stat().st_ctime, path.lstat().st_ctime) <= unix_time
 
 
 def _has_content(path: Path, file: InputFile) -> bool:
-    with suppress(OSError, SoapstoneError):
-        return path.stat().st_size == file.size_bytes and file.fingerprint == compute_fingerprint(
-            str(path), file.size_bytes, has_full_fingerprint(file)
-        )
-    return False
+    return path.stat().st_size == file.size_bytes and file.fingerprint == compute_fingerprint(
+        str(path), file.size_bytes, has_full_fingerprint(file)
+    )
