@@ -221,6 +221,7 @@ class Client:
         """Create a job and return its id, which is that of any earlier job with the same key.
 
         With `origin`, the job starts from that job's kept step, which must be `job.start_step`.
+        Pass that job and step to `resolve_job` too, which continues its sample order.
         """
         if not self._store_attachments(job):
             # Blocks that were lost earlier must not prevent a resume, or a repeated submission.

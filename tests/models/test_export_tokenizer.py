@@ -164,6 +164,8 @@ def test_the_bytes_tokenizer_has_the_files_of_the_second_release(family, expecte
     [
         ([], (7, [7, 4])),
         (["model.overrides.eos_token_id=9"], (7, 9)),
+        (["model.overrides.eos_token_id=7"], (7, 7)),
+        (["model.tokenizer=other", "model.overrides.bos_token_id=7"], (7, 2)),
         (["model.tokenizer=other"], (1, 2)),
         (["model.tokenizer=other", "model.overrides.eos_token_id=9"], (1, 9)),
         (["model.tokenizer=listed"], (7, [7, 4])),

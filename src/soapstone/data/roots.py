@@ -172,9 +172,14 @@ def describe_refusal(url: str, roots: Sequence[str]) -> str:
 
 def iterate_job_urls(job: Job) -> Iterator[tuple[str, str]]:
     """Yield the job file's key and the URL of everything that nodes read or write for `job`."""
-    yield from ((key, file.url) for key, file in iterate_input_files(job))
-    if job.checkpoint.backup_url is not None:
-        yield "checkpoint.backup_url", job.checkpoint.backup_url
-        # Only a backup makes a node read a tokenizer that is neither stored nor built in.
-        if job.model.tokenizer not in (None, "bytes") and not job.model.attachments:
-            yield "model.tokenizer", str(job.model.tokenizer)
+    model, backup_url = job.model, job.checkpoint.backup_url
+    has_unstored_tokenizer = model.tokenizer not in (None, "bytes") and not model.attachments
+    # Only a backup makes a node look for the small files that metadata version 1 did not store.
+    reads_small_files = backup_url is not None and (has_unstored_tokenizer or not model.sources)
+    for key, file in iterate_input_files(job):
+        if key != "model.init_from" or job.start_step == 0 or reads_small_files:
+            yield key, file.url
+    if backup_url is not None:
+        yield "checkpoint.backup_url", backup_url
+        if has_unstored_tokenizer:
+            yield "model.tokenizer", str(model.tokenizer)

@@ -32,5 +32,7 @@ def update_token_ids(text: str, model: Model, tokenizer_files: Files) -> str:
         ):
             changes |= ids
     base_config = model.base_config or model.config
-    changes |= {k: model.config[k] for k in _ID_KEYS if model.config.get(k) != base_config.get(k)}
+    for key in _ID_KEYS:
+        if key in model.restated_keys or model.config.get(key) != base_config.get(key):
+            changes[key] = model.config.get(key)
     return json.dumps(values | changes, indent=2) + "\n" if changes else text

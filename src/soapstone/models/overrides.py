@@ -50,7 +50,7 @@ def override_model(model: Model, overrides: Mapping[str, Any]) -> Model:
     """Return `model` with `overrides` instead of those that it has."""
     base_config = model.base_config or model.config
     if not overrides:
-        return replace(model, config=base_config, base_config=None)
+        return replace(model, config=base_config, base_config=None, restated_keys=())
     config = copy.deepcopy(base_config)
     for key, value in overrides.items():
         _check_json_value(key, value)
@@ -62,7 +62,10 @@ def override_model(model: Model, overrides: Mapping[str, Any]) -> Model:
             config[key] = _repeat_pattern(config[key], min(max(layer_count, 0), 1 << 16))
     config = _remove_outdated_lists(config, base_config, overrides)
     parse_architecture(config, "model.overrides")
-    return replace(model, config=config, base_config=base_config)
+    restated_keys = tuple(
+        sorted(key for key in overrides if config.get(key) == base_config.get(key))
+    )
+    return replace(model, config=config, base_config=base_config, restated_keys=restated_keys)
 
 
 def _check_json_value(key: str, value: object) -> None:

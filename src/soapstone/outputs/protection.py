@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from soapstone.data.roots import is_url
+from soapstone.data.roots import is_url, list_backups
 from soapstone.data.tokenizer_files import CONFIG_NAME, PIPELINE_NAME, TOKENIZER_PATTERNS
 from soapstone.jobs.model_sources import get_sources
 from soapstone.models.export_layout import (
@@ -23,7 +23,7 @@ from soapstone.models.export_record import check_optional_files
 from soapstone.models.publishing import complete_interrupted_export
 from soapstone.outputs.directory import OutputDirectory, check_replaceable
 from soapstone.outputs.summary import Summary
-from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
@@ -100,6 +100,11 @@ def check_export_directory(path: Path, job: Job, is_full_state: bool) -> None:
     for key, input_path in _iterate_inputs(job, {}) if directory.is_dir() else ():
         if any(_is_exported(p, directory, is_full_state) for p in _list_locations(input_path)):
             raise _build_refusal("--output", path, key, input_path)
+    if list_backups(str(directory)):
+        warn_user(
+            f"--output {path}: a cluster treats every JOB_ID/step-N as a private backup. To share "
+            "this export or to link to it, give it another name, such as JOB_ID-step-N"
+        )
 
 
 def check_initial_weights(path: Path, job_id: str, job: Job) -> None:

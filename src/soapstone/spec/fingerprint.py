@@ -30,6 +30,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "sources",
         "base_config",
         "ancestors",
+        "restated_keys",
     },
     Dataset: {"checked_at_ns", "patterns_hash"},
     InitialState: {"ancestors"},

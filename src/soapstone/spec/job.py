@@ -301,7 +301,7 @@ class Model(msgspec.Struct, frozen=True):
     `tokenizer_hashes`; jobs of metadata version 1 have only the directory. `sources` has the path,
     URL or hub id that each key of `[model]` named. `generation_config` is the text of that file.
     `base_config` is the config before `[model.overrides]`, if the job has any. `ancestors` end
-    with the job that exported `weights`.
+    with the job that exported `weights`. The overrides of `restated_keys` equal `base_config`.
     """
 
     config: dict[str, Any]
@@ -313,6 +313,7 @@ class Model(msgspec.Struct, frozen=True):
     sources: dict[str, str] = {}
     base_config: dict[str, Any] | None = None
     ancestors: Annotated[tuple[Ancestor, ...], msgspec.Meta(max_length=MAX_ANCESTOR_COUNT)] = ()
+    restated_keys: tuple[str, ...] = ()
 
 
 class InitialState(msgspec.Struct, frozen=True):

@@ -13,6 +13,7 @@ _ADDED_FIELDS = (
     ("data", "patterns_hash"),
     ("mixture", "earlier_interrupted_count"),
     ("model", "ancestors"),
+    ("model", "restated_keys"),
     ("initial_state", "ancestors"),
 )
 """The paths in `Job` of the fields that version 3 of the messages has added."""

@@ -33,18 +33,20 @@ from soapstone.controller.http.ordering import (
 )
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.shared_calls import InProgressError
+from soapstone.controller.shared_calls import InProgressError, compute_for_job
 from soapstone.controller.stragglers.speeds import scale_cluster
+from soapstone.data.sources import rewinds_order
 from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
 from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.file_lists import decode_specification, decode_submission
 from soapstone.protocol.identity import derive_job_id
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, Origin
 from soapstone.protocol.request_order import REQUEST_ID_HEADER
 from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
 
 T = TypeVar("T")
@@ -128,6 +130,17 @@ async def confirm_job(active: ActiveController, job_id: str) -> None:
         await active.confirm_changes(writer)
 
 
+async def _check_sample_order(active: ActiveController, job: Job, origin: Origin) -> None:
+    """Refuse an admitted `job` that would repeat samples. The command refuses an invalid step."""
+    parent = commands.find_job(active.coordinator, origin.job_id).job
+    has_valid_step = parent.start_step <= origin.step == job.start_step <= parent.last_step
+    if has_valid_step and await compute_for_job(parent, rewinds_order, job, parent):
+        raise InputError(
+            f"start_position = {job.start_position} would repeat the samples of job "
+            f"{origin.job_id}; pass origin=(that job, {origin.step}) to resolve_job"
+        )
+
+
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
     await _decode_body(request, check_config_sizes)
     submission = await _decode_body(request, decode_submission)
@@ -143,6 +156,8 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
                 await check_owner(active, user, submission.origin.job_id)
             await check_metadata_space(active)
             sizing = await admit_job(active, submission.specification, user)
+            if submission.origin is not None:
+                await _check_sample_order(active, submission.specification.job, submission.origin)
         except (InputError, web.HTTPException) as error:
             if job_id not in active.coordinator.jobs:  # Otherwise another attempt has applied.
                 record_refusal(active, request, job_id, error)
