@@ -153,6 +153,8 @@ class Agent(Process):
         )
 
     def _copy_chunks(self, session, request):
+        backups = self.world.local_backups.get(self.node.name, self.world.backups)
+
         def report_result(is_stored):
             if session is self.session:
                 result = messages.CopyFinished(
@@ -163,7 +165,7 @@ class Agent(Process):
                     absent_steps=tuple(
                         step
                         for step in getattr(request, "checked_steps", ())
-                        if f"{request.url.rpartition('-')[0]}-{step}" not in self.world.backups
+                        if f"{request.url.rpartition('-')[0]}-{step}" not in backups
                     ),
                 )
                 self.send(result)
@@ -175,9 +177,7 @@ class Agent(Process):
         elif isinstance(request, messages.WriteBackup) and "hung" in request.url:
             self.schedule(request.timeout_seconds, report_result, False)
         elif isinstance(request, messages.WriteBackup):
-            self.world.backups[request.url] = training.compute_digest(
-                values, request.source.key.step
-            )
+            backups[request.url] = training.compute_digest(values, request.source.key.step)
             report_result(True)
         else:
             key = request.source.key

@@ -153,6 +153,21 @@ def test_skipped_backups_of_a_job_that_the_second_release_archived_are_reported(
     assert not world.coordinator.archive.index.entries[job_id].is_of_version_2
 
 
+@pytest.mark.parametrize("backup_every", [2, 10])
+def test_a_new_interval_does_not_apply_to_the_steps_of_the_first_release(world, backup_every):
+    job_id = start_job(world, 11, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
+    hold_job(world, job_id)
+    skip_backup_as_first_release(world, job_id, 5)
+    world.wait_for_status(job_id)
+    update_checkpoint(world, job_id, backup_every=backup_every)
+    world.queue.run_for(2)
+    world.controllers[-1].kill()
+    world.take_over()
+    world.wait_for_status(job_id)
+    world.run_command(commands.resume_job, job_id)
+    assert finish_job(world, job_id).missing_backup_steps == (5,)
+
+
 def test_existing_backups_are_not_missing_after_their_url_is_set_again(world):
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
     finish_job(world, job_id)

@@ -63,6 +63,7 @@ class World:
         self.agents = {}
         self.seeds = {}
         self.backups = {}
+        self.local_backups = {}  # Replaces `backups` for each node without the shared mount.
         self.step_errors, self.work = {}, {}
         self.node_errors = {}
         self.empty_steps = set()

@@ -87,7 +87,7 @@ class OriginOptions:
     def open_origin(self, is_submission: bool = False) -> Iterator[Backup | PinnedStep | None]:
         """Yield the origin, which stays readable until the context ends, or None without one.
 
-        For a submission, the cluster reads a backup that only its own Unix account may open.
+        For a submission, the cluster reads a backup that only its account or credentials may open.
         """
         if self.reference is None:
             yield None
@@ -255,6 +255,12 @@ class OriginOptions:
             raise InputError(f"{refusal}, or leave out --resume-from to continue the earlier job")
 
     def _read_backup(self, reference: str, is_submission: bool) -> Backup:
+        if is_submission and is_url(url := get_absolute_url(reference)) and list_backups(url):
+            try:
+                return read_backup(url)
+            except SoapstoneError as error:  # Each backend reports lacking credentials differently.
+                with prefix_errors(f"{error}; asking the cluster instead"):
+                    return self._fetch_backup(url)
         if not self._is_private(reference):
             return read_backup(reference)
         path = os.path.realpath(get_absolute_url(reference))
@@ -263,7 +269,10 @@ class OriginOptions:
                 f"--resume-from {reference}: permission denied. Only `submit` can resume from a "
                 "backup that another Unix account's cluster has written"
             )
-        description = create_client(self.address, self.ca_file).get_backup(path)
+        return self._fetch_backup(path)
+
+    def _fetch_backup(self, url: str) -> Backup:
+        description = create_client(self.address, self.ca_file).get_backup(url)
         return Backup(description.job, description.step, description.state)
 
     @staticmethod

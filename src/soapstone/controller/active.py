@@ -324,8 +324,10 @@ class ActiveController:
 
     def send(self, names: Iterable[str], message: messages.ToAgent) -> None:
         channels = [self._channels[name] for name in names if name in self._channels]
-        if isinstance(message, messages.WriteBackup) and (
-            block_ids := list_block_ids(self.coordinator.jobs[message.job_id].job)
+        if (
+            isinstance(message, messages.WriteBackup)
+            and not message.is_check_only
+            and (block_ids := list_block_ids(self.coordinator.jobs[message.job_id].job))
         ):
             send_message = partial(self._send_with_blocks, channels, message, block_ids)
             self._start_job_task(message.job_id, send_message)

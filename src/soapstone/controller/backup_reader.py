@@ -1,4 +1,4 @@
-"""Reads the manifests of backups in other processes, because a path can hang."""
+"""Reads the small files of backups in other processes, because a path can hang."""
 
 import asyncio
 import sys
@@ -6,6 +6,7 @@ from asyncio.subprocess import PIPE
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import TypeVar
 
 import msgspec
 
@@ -13,6 +14,8 @@ from soapstone.controller.root_checker import PATH_TIMEOUT_SECONDS
 from soapstone.controller.shared_calls import ResumableCalls, start_shared_task
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.errors import InputError
+
+T = TypeVar("T")
 
 COMMAND = (sys.executable, "-P", "-m", "soapstone.jobs.backup_process")
 MAX_PROCESSES_PER_USER = 4
@@ -31,19 +34,29 @@ class BackupReader:
 
     async def describe_backup(self, url: str, user: str) -> BackupDescription:
         """Return the backup at `url`, or raise InputError."""
+        return await self._read_result(url, (), user, BackupDescription)
+
+    async def read_blocks(self, url: str, block_ids: Sequence[str], user: str) -> dict[str, bytes]:
+        """Return, compressed, those of `block_ids` that the tokenizer at `url` contains."""
+        return await self._read_result(url, block_ids, user, dict[str, bytes]) if block_ids else {}
+
+    async def _read_result(
+        self, url: str, block_ids: Sequence[str], user: str, result_type: type[T]
+    ) -> T:
+        request = msgspec.json.encode((self._roots, url, block_ids))
         try:
             async with asyncio.timeout(TIMEOUT_SECONDS):
-                output = await self._run_process(url, self._slots[user])
+                output = await self._run_process(request, self._slots[user])
         except TimeoutError:
             raise InputError(
                 f"the controller could not read {url!r} within {TIMEOUT_SECONDS:g} s"
             ) from None
-        result: BackupDescription | str = msgspec.json.decode(output, type=BackupDescription | str)
+        result: T | str = msgspec.json.decode(output, type=result_type | str)
         if isinstance(result, str):
             raise InputError(result)
         return result
 
-    async def _run_process(self, url: str, slots: asyncio.Semaphore) -> bytes:
+    async def _run_process(self, request: bytes, slots: asyncio.Semaphore) -> bytes:
         await slots.acquire()
         try:
             process = await asyncio.create_subprocess_exec(*COMMAND, stdin=PIPE, stdout=PIPE)
@@ -52,7 +65,7 @@ class BackupReader:
             raise
         start_shared_task(process.wait()).add_done_callback(lambda _: slots.release())
         try:
-            return (await process.communicate(msgspec.json.encode((self._roots, url))))[0]
+            return (await process.communicate(request))[0]
         finally:
             with suppress(ProcessLookupError):
                 process.kill()

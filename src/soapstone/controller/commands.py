@@ -7,17 +7,13 @@ import msgspec
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.idempotency import check_repetition, hash_submission
-from soapstone.controller.job import ancestry
+from soapstone.controller.job import ancestry, updates
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import VERIFIED_PREFIX
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.queue import admission
 from soapstone.controller.replication import retention
-from soapstone.controller.replication.backup_schedule import (
-    limit_waiting_steps,
-    record_missing_backup,
-    reschedule_backups,
-)
+from soapstone.controller.replication.backup_schedule import record_missing_backup
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
 from soapstone.controller.restore.unlisted_steps import RESTORED_PREFIX
 from soapstone.jobs.compare import format_changes, list_model_changes
@@ -118,7 +114,8 @@ def check_limits(
     """
     if (machine := coordinator.jobs.get(job_id)) is not None:
         state = machine.record.visible_state
-        if state in FINAL_STATES and not (state == "failed" and _has_new_skips(machine, job)):
+        has_new_skips = updates.has_new_skips(machine.job, job)
+        if state in FINAL_STATES and not (state == "failed" and has_new_skips):
             return
     _check_quotas(coordinator, job_id, job, user, sizing)
 
@@ -129,10 +126,6 @@ def check_resume_limits(coordinator: Coordinator, machine: JobMachine) -> None:
     if record.visible_state in FINAL_STATES and record.step < record.last_step:
         user = coordinator.queue.registry.get_charged_user(record.owner)
         _check_quotas(coordinator, record.job_id, machine.job, user, record.sizing)
-
-
-def _has_new_skips(machine: JobMachine, job: Job) -> bool:
-    return not set(job.skip_steps).issubset(machine.job.skip_steps)
 
 
 def _check_quotas(
@@ -168,32 +161,20 @@ def update_job(
         key, _, file = edited
         raise InputError(f"{key}: the content of {file.url} has changed since submission")
     check_skip_steps(machine.job, specification.job, machine.record.step)
-    has_new_skips = _has_new_skips(machine, specification.job)
     if specification == machine.specification:
         return
     if specification.job.checkpoint != machine.job.checkpoint:
         check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
-        pins = retention.pin_listed_steps(machine.job, specification.job, machine.record)
-        machine.writer.update(pins=pins)
-    reschedule_backups(machine.writer, machine.job, specification.job)
-    is_available = machine.replicas.survey.is_available
-    pins = retention.apply_keep_latest(specification.job, machine.record, is_available)
-    machine.writer.update(pins=pins)
-    limit_waiting_steps(machine.writer)
+        retention.check_added_steps(machine.job, specification.job, machine.record)
+    is_resumed = updates.resumes_job(machine.record, machine.job, specification.job)
+    updates.apply_checkpoint_settings(machine, machine.job, specification.job)
     specification_id = machine.writer.add_blob(compress_specification(specification))
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
-    record = machine.record
-    resumes_job = record.visible_state == "failed" and has_new_skips and record.wrong_step is None
-    if resumes_job:
+    if is_resumed:
         machine.writer.record_command("settings")
-    if machine.is_active:
-        if resumes_job:
-            machine.recomputer.resume_afterwards()
-        machine.restart("queued", "the job was updated")
-    elif resumes_job:
-        _queue_again(machine, "the job was updated")
+    updates.restart_updated_job(machine, is_resumed)
 
 
 def pause_job(machine: JobMachine) -> None:
@@ -214,7 +195,7 @@ def resume_job(machine: JobMachine) -> None:
     if record.is_recomputing:
         machine.recomputer.resume_afterwards()
     if not machine.is_active and record.state != "finished":
-        _queue_again(machine, "resumed by a user")
+        updates.queue_again(machine, "resumed by a user")
     elif record.state == "finished" and record.suspect_steps is not None:
         machine.forget_faults()
         machine.writer.update(is_verification_due=True)
@@ -296,18 +277,6 @@ def _check_prefixes(name: str, *reserved_prefixes: str) -> None:
     for prefix in reserved_prefixes:
         if name.startswith(prefix):
             raise InputError(f"pin name {name!r} starts with the reserved {prefix!r}")
-
-
-def _queue_again(machine: JobMachine, reason: str) -> None:
-    record = machine.record
-    if record.wrong_step is not None:
-        return
-    machine.forget_faults()
-    machine.writer.update(is_held=False, is_input_error=False, used_seconds=0.0)
-    if record.step == record.last_step and not record.is_recomputing:
-        machine.restart("finished", None)
-    else:
-        machine.restart("queued", reason)
 
 
 def check_specification(specification: api.Specification) -> None:

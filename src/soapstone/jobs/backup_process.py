@@ -1,32 +1,48 @@
 """The process in which a controller reads one backup.
 
-Standard input is a JSON pair of data roots and a URL. The output is a `BackupDescription`, or an
-error message.
+Standard input is a JSON array of data roots, a URL and block ids. The output is those blocks of the
+backup's tokenizer, or without any ids a `BackupDescription`, or an error message.
 """
 
 import sys
+import zlib
 
 import msgspec
 
 from soapstone.data.roots import check_access, restrict_process
+from soapstone.data.tokenizer_files import read_tokenizer_files
 from soapstone.jobs.backup import read_backup, read_manifest
 from soapstone.protocol.api import BackupDescription
+from soapstone.spec.attachments import split_files
 from soapstone.spec.errors import SoapstoneError
 
 
-def _describe_backup(roots: tuple[str, ...], url: str) -> BackupDescription | str:
+def _describe_backup(url: str) -> BackupDescription:
+    backup = read_backup(url)
+    manifest = read_manifest(url)
+    return BackupDescription(
+        backup.job, backup.step, backup.state, manifest.user, manifest.account_id
+    )
+
+
+def _read_blocks(url: str, block_ids: set[str]) -> dict[str, bytes]:
+    _, blocks = split_files(read_tokenizer_files(url))
+    return {key: zlib.compress(block) for key, block in blocks.items() if key in block_ids}
+
+
+def _serve_request(
+    roots: tuple[str, ...], url: str, block_ids: set[str]
+) -> BackupDescription | dict[str, bytes] | str:
     restrict_process(roots)
     try:
         check_access(url)
-        backup = read_backup(url)
-        manifest = read_manifest(url)
-        return BackupDescription(
-            backup.job, backup.step, backup.state, manifest.user, manifest.account_id
-        )
+        return _read_blocks(url, block_ids) if block_ids else _describe_backup(url)
     except (SoapstoneError, OSError) as error:
         return str(error)
 
 
 if __name__ == "__main__":
-    request = msgspec.json.decode(sys.stdin.buffer.read(), type=tuple[tuple[str, ...], str])
-    sys.stdout.buffer.write(msgspec.json.encode(_describe_backup(*request)))
+    request = msgspec.json.decode(
+        sys.stdin.buffer.read(), type=tuple[tuple[str, ...], str, set[str]]
+    )
+    sys.stdout.buffer.write(msgspec.json.encode(_serve_request(*request)))

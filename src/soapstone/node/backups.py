@@ -46,7 +46,7 @@ def back_up_state(
             staging_directory = str(stack.enter_context(disk.create_temporary_directory()) / "step")
             if has_multipart_uploads(request.url):
                 stack.enter_context(_record_url(disk, request.url))
-        else:
+        elif not request.is_check_only:
             stack.enter_context(_record_destination(disk, Path(request.url)))
         child = stack.enter_context(connect_to_child(backup_process.__name__))
         child.send(

@@ -157,7 +157,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     While it `has_unchecked_pins`, adopted pins have yet to be compared with the history.
     `updated_at` is the Unix time of the last `update`. `unpinned_names` has the Unix time and the
     pin name of the last `unpin` commands, oldest first. `state_requested_at` is the Unix time of
-    the last command that pauses, resumes or cancels the job.
+    the last command that pauses, resumes or cancels the job. For a job of the first release,
+    `unrecorded_backups` is the `range` of the steps that were due for a backup before its first
+    update under version 3.
     """
 
     job_id: str
@@ -210,6 +212,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     updated_at: float = 0.0
     unpinned_names: tuple[tuple[float, str], ...] = ()
     state_requested_at: float = 0.0
+    unrecorded_backups: tuple[int, int, int] | None = None
 
     @property
     def owner(self) -> str:

@@ -8,7 +8,7 @@ import msgspec
 from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import check_specification
 from soapstone.controller.environment import PlanFailure, SizingRequest
-from soapstone.controller.http.backup_access import check_backup_owners
+from soapstone.controller.http.backup_access import check_backup_owners, store_backup_tokenizer
 from soapstone.controller.queue import accounts
 from soapstone.controller.shared_calls import compute_for_job
 from soapstone.data.roots import iterate_job_urls
@@ -109,6 +109,8 @@ async def _check_job(
     if not is_operator:
         await check_backup_owners(active, specification.job, user, previous_urls)
     job = specification.job
+    if not previous_urls:
+        await store_backup_tokenizer(active, job, user)
     await compute_for_job(job, compute_job_fingerprint, job)  # Fills its cache.
     if membership.known and not is_operator:
         await active.wait_until(membership.has_started)

@@ -1,5 +1,7 @@
 """Lets only a backup's owner use it. The cluster's own Unix account can read everyone's."""
 
+import asyncio
+import logging
 from collections.abc import Set
 
 from aiohttp import web
@@ -12,8 +14,11 @@ from soapstone.controller.shared_calls import compute_for_job
 from soapstone.data.roots import BackupLocation, describe_refusal, iterate_job_urls, list_backups
 from soapstone.protocol.api import BackupDescription
 from soapstone.protocol.identity import format_owner
+from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
+
+logger = logging.getLogger(__name__)
 
 
 async def check_backup_owners(
@@ -30,6 +35,25 @@ async def check_backup_owners(
 def _find_backups(job: Job, previous_urls: Set[str]) -> dict[BackupLocation, str]:
     urls = ((key, url) for key, url in iterate_job_urls(job) if url not in previous_urls)
     return {backup: key for key, url in urls for backup in list_backups(url)}
+
+
+async def store_backup_tokenizer(active: ActiveController, job: Job, user: str) -> None:
+    """Store the missing blocks of `job` from the backup that it resumes from, which `user` may use.
+
+    The client may have been unable to read them. A resumed job is also accepted without them.
+    """
+    weights = job.initial_state.weights if job.initial_state else ()
+    backups = list_backups(weights[0].url) if weights else []
+    if not backups or not (block_ids := list_block_ids(job)):
+        return
+    missing_ids = await asyncio.to_thread(active.attachments.list_missing_blocks, block_ids)
+    try:
+        blocks = await active.backup_reader.read_blocks(backups[-1].url, missing_ids, user)
+    except InputError as error:
+        logger.warning("job %r lacks the tokenizer of its backup: %s", job.name, error)
+        return
+    for block_id, compressed in blocks.items():
+        await active.block_mirror.write_block(block_id, compressed)
 
 
 async def get_backup(active: ActiveController, request: web.Request) -> BackupDescription:

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import assert_never
 
 from soapstone.controller.job.commit import build_checkpoint, handle_stored_step
@@ -26,6 +27,7 @@ from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
 from soapstone.controller.job.suspect_steps import start_due_verification
+from soapstone.controller.job.updates import apply_merged_update
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.backups import Backups
 from soapstone.controller.replication.replicas import Replicas
@@ -68,7 +70,9 @@ class JobMachine:
         self.phase = get_initial_phase(self.record)
         self.run: Run | None = None
         self.moved_bytes = 0
-        self.replicas = Replicas(context, self._count_reserved_bytes)
+        self.replicas = Replicas(
+            context, self._count_reserved_bytes, partial(apply_merged_update, self)
+        )
         self.plans = PlanSelector(context)
         self.backups = Backups(context)
         self.pin_timers = PinTimers()

@@ -48,27 +48,36 @@ def abandon_backups(writer: RecordWriter, pins: list[Pin]) -> None:
         record_missing_backup(writer, pin.stored.step)
 
 
-def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
+def reschedule_backups(
+    writer: RecordWriter, previous: Job, job: Job, applied: JobRecord | None = None
+) -> None:
     """Back up the stored steps that are due at a new `backup_url`, after an update of `previous`.
 
-    A job that has ended also gets a backup of its latest step.
+    A job that has ended also gets a backup of its latest step. The record `applied` has had the
+    update already, and accounts for the backups up to its own step.
     """
     record = writer.desired
     settings = job.checkpoint
+    if record.submission_hash is None and record.unrecorded_backups is None:
+        steps = _list_unrecorded_steps(record, previous)
+        writer.update(unrecorded_backups=(steps.start, steps.stop, steps.step))
     if settings.backup_url is None:
         writer.update(missing_backups=MissingBackups())
     if get_backup_root(job) in (None, get_backup_root(previous)):
         return
+    applied_step = applied.step if applied else record.start_step
     last_step = record.step if record.visible_state in FINAL_STATES else None
-    due = [s for s in record.list_checkpoints() if _is_due(job, s.step) or s.step == last_step]
+    later = [stored for stored in record.list_checkpoints() if stored.step > applied_step]
+    due = [stored for stored in later if _is_due(job, stored.step) or stored.step == last_step]
+    if previous.checkpoint.backup_url is None:
+        missing = applied.missing_backups if applied else MissingBackups()
+        if interval := settings.backup_every:
+            steps = _list_multiples(interval, applied_step, record.step)
+            spans = [*(range(*fields) for fields in missing.ranges), steps]
+            missing = _build_missing(missing.count + len(steps), spans)
+        writer.update(missing_backups=missing)
     for stored in reversed(due):
         _pin_for_backup(writer, stored)
-    if previous.checkpoint.backup_url is None and (interval := settings.backup_every):
-        first_step = (record.start_step // interval + 1) * interval
-        spans = [range(first_step, record.step + 1, interval)]
-        for stored in due:
-            spans = _remove_step(spans, stored.step)
-        writer.update(missing_backups=_build_missing(sum(map(len, spans)), spans))
 
 
 def record_missing_backup(writer: RecordWriter, step: int) -> None:
@@ -95,9 +104,7 @@ def list_uncertain_steps(record: JobRecord, job: Job) -> tuple[int, ...]:
     steps = set(list_missing_steps(missing))
     # Older steps that have dropped out of the ranges are already counted.
     if record.submission_hash is None and len(missing.ranges) < MAX_MISSING_RANGE_COUNT:
-        interval = get_backup_interval(job)
-        due_steps = range((record.start_step // interval + 1) * interval, record.step + 1, interval)
-        steps.update(due_steps[-MAX_LISTED_STEP_COUNT:])
+        steps.update(_list_unrecorded_steps(record, job)[-MAX_LISTED_STEP_COUNT:])
     steps -= {pin.stored.step for pin in list_backup_pins(record.pins)}
     return tuple(sorted(steps)[-MAX_LISTED_STEP_COUNT:])
 
@@ -121,6 +128,20 @@ def list_missing_steps(missing: MissingBackups) -> tuple[int, ...]:
     for fields in missing.ranges:
         steps.extend(range(*fields)[-MAX_LISTED_STEP_COUNT:])
     return tuple(sorted(steps))
+
+
+def _list_unrecorded_steps(record: JobRecord, job: Job) -> range:
+    """Return the steps that were due before the first update of a job of the first release."""
+    if record.unrecorded_backups is not None:
+        return range(*record.unrecorded_backups)
+    if job.checkpoint.backup_url is None:
+        return range(0)
+    return _list_multiples(get_backup_interval(job), record.start_step, record.step)
+
+
+def _list_multiples(interval: int, start_step: int, last_step: int) -> range:
+    """Return the multiples of `interval` after `start_step`, up to and including `last_step`."""
+    return range((start_step // interval + 1) * interval, last_step + 1, interval)
 
 
 def _is_due(job: Job, step: int) -> bool:

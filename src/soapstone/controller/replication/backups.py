@@ -1,8 +1,11 @@
 """Has nodes write the backups that commits have pinned, one at a time for each job."""
 
+import logging
+from collections.abc import Set
+
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.context import JobContext
-from soapstone.controller.membership import Member
+from soapstone.controller.membership import Member, abbreviate_list
 from soapstone.controller.replication.backup_schedule import (
     abandon_backups,
     correct_missing_backups,
@@ -10,14 +13,18 @@ from soapstone.controller.replication.backup_schedule import (
     list_uncertain_steps,
     list_waiting_pins,
 )
+from soapstone.controller.replication.backup_visibility import BackupVisibility
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
 from soapstone.data.roots import is_url
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import AbortUploads, CopyFinished, WriteBackup
 from soapstone.protocol.record import FINAL_STATES, Pin
 from soapstone.spec.job import Job
+
+logger = logging.getLogger(__name__)
 
 MAX_RETRY_DOUBLINGS = 6
 # While a backup keeps its step, a job stores its latest step and the next one beside that.
@@ -28,6 +35,7 @@ class Backups:
     """A backup is repeated until it succeeds, and never stops the job.
 
     Its pin is the durable note that it is pending. `error` says why the last attempt failed.
+    A backup to a path stays pending until another host has it too: see `BackupVisibility`.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -35,10 +43,13 @@ class Backups:
         self._context = context
         self._active: tuple[int, Transfer, Pin] | None = None
         self._result: CopyFinished | None = None
+        self._is_check_only = False
+        self._visibilities: dict[StateKey, BackupVisibility] = {}
+        self._unshared_hosts: set[str] = set()  # They may lack the mount, and are tried last.
         self._checked_steps: tuple[int, ...] = ()
         self._attempted_settings_version: int | None = None
         self._checked_settings_version: int | None = None
-        self._url = self._last_writer = ""
+        self._url = self._last_writer = self._last_host = ""
         self._backup_url: str | None = None
         self._attempted_backup_url: str | None = None
         self._failure_count = 0
@@ -53,6 +64,7 @@ class Backups:
             self._active = self.error = None
             self._failure_count = 0
             self._retry_at = 0.0
+            self._visibilities, self._unshared_hosts = {}, set()
         self._apply_result()
         if self.error is not None:
             self._free_disk_space(survey)
@@ -62,13 +74,16 @@ class Backups:
                 self._note_failure(f"node {transfer.target} made no progress")
             return
         pins = list_backup_pins(context.writer.desired.pins)
+        self._visibilities = {
+            key: self._visibilities.get(key) or BackupVisibility()
+            for key in (pin.stored.checkpoint.key for pin in pins)
+        }
         if not pins:
             self.error = None
         elif url is None:
             self._remove_pin(pins[0])
         elif survey.is_complete and context.environment.get_time() >= self._retry_at:
-            available = (pin for pin in pins if survey.is_available(pin.stored.checkpoint))
-            self._start_backup(job, url, next(available, pins[0]), survey)
+            self._start_next_backup(job, url, pins, survey)
 
     def abort_abandoned_uploads(self) -> None:
         """Have a node clean the URL of each attempted backup that is no longer pending there.
@@ -100,19 +115,46 @@ class Backups:
             self._active = None
 
     def _apply_result(self) -> None:
-        """Release the pin of a backup that has been written."""
+        """Release the pin of a backup that has been written, and that other hosts have too."""
         result, self._result = self._result, None
         if self._active is None or result is None:
             return
-        if result.error is None:
-            writer = self._context.writer
-            correct_missing_backups(writer, self._checked_steps, set(result.absent_steps))
-            self._checked_settings_version = self._attempted_settings_version
-            self._remove_pin(self._active[2])
-            self._unfinished_uploads -= {(self._backup_url, self._active[2].stored.step)}
-            self._active, self.error, self._failure_count = None, None, 0
-        else:
+        if result.error is not None:
             self._note_failure(f"{self._url}: {result.error}")
+            return
+        pin, self._active = self._active[2], None
+        membership, visibility = self._context.membership, self._get_visibility(pin)
+        visibility.found_steps |= set(self._checked_steps).difference(result.absent_steps)
+        if self._is_check_only and pin.stored.step in result.absent_steps:
+            visibility.failed_hosts.add(self._last_host)
+            return
+        if not self._is_check_only and not is_url(self._url):
+            self.error = None
+            if self._last_host not in visibility.writer_hosts:
+                visibility.writer_hosts.append(self._last_host)
+            has_other_hosts = bool(visibility.list_remaining_hosts(membership))
+            if has_other_hosts or visibility.is_awaiting_host(membership):
+                return
+        self._complete_backup(pin)
+
+    def _complete_backup(self, pin: Pin) -> None:
+        visibility = self._visibilities.pop(pin.stored.checkpoint.key)
+        if hosts := set(visibility.writer_hosts[:-1]) - self._unshared_hosts:
+            logger.warning(
+                "other hosts did not find %s after %s wrote it; mount its file system on all nodes",
+                self._url,
+                abbreviate_list(sorted(hosts)),
+            )
+            self._unshared_hosts |= hosts
+        absent_steps = set(self._checked_steps) - visibility.found_steps
+        correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
+        self._checked_settings_version = self._attempted_settings_version
+        self._remove_pin(pin)
+        self._unfinished_uploads -= {(self._backup_url, pin.stored.step)}
+        self.error, self._failure_count = None, 0
+
+    def _get_visibility(self, pin: Pin) -> BackupVisibility:
+        return self._visibilities[pin.stored.checkpoint.key]
 
     def _free_disk_space(self, survey: Survey) -> None:
         """Give up the failing backups whose steps are on a disk that has become full."""
@@ -128,6 +170,19 @@ class Backups:
             if pin.stored.step < record.step and any(member.is_disk_full for member in holders):
                 abandon_backups(context.writer, [pin])
 
+    def _start_next_backup(self, job: Job, url: str, pins: list[Pin], survey: Survey) -> None:
+        """A backup that only awaits another host delays no later one."""
+        membership = self._context.membership
+        if ready := [p for p in pins if not self._get_visibility(p).is_awaiting_host(membership)]:
+            available = (pin for pin in ready if survey.is_available(pin.stored.checkpoint))
+            self._start_backup(job, url, next(available, ready[0]), survey)
+        elif not membership.is_awaiting_return():
+            self.error = (
+                f"{self._build_step_url(url, pins[0].stored.step)} is written, but counts only "
+                "once another host has found it, or `drain` has given up the others"
+                + membership.describe_unavailable()
+            )
+
     def _start_backup(self, job: Job, url: str, pin: Pin, survey: Survey) -> None:
         context, checkpoint = self._context, pin.stored.checkpoint
         record = context.writer.confirmed
@@ -136,14 +191,21 @@ class Backups:
         self._attempted_backup_url = url
         if is_url(url):  # Also without an attempt, since an earlier controller may have made one.
             self._unfinished_uploads.add((url, pin.stored.step))
-        if not survey.is_available(checkpoint):
+        visibility = self._get_visibility(pin)
+        checking_hosts = visibility.list_checking_hosts(context.membership)
+        if not (checking_hosts or survey.is_available(checkpoint)):
             self.error = survey.describe_missing(pin.stored)
             self._retry_at = context.environment.get_time() + context.timeouts.retry_seconds
             return
         if self._failure_count == 0:  # Chunks that were missing have returned.
             self.error = None
         step_bytes = context.membership.sum_step_bytes()
-        members = self._list_writers()
+        self._is_check_only = bool(checking_hosts)
+        if checking_hosts:
+            members = self._list_writers(checking_hosts)
+        else:
+            members = self._list_writers(visibility.list_remaining_hosts(context.membership))
+            visibility.failed_hosts.clear()
         if is_url(url) and record.sizing is not None:
             state_bytes = record.sizing.state_bytes
             members.sort(
@@ -158,24 +220,26 @@ class Backups:
         self._attempted_settings_version = record.get_settings_version()
         is_checked = record.get_settings_version() == self._checked_settings_version
         self._checked_steps = () if is_checked else list_uncertain_steps(record, job)
+        own_steps = (pin.stored.step,) if self._is_check_only else ()
         message = WriteBackup(
             job_id=context.job_id,
             generation=survey.generation,
             copy_id=next(context.copy_ids),
             source=survey.build_location(checkpoint.key, survey.get_placement(checkpoint), target),
-            job=compress_value(job),
+            job=b"" if self._is_check_only else compress_value(job),
             digest=checkpoint.row.digest,
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
             url=self._build_step_url(url, pin.stored.step),
             user=record.user,
             ancestors=extend_ancestors(record, job, pin.stored.step),
             account_id=record.account_id,
-            checked_steps=self._checked_steps,
+            checked_steps=(*self._checked_steps, *own_steps),
             reserved_bytes=RESERVED_STEP_COUNT * step_bytes[writer.disk_name],
             timeout_seconds=timeout_seconds,
             submitted_at=record.submitted_at,
+            is_check_only=self._is_check_only,
         )
-        self._url, self._last_writer = message.url, target
+        self._url, self._last_writer, self._last_host = message.url, target, writer.node.host
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
         self._active = (message.copy_id, transfer, pin)
         context.environment.send([target], message)
@@ -183,20 +247,30 @@ class Backups:
     def _build_step_url(self, backup_url: str, step: int) -> str:
         return f"{backup_url}/{self._context.job_id}/step-{step}"
 
-    def _list_writers(self) -> list[Member]:
-        """Return the nodes to try, idle ones first. A backup to a path needs no local disk."""
+    def _list_writers(self, hosts: Set[str] = frozenset()) -> list[Member]:
+        """Return the nodes to try, idle ones first, and only those of `hosts` if there are any.
+
+        A backup to a path needs no local disk.
+        """
         membership = self._context.membership
-        connected = list(membership.members.values())
+        connected = [m for m in membership.members.values() if not hosts or m.node.host in hosts]
         trusted = [m for m in connected if m.node.name not in membership.quarantines]
         healthy = [m for m in trusted if membership.get_problem(m.node.name) is None]
         members = healthy or trusted or connected
-        return sorted(members, key=lambda m: (m.heartbeat.worker is not None, m.node.name))
+        members.sort(key=lambda m: (m.heartbeat.worker is not None, m.node.name))
+        return sorted(members, key=lambda m: m.node.host in self._unshared_hosts)
 
     def _get_backoff_factor(self) -> float:
         """The timeout doubles too, so that a destination that is only slow finally succeeds."""
         return 2.0 ** min(self._failure_count, MAX_RETRY_DOUBLINGS)
 
     def _note_failure(self, error: str) -> None:
+        """A failed check is no error: another host repeats it, or writes the backup."""
+        if self._active is not None and self._is_check_only:
+            self._get_visibility(self._active[2]).failed_hosts.add(self._last_host)
+            self._unshared_hosts.add(self._last_host)
+            self._active = None
+            return
         context = self._context
         seconds = context.timeouts.retry_seconds * self._get_backoff_factor()
         self._retry_at = context.environment.get_time() + seconds

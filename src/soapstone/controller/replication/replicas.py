@@ -24,7 +24,7 @@ from soapstone.protocol.messages import (
     Inventory,
     Retain,
 )
-from soapstone.protocol.record import FINAL_STATES, Manifest
+from soapstone.protocol.record import FINAL_STATES, JobRecord, Manifest
 
 
 class Replicas:
@@ -33,14 +33,19 @@ class Replicas:
     `is_verified` becomes true once the stores have shown that the record is not behind them.
     While `is_adopting`, it was behind and is being corrected. `reported_step` is the last step that
     any store has shown. Each of `partial_manifests` lacks its specification, and is adopted if no
-    store has an intact copy.
+    store has an intact copy. `on_merge` gets the previous record and each adopted manifest.
     """
 
     survey: Survey
     repair: Repair
     trimming: Trimming
 
-    def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
+    def __init__(
+        self,
+        context: JobContext,
+        count_reserved_bytes: Callable[[Member], int],
+        on_merge: Callable[[JobRecord, Manifest], None],
+    ) -> None:
         record = context.writer.desired
         self.is_adopting = record.missing_rows is not None or record.has_unchecked_pins
         self.has_adopted_manifest = False
@@ -50,6 +55,7 @@ class Replicas:
         self._checked_digests: set[str] = set()
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
+        self._on_merge = on_merge
         self._is_new = context.writer.confirmed is None
         self._begin_survey()
 
@@ -258,6 +264,7 @@ class Replicas:
             self.revoke_verification()
         if manifest.record.latest is not None:
             self.adopt_checkpoint(manifest.record.latest.checkpoint)
+        self._on_merge(previous, manifest)
 
     def adopt_checkpoint(self, checkpoint: Checkpoint | None) -> None:
         """Make a store's confirmed `checkpoint` the record's latest, if it is ahead of that."""

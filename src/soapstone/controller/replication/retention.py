@@ -85,6 +85,19 @@ def keep_listed_step(pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[P
     return (*(pin for pin in pins if pin.name != name), Pin(name, stored))
 
 
+def check_added_steps(previous: Job, job: Job, record: JobRecord) -> None:
+    """Refuse new `keep_steps` that are no longer stored, or that exceed `MAX_LISTED_STEPS`."""
+    stored_steps = {stored.step for stored in record.list_checkpoints()}
+    for step in _list_added_steps(previous, job, record):
+        if step not in stored_steps:
+            raise InputError(
+                f"checkpoint.keep_steps lists step {step}, which job {record.job_id} has committed "
+                f"and no longer stores; stored steps: {sorted(stored_steps)}"
+            )
+    pins = pin_listed_steps(previous, job, record, record.start_step)
+    check_listed_steps(job, replace(record, pins=pins))
+
+
 def check_listed_steps(job: Job, record: JobRecord) -> None:
     """Refuse new `keep_steps` that exceed the limit together with those that are stored."""
     stored_count = sum(pin.name.startswith(LISTED_PREFIX) for pin in record.pins)
@@ -96,24 +109,22 @@ def check_listed_steps(job: Job, record: JobRecord) -> None:
         )
 
 
-def pin_listed_steps(previous: Job, job: Job, record: JobRecord) -> tuple[Pin, ...]:
-    """Return the record's pins with the committed steps that `job` adds to `keep_steps`.
-
-    Raise InputError if one of them is no longer stored, or the job would exceed the limit.
-    """
+def pin_listed_steps(
+    previous: Job, job: Job, record: JobRecord, applied_step: int
+) -> tuple[Pin, ...]:
+    """Return the record's pins with the stored steps after `applied_step` that `job` adds."""
     pins = record.pins
     stored_steps = {stored.step: stored for stored in reversed(record.list_checkpoints())}
-    for step in sorted(set(job.checkpoint.keep_steps) - set(previous.checkpoint.keep_steps)):
-        if not (record.start_step < step <= record.step and step < record.last_step):
-            continue
-        if step not in stored_steps:
-            raise InputError(
-                f"checkpoint.keep_steps lists step {step}, which job {record.job_id} has committed "
-                f"and no longer stores; stored steps: {sorted(stored_steps)}"
-            )
-        pins = keep_listed_step(pins, stored_steps[step])
-    check_listed_steps(job, replace(record, pins=pins))
+    for step in _list_added_steps(previous, job, record):
+        if step > applied_step and step in stored_steps:
+            pins = keep_listed_step(pins, stored_steps[step])
     return pins
+
+
+def _list_added_steps(previous: Job, job: Job, record: JobRecord) -> list[int]:
+    """Return the committed steps that `job` adds to `keep_steps`, except for the job's last."""
+    steps = sorted(set(job.checkpoint.keep_steps) - set(previous.checkpoint.keep_steps))
+    return [s for s in steps if record.start_step < s <= record.step and s < record.last_step]
 
 
 def select_spare_origins(pins: Sequence[Pin]) -> list[Pin]:

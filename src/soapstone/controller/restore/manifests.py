@@ -92,6 +92,7 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         lineage=merge_lineages(record.lineage, stored.lineage),
         settings_version=stored_version if is_later else own_version,
         retained_at=max(record.retained_at, stored.retained_at),
+        unrecorded_backups=record.unrecorded_backups or stored.unrecorded_backups,
         unpinned_names=(*record.unpinned_names, *stored.unpinned_names),
         **changes,
     )

@@ -1,0 +1,69 @@
+"""A backup to a path counts only once a host other than its writer has it."""
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.controller.queue.reservations import set_drained
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint
+from tests.simulation.test_copies import list_backup_steps, update_checkpoint
+from tests.simulation.test_restore import finish_job
+from tests.simulation.test_scenarios import start_job
+from tests.simulation.world import World
+
+
+def run_job(node_count, unmounted_names, backup_url="/backups"):
+    """Return a world whose job has finished, with neither pending nor missing backups."""
+    world = World(seed=1, node_count=node_count)
+    world.local_backups = {name: {} for name in unmounted_names}
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url=backup_url, backup_every=10))
+    finish_job(world, job_id)
+    status = world.get_status(job_id)
+    assert (status.pending_backup_step, status.backup_error) == (None, None)
+    assert status.missing_backup_count == 0
+    return world
+
+
+@pytest.mark.parametrize(
+    ("node_count", "unmounted_count"), [(2, 1), (3, 1), (3, 2), (5, 2), (5, 3)]
+)
+def test_backups_reach_the_shared_file_system(node_count, unmounted_count):
+    world = run_job(node_count, [f"node{index}" for index in range(unmounted_count)])
+    assert list_backup_steps(world, "/backups") == [10, 20, 30]
+
+
+def test_a_node_without_the_mount_is_not_selected_again():
+    assert len(run_job(4, ["node0"]).local_backups["node0"]) == 1
+
+
+def test_a_checking_node_without_the_mount_writes_nothing():
+    assert run_job(3, ["node1"]).local_backups == {"node1": {}}
+
+
+def test_a_path_that_is_local_to_each_host_gets_a_copy_on_each():
+    world = run_job(3, ["node0", "node1", "node2"])
+    assert [len(backups) for backups in world.local_backups.values()] == [3, 3, 3]
+
+
+def test_a_url_is_written_once():
+    world = run_job(2, ["node0", "node1"], "s3://write-only")
+    assert sum(map(len, world.local_backups.values())) == 3
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_backups_are_written_but_pending_while_no_other_host_is_connected(is_drained):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    finish_job(world, job_id)
+    world.agents["node1"].kill()
+    update_checkpoint(world, job_id, backup_url="/backups")
+    world.queue.run_for(60)
+    assert list_backup_steps(world, "/backups") == [10, 20, 30]
+    with pytest.raises(InputError, match=r"once another host has found it.* node1"):
+        commands.delete_job(world.coordinator, job_id)
+    if is_drained:
+        set_drained(world.coordinator, ["node1"], True)
+    else:
+        world.restart_node("node1")
+    world.run_until(lambda: world.get_status(job_id).pending_backup_step is None)
+    assert world.get_status(job_id).backup_error is None
