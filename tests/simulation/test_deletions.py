@@ -188,3 +188,17 @@ def test_deletions_under_random_faults_lose_nothing_and_leave_nothing(monkeypatc
     monkeypatch.setattr(schedules, "FAULT_SECONDS", 80.0)
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", seed % 3)
     DeletionSchedule(seed, 1 + 3 * (seed // 2 % 2)).run()
+
+
+def test_a_copy_that_ends_after_the_release_of_its_step_is_deleted(world, job_id):
+    world.agents["node0"].kill()
+    world.add_node(build_node("node2"))
+    store, delayed_writes = world.agents["node2"].store, []
+    write, store.write = store.write, lambda *arguments: delayed_writes.append(arguments)
+    world.run_until(lambda: len(delayed_writes) == 3)
+    world.run_command(lower_keep_latest, job_id)
+    world.queue.run_for(1)
+    for arguments in delayed_writes:
+        write(*arguments)
+    world.queue.run_for(10)
+    assert sorted(segment_id.key.step for segment_id in store.disk.segments[job_id]) == [20, 30]

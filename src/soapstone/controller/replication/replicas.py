@@ -132,6 +132,7 @@ class Replicas:
         self.rows = RowPublisher(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
+        self._min_current_copy_id = 0  # Copies with lower ids began under an earlier `Retain`.
 
     def fence_stores(self) -> None:
         """Ask the stores that have not answered in this generation."""
@@ -196,6 +197,9 @@ class Replicas:
             case CopyFinished():
                 self.repair.handle_copy_finished(name, report)
                 self.trimming.handle_copy_finished(name, report)
+                is_stopped = self._context.writer.desired.state != "running"
+                if is_stopped and report.copy_id < self._min_current_copy_id:
+                    self._informed.discard(name)  # The copy may be of a step that was released.
             case ChunksDiscarded():
                 self.trimming.handle_discarded(name, report)
                 self._informed.discard(name)  # The next `Retain` deletes the chunks' older links.
@@ -229,6 +233,8 @@ class Replicas:
             pinned=tuple(sorted({pin.stored.checkpoint.key for pin in record.pins})),
         )
         if is_repeat or not _name_same_states(retain, self._retain):
+            if self._retain is not None:
+                self._min_current_copy_id = next(self._context.copy_ids)
             self._retain, self._informed = retain, set()
         if len(self._informed) < len(self.survey.fenced):
             self._context.environment.send(sorted(self.survey.fenced - self._informed), retain)
