@@ -143,6 +143,25 @@ def read_response(request, tmp_path):
         ("/a.html", "/login?next=/a.html", "text/html", PAGE),
         ("/guide/a.html", "/guide/", "text/html", PAGE),
         ("/guide/index.html", "/", "text/html", PAGE),
+        ("/a.html?token=ab", "/maintenance.html?token=ab", "text/html", PAGE),
+        ("/a.html?token=ab", "/maintenance?token=ab", "text/plain", PAGE),
+        ("/a.html?X-Amz-Signature=9c1e", "/maintenance?X-Amz-Signature=9c1e", "text/html", PAGE),
+        ("/a.html", "/maintenance.html?X-Amz-Signature=9c1e", "text/html", PAGE),
+        ("/a.html", "/login?csrf_token=ab", "text/html", PAGE),
+        ("/a.html", "/login?token=ab", "text/html", PAGE),
+        ("/a.html", "/sso?SAMLRequest=ab&Signature=cd", "text/html", PAGE),
+        ("/a.txt?token=ab", "/maintenance.html?token=ab", "text/html", "Down"),
+        ("/latest", "/maintenance.txt", "text/html", "<p>Down"),
+        *(
+            ("/a.txt", "/a.txt", "text/html", f"<{name}>Down</{name}>")
+            for name in ("header", "article", "strong", "app-root")
+        ),
+        *(
+            pytest.param(
+                "/a.txt", "/a.txt", "text/plain", f"<!--{'x' * size}-->{PAGE}", id=str(size)
+            )
+            for size in (4084, 4089, 5000)
+        ),
         *((f"/{name}", f"/{name}", "text/plain", "<h1>Down</h1>") for name in TOKENIZER_FILES),
         ("/vocab.txt", "/vocab.txt", "text/plain", "<div>\nDown for maintenance\n</div>\n"),
     ],
@@ -159,6 +178,9 @@ def test_a_page_in_place_of_a_file_is_refused(
     [
         ("/guide/index.html", "/guide/", "text/html", PAGE),
         ("/index.html", "/", "text/html", PAGE),
+        ("/latest", "/corpus-v2.txt", "text/html", "Some text."),
+        ("/a.html", "/blobs/0f3a?sv=1&sig=ab", "text/html", PAGE),
+        pytest.param("/a.md", "/a.md", "text/html", "<!-- a -->" + "Text. " * 900, id="comment"),
         ("/a.html", "/a/", "text/html", PAGE),
         ("/a.html", "/mirror/a.html", "text/html", PAGE),
         ("/a.html", SIGNED_PATH, "text/html", PAGE),
