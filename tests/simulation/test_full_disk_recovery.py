@@ -248,3 +248,29 @@ def test_a_move_waits_for_the_pending_discard_of_the_same_node_and_state():
     assert not trimming.free_disk_space(target, {"node0": 1, "node1": 1, "node2": 1 << 60})
     world.queue.run_for(2)
     assert discards == {pending}
+
+
+@pytest.mark.parametrize("is_failover", [False, True])
+def test_a_copy_takes_the_space_of_a_paused_job_to_keep_a_second_rack(monkeypatch, is_failover):
+    monkeypatch.setattr("soapstone.controller.replication.placement.MAX_MARGIN_BYTES", 1)
+    world = World(seed=1, node_count=0)
+    for name, rack in (("node0", "a"), ("node1", "b")):
+        world.add_node(build_node(name, rack=rack))
+    finished_id = start_job(world, last_step=8, checkpoint=Checkpoint(keep_latest=0))
+    finish_job(world, finished_id)
+    key = get_latest_key(world, finished_id)
+    for name, rack in (("node2", "b"), ("node3", "a")):
+        world.add_node(build_node(name, rack=rack))
+    world.queue.run_for(5)
+    paused_id = world.submit_job(training.build_job(100_000), "paused")
+    world.wait_for_status(paused_id, "running", 3)
+    hold_job(world, paused_id)
+    LimitedDisk(world.agents["node2"], finished_id, STATE_BYTES + 10)
+    if is_failover:
+        world.controllers[-1].kill()
+        world.take_over()
+    world.agents.pop("node1").kill()
+    world.queue.run_for(30)
+    for name in ("node0", "node3"):
+        world.agents.pop(name).kill()
+    assert world.checker.count_copies(finished_id, key) == 1

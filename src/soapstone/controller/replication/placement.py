@@ -1,7 +1,7 @@
 """Where copies of chunks are, and where new ones should go. All functions are pure."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from itertools import chain, combinations, pairwise
 
 from soapstone.controller.membership import Member
@@ -158,9 +158,15 @@ def _pair_owners(
 
 
 def plan_copies(
-    placement: Placement, members: Mapping[str, Member], candidates: Sequence[Member]
+    placement: Placement,
+    members: Mapping[str, Member],
+    candidates: Sequence[Member],
+    contended_names: Container[str] = (),
 ) -> dict[str, list[Shard]]:
-    """Return, by target node, one more copy of each shard that has too few reliable ones."""
+    """Return, by target node, one more copy of each shard that has too few reliable ones.
+
+    Targets in another rack come first, and among equal ones those outside `contended_names`.
+    """
     loads = _count_loads(placement)
     copies = defaultdict(list)
     for shard in placement:
@@ -169,10 +175,11 @@ def plan_copies(
         if not holders or count_hosts(reliable) >= COPY_COUNT:
             continue
         others = [member for member in candidates if member.node.name not in shard.holders]
-        target = _choose_target(reliable, [m for m in others if m.is_reliable_holder], loads)
+        preferred = [member for member in others if member.is_reliable_holder]
+        target = _choose_target(reliable, preferred, loads, contended_names=contended_names)
         nodes = [member.node for member in holders]
         if target is None and count_hosts(nodes) < COPY_COUNT:
-            target = _choose_target(nodes, others, loads)
+            target = _choose_target(nodes, others, loads, contended_names=contended_names)
         if target is not None:
             copies[target.node.name].append(shard)
             loads[target.node.name] += count_chunks(shard.chunks)
@@ -274,6 +281,7 @@ def _choose_target(
     loads: Counter[str],
     load_bytes: int = 0,
     stored_loads: Mapping[str, int] = {},
+    contended_names: Container[str] = (),
 ) -> Member | None:
     """One unit of `loads` takes `load_bytes` of disk space. `stored_loads` have taken theirs."""
 
@@ -290,6 +298,7 @@ def _choose_target(
             member.is_draining,
             lacks_free_space(member),
             member.node.rack in racks,
+            member.node.name in contended_names,
             loads[member.node.name],
         ),
         default=None,

@@ -82,7 +82,7 @@ class Repair:
     A target keeps `count_reserved_bytes` of its disk free. What does not fit goes to other targets,
     and the full one gets no copy for the stall timeout. A target that has failed is tried last.
     What fits nowhere else takes the reserved space, unless the job is about to need it.
-    The space for the step of another, paused job is taken only after all other targets were tried.
+    The space for the step of another, paused job is taken last, unless that adds a rack.
     """
 
     def __init__(
@@ -199,9 +199,7 @@ class Repair:
         members = self._context.membership.members
         placement = self._survey.get_placement(stored.checkpoint)
         candidates = [m for m in targets if m.node.name not in self._full_targets]
-        copies = plan_copies(placement, members, self._select_uncontended(candidates))
-        if not copies and self._contended_targets:
-            copies = plan_copies(placement, members, candidates)
+        copies = plan_copies(placement, members, candidates, self._contended_targets)
         if copies:
             self._send_copies(stored, copies, self._count_reserved_bytes)
         elif self._full_targets and not self._is_job_running():
