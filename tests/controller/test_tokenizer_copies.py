@@ -1,6 +1,8 @@
 """A job is acknowledged only once two hosts have stored its tokenizer files."""
 
+import asyncio
 import zlib
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -8,8 +10,10 @@ from msgspec.structs import replace
 
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller import active
+from soapstone.controller.queue import reports, reservations
 from soapstone.controller.restore.block_mirror import BlockMirror
 from soapstone.protocol import api
+from soapstone.protocol.messages import BlockStored, StoreBlock
 from soapstone.spec.attachments import hash_block
 from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.simulation.world import World
@@ -62,3 +66,59 @@ def test_drained_hosts_supply_only_the_first_two_copies(drained_count, expected_
         mirror._send_block(hash_block(b"block"), zlib.compress(b"block"))
     assert len(names) == len(set(names)) == expected_count
     assert {member.node.name for member in members[drained_count:]} <= set(names)
+
+
+def test_no_request_reports_a_block_without_copies_as_stored(controller, tmp_path):
+    """After status 200 a client would not repeat the upload, which a restore can undo."""
+    job, block_id = build_job_with_tokenizer(tmp_path, b"block"), hash_block(b"block")
+    for method, path, body in (
+        ("PUT", f"/attachments/{block_id}", zlib.compress(b"block")),
+        ("POST", "/attachments/missing", [block_id]),
+        ("POST", "/jobs", api.Submission(api.Specification(job), "key")),
+    ):
+        status, response = controller.send_request(method, path, msgspec.json.encode(body))
+        assert (path, status, b"tokenizer files" in response) == (path, 503, True)
+
+
+class InlineThreads:
+    async def repeat_call(self, kind, function, *arguments):
+        return function(*arguments)
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_a_drain_waits_for_two_completed_copies_of_each_block(is_connected):
+    world = World(seed=1, node_count=5)
+    world.queue.run_for(3)
+    coordinator, block_id, blocks, names = world.coordinator, hash_block(b"block"), {}, []
+    store = SimpleNamespace(
+        write_block=blocks.__setitem__, read_block=blocks.get, list_blocks=lambda: set(blocks)
+    )
+    mirror, send = BlockMirror(coordinator, store, InlineThreads()), coordinator.environment.send
+    coordinator.environment.send = lambda targets, message: (
+        names.extend(targets) if isinstance(message, StoreBlock) else send(targets, message)
+    )
+
+    def answer_write(name, is_durable=True):
+        mirror.handle_stored(name, BlockStored(block_id=block_id, is_durable=is_durable))
+
+    def count_drained_nodes():
+        world.queue.run_for(30)
+        return sum(reports.is_drained(coordinator, name) for name in holders)
+
+    asyncio.run(mirror.write_block(block_id, zlib.compress(b"block")))
+    holders = list(names)
+    for name in holders:
+        answer_write(name)
+        if not is_connected:
+            world.agents.pop(name).kill()
+    reservations.set_drained(coordinator, holders, True)
+    assert count_drained_nodes() == 0
+    asyncio.run(mirror._synchronize_blocks())
+    first, second = names[3:]
+    answer_write(first)
+    assert count_drained_nodes() == 0
+    answer_write(second, is_durable=False)
+    assert count_drained_nodes() == 0
+    asyncio.run(mirror._synchronize_blocks())
+    answer_write(second)
+    assert count_drained_nodes() == 3

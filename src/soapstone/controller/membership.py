@@ -51,6 +51,7 @@ class Member:
     is_drained: bool = False
     has_pooled_links: bool = False
     block_ids: set[str] = field(default_factory=set)
+    pending_block_ids: set[str] = field(default_factory=set)  # Sent, and not yet answered.
     entry_counts: dict[str, int] = field(default_factory=dict)
 
     @property
@@ -102,6 +103,7 @@ class Membership:
     `link_version` rises whenever a repeated measurement changes a profile. All members
     last repeated theirs together at `links_remeasured_at`.
     `step_bytes` has, by running job and by holder, the disk space of one step.
+    `block_ids` are the attachments' blocks in the metadata, of which members should have copies.
     If `is_failover`, the nodes are running already, so one that is late has failed.
     """
 
@@ -121,6 +123,7 @@ class Membership:
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
         self.step_bytes: dict[str, dict[str, int]] = {}
+        self.block_ids: set[str] = set()
         self.version = self.link_version = 0
         self.may_start_workers = True
         self.pause_reason: str | None = None  # While it is set, no job of any member commits.
@@ -271,6 +274,10 @@ class Membership:
     def has_working_store(self, name: str) -> bool:
         """Return whether node `name` is connected, and its store answers and reports no error."""
         return name in self.members and self.get_problem(name) is None
+
+    def collect_block_ids(self) -> set[str]:
+        """Return the blocks that the metadata or any member has."""
+        return self.block_ids.union(*(member.block_ids for member in self.members.values()))
 
     def sum_step_bytes(self) -> Counter[str]:
         """Return, by `disk_name`, the space that one step of each running job takes."""

@@ -1,4 +1,7 @@
-"""The routes that store and return the blocks of attachments."""
+"""The routes that store and return the blocks of attachments.
+
+A client does not send a block again once it is reported as stored, so that needs two hosts' copies.
+"""
 
 import asyncio
 
@@ -15,7 +18,7 @@ from soapstone.spec.job import BlockId
 async def list_missing_blocks(active: ActiveController, request: web.Request) -> list[str]:
     block_ids = await read_body(request, list[BlockId])
     missing_ids = await asyncio.to_thread(active.attachments.list_missing_blocks, block_ids)
-    await active.copy_blocks(set(block_ids).difference(missing_ids))
+    await active.confirm_blocks(set(block_ids).difference(missing_ids))
     return missing_ids
 
 
@@ -28,7 +31,7 @@ async def write_block(active: ActiveController, request: web.Request) -> None:
         )
     await check_metadata_space(active)
     await active.block_mirror.write_block(block_id, compressed)
-    await active.copy_blocks([block_id])
+    await active.confirm_blocks([block_id])
 
 
 async def read_block(active: ActiveController, request: web.Request) -> bytes | None:

@@ -4,8 +4,9 @@ from collections.abc import Iterator, Sequence
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.membership import Membership
+from soapstone.controller.membership import Member, Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
+from soapstone.controller.restore.stored_copies import can_add_copy
 from soapstone.protocol.api import DrainBlocker
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.lineage import get_version
@@ -46,6 +47,19 @@ def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBloc
             if name in holders or not is_working:
                 recorded = [name] if job_id in stored_ids else group.holders or [name]
                 yield _check_shard(membership, name, subject, holders, recorded)
+    if _lacks_block_copies(membership, name):
+        yield DrainBlocker(f"tokenizer files do not have {COPY_COUNT} copies on other hosts yet")
+
+
+def _lacks_block_copies(membership: Membership, name: str) -> bool:
+    """Check the blocks that node `name` may hold. For a disconnected node, that is every block."""
+    members = membership.members
+    block_ids = members[name].block_ids if name in members else membership.collect_block_ids()
+    holders: dict[str, list[Member]] = {block_id: [] for block_id in block_ids}
+    for member in members.values():
+        for block_id in (member.block_ids & block_ids) - member.pending_block_ids:
+            holders[block_id].append(member)
+    return any(can_add_copy(group, membership.list_writable) for group in holders.values())
 
 
 def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlocker | None]:

@@ -27,7 +27,6 @@ class BlockMirror:
         self._threads = threads
         self._coordinator = coordinator
         self._store = store
-        self._pending_writes: dict[str, dict[str, Member]] = {}  # By block id and node name.
         self._retry_times: dict[str, float] = {}
         self._answers: dict[tuple[str, str], asyncio.Future[bytes | None]] = {}
 
@@ -36,6 +35,7 @@ class BlockMirror:
         await self._threads.repeat_call(
             CallKind.OTHER, self._store.write_block, block_id, compressed
         )
+        self._coordinator.membership.block_ids.add(block_id)
         self._send_block(block_id, compressed)
 
     async def read_block(self, block_id: str) -> bytes | None:
@@ -48,6 +48,7 @@ class BlockMirror:
             if compressed := await self._fetch_block(member, block_id):
                 await self.write_block(block_id, compressed)
                 return compressed
+        self._coordinator.membership.block_ids.discard(block_id)
         return None
 
     async def send_missing_copies(self, block_id: str) -> None:
@@ -59,6 +60,7 @@ class BlockMirror:
     def delete_copies(self, block_ids: Iterable[str]) -> None:
         """Delete blocks that no job uses from the connected nodes."""
         for block_id in block_ids:
+            self._coordinator.membership.block_ids.discard(block_id)
             for member in self._list_holders(block_id):
                 member.block_ids.remove(block_id)
                 message = StoreBlock(block_id=block_id, compressed=None)
@@ -71,26 +73,25 @@ class BlockMirror:
 
     def handle_stored(self, name: str, answer: BlockStored) -> None:
         """Count the copy of node `name`, or let another node replace it."""
-        writes = self._pending_writes.get(answer.block_id, {})
-        writes.pop(name, None)
-        if not writes:
-            self._pending_writes.pop(answer.block_id, None)
         coordinator = self._coordinator
-        if not answer.is_durable and (member := coordinator.membership.members.get(name)):
+        if (member := coordinator.membership.members.get(name)) is None:
+            return
+        member.pending_block_ids.discard(answer.block_id)
+        if not answer.is_durable:
             member.block_ids.discard(answer.block_id)
             now = coordinator.environment.get_time()
             self._retry_times[name] = now + coordinator.timeouts.silence_seconds
 
     def has_two_copies(self, block_id: str) -> bool:
         """Return whether members on two hosts have completed their writes of the block."""
-        holders = (m for m in self._list_holders(block_id) if not self._is_writing(m, block_id))
+        holders = (m for m in self._list_holders(block_id) if block_id not in m.pending_block_ids)
         return count_hosts(member.node for member in holders) >= COPY_COUNT
 
     def is_settled(self, block_id: str) -> bool:
         """Return whether two hosts have stored the block, or no working store is writing it."""
         has_working_store = self._coordinator.membership.has_working_store
         return self.has_two_copies(block_id) or not any(
-            self._is_writing(member, block_id) and has_working_store(member.node.name)
+            block_id in member.pending_block_ids and has_working_store(member.node.name)
             for member in self._list_holders(block_id)
         )
 
@@ -106,21 +107,29 @@ class BlockMirror:
         """Compare the metadata with the nodes whenever these have changed."""
         membership = self._coordinator.membership
         synchronized_version = None
+        await self._load_block_ids()
         while True:
             await asyncio.sleep(self._coordinator.timeouts.heartbeat_seconds)
             version = membership.version, self._list_failed_nodes(), dict(self._retry_times)
             if version != synchronized_version and not membership.is_awaiting_return():
-                await self._synchronize_blocks()
-                synchronized_version = version
+                synchronized_version = version if await self._synchronize_blocks() else None
 
-    async def _synchronize_blocks(self) -> None:
+    async def _load_block_ids(self) -> set[str]:
         stored_ids = await self._threads.repeat_call(CallKind.OTHER, self._store.list_blocks)
-        members = self._coordinator.membership.members.values()
-        for block_id in stored_ids.union(*(member.block_ids for member in members)):
+        self._coordinator.membership.block_ids |= stored_ids
+        return stored_ids
+
+    async def _synchronize_blocks(self) -> bool:
+        """Return False if a holder has not answered a read, which must then be repeated."""
+        stored_ids, is_complete = await self._load_block_ids(), True
+        for block_id in self._coordinator.membership.collect_block_ids():
             is_due = block_id not in stored_ids or self._select_targets(block_id)
             if is_due and (compressed := await self.read_block(block_id)):
                 self._send_block(block_id, compressed)
+            elif is_due and self._list_holders(block_id):
+                is_complete = False
             await asyncio.sleep(0)
+        return is_complete
 
     async def _fetch_block(self, member: Member, block_id: str) -> bytes | None:
         name = member.node.name
@@ -138,12 +147,8 @@ class BlockMirror:
         message = StoreBlock(block_id=block_id, compressed=compressed)
         for member in self._select_targets(block_id):
             member.block_ids.add(block_id)
-            self._pending_writes.setdefault(block_id, {})[member.node.name] = member
+            member.pending_block_ids.add(block_id)
             self._coordinator.environment.send([member.node.name], message)
-
-    def _is_writing(self, member: Member, block_id: str) -> bool:
-        """A write of an earlier session of the node has another `Member`."""
-        return self._pending_writes.get(block_id, {}).get(member.node.name) is member
 
     def _list_failed_nodes(self) -> list[str]:
         now = self._coordinator.environment.get_time()
