@@ -1,9 +1,10 @@
 """Sizing and planning on nodes of which some are too small."""
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.planning import sizing
-from soapstone.controller.planning.planner_process import choose_plan
+from soapstone.controller.planning.planner_process import choose_plan, outline_plan
 from soapstone.controller.planning.sizing import size_job
 from soapstone.planner import planning
 from soapstone.protocol.api import Planning, Specification
@@ -74,3 +75,15 @@ def test_a_job_is_refused_if_it_fits_only_below_min_nodes(strategy):
     size_job(build_specification(2), cluster)
     with pytest.raises(InputError, match="does not fit"):
         size_job(build_specification(3), cluster)
+
+
+@pytest.mark.parametrize("interval", [1, 2, 16])
+def test_the_repair_of_a_given_plan_has_no_longer_log_than_was_admitted(interval):
+    job, cluster = describe_job(256, 3), describe_cluster(3, network_gbit_s=0.001)
+    remaining = cluster.select_nodes(cluster.nodes[:2])
+    searched = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
+    given = replace(searched, snapshot_interval=interval)
+    specification = Specification(job, Planning(plan=given))
+    repaired = choose_plan(specification, remaining, given)
+    assert outline_plan(job, repaired).log_bytes <= size_job(specification, cluster).log_bytes
+    assert repaired.snapshot_interval == min(interval, 8)

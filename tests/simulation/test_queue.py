@@ -1,8 +1,10 @@
 """Several users' jobs in the fault simulator."""
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller import commands
+from soapstone.controller.environment import PlanFailure
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.controller.queue.deferred_admission import DeferredAdmission
@@ -13,7 +15,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
 from tests.simulation.schedules import Schedule
 from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.simulation.world import World, build_node
 
 
 def submit_job(world, user, key="job", last_step=200, sizing=None, **overrides):
@@ -132,6 +134,26 @@ def test_a_new_quota_does_not_fail_an_unsized_job_that_has_committed():
     admission.handle_sizing(*admission.find_unsized_job(), Sizing(1, None, 1000, 4.0))
     assert admission.find_unsized_job() is None
     world.wait_for_status(job_id, "running", 6)
+
+
+@pytest.mark.parametrize("result", [Sizing(4, None, 1000, 4.0), PlanFailure("no fit", True)])
+def test_a_job_above_a_lowered_node_quota_is_sized_again_when_a_node_joins(result):
+    world = World(seed=1, node_count=4)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64))
+    job_id = submit_job(world, "a", sizing=Sizing(3, None, 1000, 4.0))
+    admission = DeferredAdmission(world.coordinator)
+    world.wait_for_status(job_id, "running", 2)
+    assert admission.find_unsized_job() is None
+    accounts.set_limits(world.coordinator, "a", Limits(node_quota=2))
+    step = world.wait_for_status(job_id, "queued").step
+    admission.handle_sizing(*admission.find_unsized_job(), result)
+    assert admission.find_unsized_job() is None
+    assert world.coordinator.jobs[job_id].record.sizing.min_nodes == 3
+    world.add_node(replace(build_node("large"), memory_bytes=1 << 40))
+    world.run_until(admission.find_unsized_job)
+    admission.handle_sizing(*admission.find_unsized_job(), Sizing(1, None, 1000, 4.0))
+    world.wait_for_status(job_id, "running", step + 2)
+    assert admission.find_unsized_job() is None
 
 
 def test_usage_counts_the_redo_log_until_the_last_step():

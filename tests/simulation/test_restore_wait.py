@@ -1,9 +1,14 @@
 """After a rollback, nothing is served while two hosts are absent, empty or without an inventory."""
 
+import asyncio
+from unittest.mock import Mock
+
 import pytest
 
 from soapstone.controller import commands
 from soapstone.controller.archive import archiver
+from soapstone.controller.http.metadata_routes import wait_for_restoration
+from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.protocol import messages
@@ -250,3 +255,15 @@ def test_an_outage_of_etcd_makes_no_job_unconfirmed(cause):
     world.restart_node("node2")
     world.queue.run_for(30)
     assert (world.get_status(job.job_id) is not None) == (cause is RollbackCause.OUTAGE)
+
+
+def test_the_refusal_tells_absent_nodes_from_those_with_an_empty_disk():
+    job = PausedJob()
+    world = job.world
+    restore_metadata(world, job.backup, is_detected=True)
+    world.restart_node("node2")
+    for name, suffix in (("node0", "absent: node1"), ("node1", "an empty disk: node0, node1")):
+        world.add_node(build_node(name))
+        job.check_refusal()
+        with pytest.raises(MetadataUnavailableError, match=f"{suffix}$"):
+            asyncio.run(wait_for_restoration(Mock(coordinator=world.coordinator), Mock(), "/jobs"))

@@ -88,7 +88,10 @@ def judge_metadata(health: MetadataHealth) -> list[Finding]:
     """Return the findings for what the active controller knows about its metadata."""
     repaired_title = "values with a corrupt byte were corrected; check the disk"
     lost_title = "corrupt values were lost; jobs and accounts are restored from the nodes"
-    awaited_title = "restored metadata is not served until these nodes join or are drained"
+    awaited_title = (
+        "restored metadata is not served until these nodes report with their earlier disks "
+        "or are drained"
+    )
     unknown_title = "jobs that only the nodes know; submit them with their idempotency keys"
     protected_title = (
         "pins were lost, so stored steps stay unlisted until their holders have joined"

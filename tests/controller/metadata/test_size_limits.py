@@ -25,7 +25,7 @@ from tests.controller.metadata.test_metadata import (
 )
 from tests.support.etcd import EtcdCluster, call_until_available
 
-PIN_COUNT = 201  # 100 of users, 64 kept steps, 32 of `keep_steps` and 5 backups.
+PIN_COUNT = 301  # 100 of users, 100 origins, 64 kept steps, 32 of `keep_steps` and 5 backups.
 
 
 @pytest.fixture

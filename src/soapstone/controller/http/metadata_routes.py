@@ -11,6 +11,7 @@ from soapstone.controller.membership import abbreviate_list
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.options import ETCD_CHECK_SECONDS
+from soapstone.controller.restore.node_reports import NodeReports
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR
 
@@ -32,7 +33,8 @@ async def wait_for_restoration(active: ActiveController, request: web.Request, p
     if names := restoration.list_awaited_nodes():
         raise MetadataUnavailableError(
             "the metadata may have been restored from a backup, and is not served until these "
-            f"nodes have joined, or `drain` has given them up: {abbreviate_list(names)}"
+            "nodes have reported with their earlier disks, or `drain` has given them up; "
+            + _describe_awaited_nodes(restoration.reports, set(names))
         )
     if restoration.is_awaiting_nodes and not restoration.reports.knows_earlier_nodes:
         raise MetadataUnavailableError(
@@ -41,6 +43,18 @@ async def wait_for_restoration(active: ActiveController, request: web.Request, p
         )
     await active.wait_until(lambda: restoration.is_complete)
     _check_confirmed_jobs(active, request, path)
+
+
+def _describe_awaited_nodes(reports: NodeReports, names: set[str]) -> str:
+    absent_names, empty_names = reports.find_absent_nodes(), reports.find_empty_nodes()
+    groups = {
+        "absent": names & absent_names,
+        "joined, but yet to answer": names - absent_names - empty_names,
+        "joined with an empty disk": names & empty_names,
+    }
+    return "; ".join(
+        f"{label}: {abbreviate_list(sorted(group))}" for label, group in groups.items() if group
+    )
 
 
 def _check_confirmed_jobs(active: ActiveController, request: web.Request, path: str) -> None:

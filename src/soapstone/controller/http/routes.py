@@ -33,6 +33,7 @@ from soapstone.controller.http.ordering import (
 )
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.queue.deferred_admission import exceeds_node_quota
 from soapstone.controller.shared_calls import InProgressError, compute_for_job
 from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.data.sources import rewinds_order
@@ -295,6 +296,9 @@ async def list_checkpoints(active: ActiveController, request: web.Request) -> ob
 async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
     command = request.match_info["command"]
+    if command == "resume" and exceeds_node_quota(active.coordinator, machine):
+        await active.estimates.refresh_sizing(machine)
+        machine = await find_served_job(active, request)
 
     def apply_command() -> None:
         if command == "resume":

@@ -6,8 +6,9 @@ from collections import defaultdict
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, SizingRequest
+from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.planning.planners import Planners
-from soapstone.controller.queue.deferred_admission import DeferredAdmission
+from soapstone.controller.queue.deferred_admission import DeferredAdmission, reduce_sizing
 from soapstone.controller.queue.forecast import iterate_starts
 from soapstone.controller.queue.reports import build_queue_model
 from soapstone.protocol.identity import hash_bytes
@@ -48,6 +49,16 @@ class Estimates:
                     lambda _: call_later(SIZING_RETENTION_SECONDS, self._sizings.pop, key)
                 )
             return await asyncio.shield(self._sizings[key])
+
+    async def refresh_sizing(self, machine: JobMachine) -> None:
+        """Size the job again, because it may need fewer of the nodes that have joined since."""
+        coordinator, record = self._coordinator, machine.record
+        specification = machine.writer.blobs[record.specification_id]
+        request = SizingRequest(specification, coordinator.get_known_cluster())
+        if specification and request.cluster.nodes:
+            result = await self.size_job(request, record.user)
+            if coordinator.jobs.get(record.job_id) is machine:
+                reduce_sizing(machine, request, result)
 
     async def size_deferred_jobs_forever(self) -> None:
         """Size and check the jobs that were submitted before the nodes had joined."""

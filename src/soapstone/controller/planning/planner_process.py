@@ -24,6 +24,7 @@ from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.node_sets import try_node_sets
 from soapstone.planner.planning import adapt_plan, plan_job
+from soapstone.planner.problem import Problem
 from soapstone.planner.replan.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import (
@@ -56,13 +57,22 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
                 raise
 
     def plan_on_nodes(nodes: Cluster) -> Plan:
+        limited = _limit_redo_log(job, nodes, planning.plan) if planning.plan else job
         if previous is not None:
             with suppress(InputError):  # A repair tries only a few shapes.
-                return plan_job(job, nodes, planning.strategy, planning.search_seed, previous)
-        return plan_job(job, nodes, planning.strategy, planning.search_seed)
+                return plan_job(limited, nodes, planning.strategy, planning.search_seed, previous)
+        return plan_job(limited, nodes, planning.strategy, planning.search_seed)
 
     plan = try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
     return msgspec.structs.replace(plan, may_reassign=True)
+
+
+def _limit_redo_log(job: Job, cluster: Cluster, given_plan: Plan) -> Job:
+    """Return `job` with at most the `snapshot_interval` of `given_plan`, as admission counted."""
+    chosen_interval = Problem(job, cluster).snapshot_interval
+    interval = job.checkpoint.snapshot_every or min(chosen_interval, given_plan.snapshot_interval)
+    checkpoint = msgspec.structs.replace(job.checkpoint, snapshot_every=interval)
+    return msgspec.structs.replace(job, checkpoint=checkpoint)
 
 
 def outline_plan(job: Job, plan: Plan) -> PlanOutline:

@@ -1,4 +1,4 @@
-"""The checks of a job that was submitted before the nodes had joined, and so has no sizing."""
+"""The sizing and checks of a job that was submitted before the present nodes had joined."""
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, SizingRequest
@@ -6,6 +6,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.admission import check_limits
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
+from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 
 
@@ -14,13 +15,13 @@ class DeferredAdmission:
 
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
-        self._inconclusive: set[tuple[str, int]] = set()
+        self._inconclusive: set[tuple[str, int]] = set()  # Of `_build_key`.
 
     def find_unsized_job(self) -> tuple[JobMachine, SizingRequest] | None:
         """Return the earliest job to size now.
 
         The only job of a cluster needs no sizing unless it has a quota: it is offered every node,
-        so its first plan is the check.
+        so its first plan is the check. A job above its node quota may fit on nodes that are new.
         """
         coordinator, membership = self._coordinator, self._coordinator.membership
         active = [machine for machine in coordinator.jobs.values() if machine.is_active]
@@ -29,12 +30,13 @@ class DeferredAdmission:
             for machine in active
             if machine.record.sizing is None and (len(active) > 1 or self._has_quota(machine))
         ]
+        unsized += [machine for machine in active if exceeds_node_quota(coordinator, machine)]
         if not (unsized and membership.has_started() and membership.is_settled()):
             return None
         cluster = coordinator.get_known_cluster()
         for machine in unsized if cluster.nodes else ():
             specification_id = machine.record.specification_id
-            if (specification_id, len(cluster.nodes)) not in self._inconclusive:
+            if _build_key(machine, cluster) not in self._inconclusive:
                 return machine, SizingRequest(machine.writer.blobs[specification_id], cluster)
         return None
 
@@ -45,14 +47,17 @@ class DeferredAdmission:
         specification_id = hash_bytes(request.specification)
         if not machine.is_active or specification_id != machine.record.specification_id:
             return
-        if isinstance(result, Sizing) and machine.record.latest is not None:
+        if machine.record.sizing is not None:
+            reduce_sizing(machine, request, result)
+            self._inconclusive.add(_build_key(machine, request.cluster))
+        elif isinstance(result, Sizing) and machine.record.latest is not None:
             machine.writer.update(sizing=result)  # After a commit, a quota only holds a job.
         elif isinstance(result, Sizing):
             self._apply_limits(machine, result)
         elif result.is_input_error and self._is_conclusive(machine, request):
             _refuse_job(machine, result.reason)
         else:
-            self._inconclusive.add((specification_id, len(request.cluster.nodes)))
+            self._inconclusive.add(_build_key(machine, request.cluster))
 
     def _has_quota(self, machine: JobMachine) -> bool:
         registry = self._coordinator.queue.registry
@@ -89,6 +94,30 @@ class DeferredAdmission:
             _refuse_job(machine, str(error))
         else:
             machine.writer.update(sizing=sizing)
+
+
+def exceeds_node_quota(coordinator: Coordinator, machine: JobMachine) -> bool:
+    """Return whether the job's recorded sizing needs more nodes than its user's quota allows."""
+    registry, sizing = coordinator.queue.registry, machine.record.sizing
+    quota = registry.get_limits(registry.get_charged_user(machine.record.owner)).node_quota
+    return sizing is not None and quota is not None and sizing.min_nodes > quota
+
+
+def reduce_sizing(
+    machine: JobMachine, request: SizingRequest, result: Sizing | PlanFailure
+) -> None:
+    """Record `result` if it needs fewer nodes, and the job has not changed since `request`."""
+    record = machine.record
+    is_current = hash_bytes(request.specification) == record.specification_id
+    recorded_count = record.sizing.min_nodes if record.sizing else 0
+    if is_current and isinstance(result, Sizing) and result.min_nodes < recorded_count:
+        machine.writer.update(sizing=result)
+
+
+def _build_key(machine: JobMachine, cluster: Cluster) -> tuple[str, int]:
+    """Return the job's id, and a hash of the inputs that decide where it fits."""
+    sizes = tuple((node.memory_bytes, node.disk_bytes) for node in cluster.nodes)
+    return machine.record.job_id, hash((machine.record.specification_id, sizes))
 
 
 def _refuse_job(machine: JobMachine, reason: str) -> None:

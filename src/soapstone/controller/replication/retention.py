@@ -165,6 +165,19 @@ def find_backup_pin(pins: tuple[Pin, ...]) -> Pin | None:
     return next(iter(list_backup_pins(pins)), None)
 
 
+def has_pin_capacity(pins: Sequence[Pin], name: str) -> bool:
+    """Return whether the pin `name` may be added to `pins`.
+
+    Origin pins are counted apart from the others. Kept steps and backups have their own limits.
+    """
+    count = sum(
+        pin.name.startswith(ORIGIN_PIN_PREFIX) == name.startswith(ORIGIN_PIN_PREFIX)
+        for pin in pins
+        if not pin.name.startswith((KEPT_PREFIX, LISTED_PREFIX, BACKUP_PREFIX))
+    )
+    return count < MAX_PIN_COUNT
+
+
 def add_pin(
     record: JobRecord, name: str, step: int | None, lifetime_seconds: float | None
 ) -> tuple[Pin, ...]:
@@ -173,8 +186,9 @@ def add_pin(
     Without a `step`, an existing pin keeps its step and a new one takes the latest.
     """
     others = tuple(pin for pin in record.pins if pin.name != name)
-    if len(others) - len(list_backup_pins(others)) >= MAX_PIN_COUNT:
-        raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} pins")
+    if not has_pin_capacity(others, name):
+        kind = "pins for resumed jobs" if name.startswith(ORIGIN_PIN_PREFIX) else "pins"
+        raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} {kind}")
     if step is None:
         step = next((pin.stored.step for pin in record.pins if pin.name == name), record.step)
     checkpoints = record.list_checkpoints()

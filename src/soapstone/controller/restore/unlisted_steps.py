@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from soapstone.controller.job.context import JobContext
-from soapstone.controller.replication.retention import MAX_PIN_COUNT, keep_checkpoint
+from soapstone.controller.replication.retention import has_pin_capacity, keep_checkpoint
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.restore.manifests import locate_checkpoint
 from soapstone.optimizer.state import sum_digests
@@ -50,7 +50,7 @@ class UnlistedSteps:
             checkpoint = _build_checkpoint(job, record.latest.checkpoint, key)
             if not self._survey.is_available(checkpoint):
                 continue
-            if len(writer.desired.pins) >= MAX_PIN_COUNT:
+            if not has_pin_capacity(writer.desired.pins, RESTORED_PREFIX):
                 return
             self.is_reading = True
             shards = self._survey.get_placement(checkpoint)

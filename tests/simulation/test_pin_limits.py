@@ -1,0 +1,34 @@
+"""The pins that the controller makes take none from those of users."""
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.protocol.api import PinRequest, Specification, Submission
+from soapstone.protocol.record import Origin
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint
+from tests.simulation.test_queue import submit_job
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+def test_kept_steps_origins_and_requested_pins_have_separate_limits():
+    def submit_child(index):
+        specification = Specification(build_job(101, start_step=100))
+        submission = Submission(specification, str(index), origin=Origin(job_id, 100))
+        commands.submit_job(world.coordinator, submission)
+
+    world = World(seed=1, node_count=2)
+    checkpoint = Checkpoint(keep_every=1, keep_latest=64, keep_steps=tuple(range(1, 33)))
+    job_id = submit_job(world, "operator", last_step=100, checkpoint=checkpoint)
+    world.wait_for_status(job_id, "finished")
+    machine = world.coordinator.jobs[job_id]
+    for index in range(100):
+        submit_child(index)
+        commands.pin_step(machine, f"pin{index}", PinRequest())
+    commands.pin_step(machine, "pin0", PinRequest())
+    with pytest.raises(InputError, match=r"maximum of 100 pins$"):
+        commands.pin_step(machine, "pin100", PinRequest())
+    with pytest.raises(InputError, match="maximum of 100 pins for resumed jobs"):
+        submit_child(100)
+    assert len(machine.record.pins) == 64 + 32 + 100 + 100
