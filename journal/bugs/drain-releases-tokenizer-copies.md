@@ -11,4 +11,4 @@ A synchronization is repeated if a holder has not answered a read, so that this 
 
 **Cost and limits.** A drain takes up to a heartbeat interval and those writes longer. It also waits for blocks of deleted jobs that have not expired yet.
 
-**Test.** `test_a_drain_waits_for_two_completed_copies_of_each_block` in `tests/controller/test_tokenizer_copies.py`.
+**Test.** `test_a_drain_waits_for_two_completed_copies_of_each_block` and `test_synchronization_is_repeated_after_an_unanswered_read` in `tests/controller/test_tokenizer_copies.py`.

@@ -10,6 +10,6 @@ The client repeated only the submission, which does not wait for lost blocks.
 **Fix.** An upload or a lookup of blocks gets status 503 until two hosts have them, like the submission. Clients of every release therefore repeat the upload.
 
 **Cost and limits.** An `update` also gets status 503 while fewer than two hosts can store the job's existing blocks.
-A cluster that has never had a node has no copies, so a restore between the upload and the submission still loses the blocks there.
+A cluster that has never had a node has no copies, which needed [another fix](restore-without-nodes-loses-tokenizer.md).
 
 **Test.** `test_no_request_reports_a_block_without_copies_as_stored` in `tests/controller/test_tokenizer_copies.py`.

@@ -223,7 +223,7 @@ class Client:
         With `origin`, the job starts from that job's kept step, which must be `job.start_step`.
         Pass that job and step to `resolve_job` too, which continues its sample order.
         """
-        if not self._store_attachments(job):
+        if not (is_stored := self._store_attachments(job)):
             # Blocks that were lost earlier must not prevent a resume, or a repeated submission.
             is_repeated = idempotency_key and self.find_submission(idempotency_key)
             if not (is_repeated or self._inherits_attachments(job, origin)):
@@ -233,7 +233,10 @@ class Client:
         key = idempotency_key or uuid.uuid4().hex
         submission = api.Submission(specification, key, origin)
         with _report_if_unanswered(f"repeat it with the idempotency key {key} to get the job"):
-            return self._call("POST", "/jobs", api.JobStatus, submission).job_id
+            status = self._call("POST", "/jobs", api.JobStatus, submission)
+        if is_stored:
+            self._upload_lost_attachments(job)
+        return status.job_id
 
     def find_submission(self, idempotency_key: str) -> api.JobStatus | None:
         """Return the status of the job that this account has submitted with the key, if any."""
@@ -280,12 +283,16 @@ class Client:
         applies to every thread that has read the specification through this client.
         """
         job = specification.job
+        is_stored = self._store_attachments(job)
         # Blocks that the cluster has already lost must not prevent other changes.
-        if not (self._store_attachments(job) or self._has_same_attachments(job, job_id)):
+        if not (is_stored or self._has_same_attachments(job, job_id)):
             raise _build_tokenizer_error(job)
-        return self._call(
+        status = self._call(
             "PUT", _get_job_path(job_id, "specification"), api.JobStatus, specification
         )
+        if is_stored:
+            self._upload_lost_attachments(job)
+        return status
 
     def modify_job(
         self, job_id: str, change: Callable[[api.Specification], api.Specification]
@@ -471,6 +478,11 @@ class Client:
         for block_id, block in blocks.items():
             self._call("PUT", _join_path("attachments", block_id), type(None), zlib.compress(block))
         return len(blocks) == len(missing_ids)
+
+    def _upload_lost_attachments(self, job: Job) -> None:
+        """Without nodes, a restore can lose blocks between their upload and the job's request."""
+        with suppress(SoapstoneError):  # That request has applied, so its result must be returned.
+            self._store_attachments(job)
 
     def _has_same_attachments(self, job: Job, job_id: str) -> bool:
         reader = copy.copy(self)

@@ -13,7 +13,7 @@ from soapstone.controller import active
 from soapstone.controller.queue import reports, reservations
 from soapstone.controller.restore.block_mirror import BlockMirror
 from soapstone.protocol import api
-from soapstone.protocol.messages import BlockStored, StoreBlock
+from soapstone.protocol.messages import BlockRead, BlockStored, ReadBlock, StoreBlock
 from soapstone.spec.attachments import hash_block
 from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.simulation.world import World
@@ -85,15 +85,19 @@ class InlineThreads:
         return function(*arguments)
 
 
+def build_mirror(coordinator, blocks):
+    store = SimpleNamespace(
+        write_block=blocks.__setitem__, read_block=blocks.get, list_blocks=lambda: set(blocks)
+    )
+    return BlockMirror(coordinator, store, InlineThreads())
+
+
 @pytest.mark.parametrize("is_connected", [True, False])
 def test_a_drain_waits_for_two_completed_copies_of_each_block(is_connected):
     world = World(seed=1, node_count=5)
     world.queue.run_for(3)
     coordinator, block_id, blocks, names = world.coordinator, hash_block(b"block"), {}, []
-    store = SimpleNamespace(
-        write_block=blocks.__setitem__, read_block=blocks.get, list_blocks=lambda: set(blocks)
-    )
-    mirror, send = BlockMirror(coordinator, store, InlineThreads()), coordinator.environment.send
+    mirror, send = build_mirror(coordinator, blocks), coordinator.environment.send
     coordinator.environment.send = lambda targets, message: (
         names.extend(targets) if isinstance(message, StoreBlock) else send(targets, message)
     )
@@ -122,3 +126,70 @@ def test_a_drain_waits_for_two_completed_copies_of_each_block(is_connected):
     asyncio.run(mirror._synchronize_blocks())
     answer_write(second)
     assert count_drained_nodes() == 3
+
+
+def test_synchronization_is_repeated_after_an_unanswered_read(monkeypatch):
+    world = World(seed=1, node_count=3)
+    world.queue.run_for(30)
+    block_id, compressed, blocks, read_targets = (
+        hash_block(b"block"),
+        zlib.compress(b"block"),
+        {},
+        [],
+    )
+    world.coordinator.membership.members["node0"].block_ids.add(block_id)
+    mirror, sleep_durations = build_mirror(world.coordinator, blocks), []
+
+    def send_message(targets, message):
+        if isinstance(message, ReadBlock):
+            read_targets.extend(targets)
+            if len(read_targets) > 1:
+                mirror.handle_answer("node0", BlockRead(block_id=block_id, compressed=compressed))
+
+    async def skip_sleep(seconds):
+        sleep_durations.append(seconds)
+        if len(sleep_durations) > 20:
+            raise TimeoutError
+
+    async def expire_wait(futures, timeout):
+        return set(), set(futures)
+
+    world.coordinator.environment.send = send_message
+    monkeypatch.setattr(
+        "soapstone.controller.restore.block_mirror.asyncio",
+        SimpleNamespace(sleep=skip_sleep, wait=expire_wait, Future=asyncio.Future),
+    )
+    with pytest.raises(TimeoutError):
+        asyncio.run(mirror.synchronize_forever())
+    assert (blocks, read_targets) == ({block_id: compressed}, ["node0", "node0"])
+
+
+@pytest.mark.parametrize("is_update", [False, True])
+def test_blocks_that_a_restore_without_nodes_loses_are_uploaded_again(tmp_path, is_update):
+    """One controller acknowledges the upload, and another one gets all later requests."""
+    previous = build_job_with_tokenizer(tmp_path, b"previous")
+    for name in ("original", "restored"):
+        (tmp_path / name).mkdir()
+    with (
+        ThreadedController(tmp_path / "original") as original,
+        ThreadedController(tmp_path / "restored") as restored,
+    ):
+        client, call = restored.client, restored.client._call
+        job_id = client.submit_job(previous)
+        job = build_job_with_tokenizer(tmp_path, b"block")
+
+        def lose_first_upload(method, path, *arguments, **options):
+            if method == "PUT" and path.startswith("/attachments/"):
+                client._call = call
+                return original.client._call(method, path, *arguments, **options)
+            return call(method, path, *arguments, **options)
+
+        client._call = lose_first_upload
+        if is_update:
+            client.modify_job(
+                job_id, lambda old: replace(old, job=replace(old.job, model=job.model))
+            )
+        else:
+            client.submit_job(job)
+        for controller in (original, restored):
+            assert hash_block(b"block") in controller.controller.active.attachments.list_blocks()

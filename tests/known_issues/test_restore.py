@@ -9,6 +9,7 @@ from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, train_twice
 from tests.simulation.test_prepared_steps import kill_nodes_at_preparation
 from tests.simulation.test_restore import list_pins, restore_metadata
+from tests.simulation.test_restore_copies import drain_usage_holders
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.world import World
@@ -90,3 +91,9 @@ def test_a_step_that_the_only_host_prepared_survives_a_restore_without_that_host
         steps.append(world.wait_for_status(job_id).step)
         kill_nodes(world, [present_name])
     assert steps == sorted(steps)
+
+
+@mark_open("`drain --wait` does not await the remaining hosts' writes of the registry")
+def test_a_drain_waits_for_copies_of_the_usage():
+    expected_totals, totals = drain_usage_holders(silent_names=["node3", "node4"])
+    assert totals == expected_totals

@@ -4,10 +4,13 @@ import pytest
 
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
+from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_copies import list_backup_steps, update_checkpoint
+from tests.simulation.test_kept_steps import skip_backup_as_first_release
 from tests.simulation.test_restore import finish_job
+from tests.simulation.test_restore_wait import drop_messages
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World
 
@@ -67,3 +70,28 @@ def test_backups_are_written_but_pending_while_no_other_host_is_connected(is_dra
         world.restart_node("node1")
     world.run_until(lambda: world.get_status(job_id).pending_backup_step is None)
     assert world.get_status(job_id).backup_error is None
+
+
+def audit_skipped_backup(world, unmounted_names, silent_names=()):
+    """Return the steps reported as missing for an ended job that lacks only that of step 5."""
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
+    finish_job(world, job_id)
+    skip_backup_as_first_release(world, job_id, 5)
+    world.local_backups = {name: {} for name in unmounted_names}
+    for name in silent_names:
+        drop_messages(world.agents[name], WriteBackup)
+    world.queue.run_for(300)
+    return world.get_status(job_id).missing_backup_steps
+
+
+@pytest.mark.parametrize(
+    ("node_count", "unmounted_indices"), [(2, [0]), (2, [1]), (3, [0, 1]), (4, [0, 2])]
+)
+def test_an_audit_reports_no_backup_that_another_host_finds(node_count, unmounted_indices):
+    names = [f"node{index}" for index in unmounted_indices]
+    assert audit_skipped_backup(World(seed=1, node_count=node_count), names) == (5,)
+
+
+@pytest.mark.parametrize("silent_name", ["node0", "node1", "node2"])
+def test_an_audit_reports_a_missing_backup_although_one_host_does_not_answer(silent_name):
+    assert audit_skipped_backup(World(seed=1, node_count=3), [], [silent_name]) == (5,)

@@ -293,3 +293,32 @@ def test_a_drain_during_the_wait_for_nodes_survives_another_restore():
     world.queue.run_for(10)
     assert world.coordinator.queue.registry.drained_nodes == ("node0",)
     assert world.coordinator.restoration.reports.find_empty_nodes() == {"node2"}
+
+
+def drain_usage_holders(silent_names=()):
+    """Return the usage totals before and after a restore without their three drained holders."""
+    world = World(seed=1, node_count=5, stores_registry=True)
+    world.queue.run_for(5)
+    snapshot, holders = dict(world.store.entries), ["node0", "node1", "node2"]
+    for name in silent_names:
+        drop_messages(world.agents[name], messages.StoreRegistry)
+    finish_job(world, start_job(world))
+    expected_totals = get_usage_totals(world)
+    set_drained(world.coordinator, holders, True)
+    sequence = world.coordinator.queue.registry.sequence
+    world.run_until(lambda: world.controllers[-1].mirror.is_stored(sequence))
+    world.queue.run_for(30)
+    remaining_names = [
+        name
+        for name in world.agents
+        if name not in holders or find_drain_blocker(world.coordinator, name)
+    ]
+    assert silent_names or remaining_names == ["node3", "node4"]
+    restore_with_join_order(world, snapshot, remaining_names)
+    return expected_totals, get_usage_totals(world)
+
+
+def test_a_drain_copies_the_usage_to_the_remaining_hosts():
+    expected_totals, totals = drain_usage_holders()
+    assert totals == expected_totals
+    assert sum(totals.values()) > 10

@@ -10,6 +10,7 @@ from soapstone.controller.replication.backup_schedule import (
     list_uncertain_steps,
 )
 from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.data.roots import is_url
 from soapstone.protocol.checkpoint import StateKey, StateLocation
 from soapstone.protocol.messages import CopyFinished, WriteBackup
 from soapstone.protocol.record import FINAL_STATES, JobRecord
@@ -26,6 +27,13 @@ class _Attempt(NamedTuple):
     request: WriteBackup
     backup_url: str
     deadline: float
+    needs_other_host: bool
+
+
+class _Result(NamedTuple):
+    backup_url: str
+    checked_steps: tuple[int, ...]
+    found_steps: set[int]  # By any host that has answered.
 
 
 class BackupAudit:
@@ -33,6 +41,7 @@ class BackupAudit:
 
     A destination that keeps failing is tried again only when its job is next loaded. An entry of
     version 2 does not say which release accepted its job, so each is loaded once, and replaced.
+    A host may lack the mount of a path, so each attempt asks another, until all steps are found.
     """
 
     def __init__(self, coordinator: "Coordinator") -> None:
@@ -40,6 +49,7 @@ class BackupAudit:
         self._coordinator = coordinator
         self._attempt: _Attempt | None = None
         self._attempt_counts: Counter[str] = Counter()
+        self._results: dict[str, _Result] = {}
         self._unloaded_ids: list[str] | None = None
         self._next_load_at: float | None = None
 
@@ -63,21 +73,24 @@ class BackupAudit:
                 with machine.isolate_errors():
                     self._start_attempt(machine)
             if self._attempt is None:
+                self._results.pop(job_id, None)
                 self._end_attempt(job_id, is_complete=True)
 
     def handle_answer(self, answer: CopyFinished) -> None:
-        """Record the missing backups, if `answer` is that of the current attempt."""
+        """Count the backups that `answer` has found, if it is that of the current attempt."""
         attempt = self._attempt
         if attempt is None or answer.copy_id != attempt.request.copy_id:
             return
-        machine = self._coordinator.jobs.get(answer.job_id)
-        if answer.error is None and machine is not None:
-            with machine.isolate_errors():
-                if _get_audited_url(machine) == attempt.backup_url:
-                    steps = attempt.request.checked_steps
-                    correct_missing_backups(machine.writer, steps, set(answer.absent_steps))
-            machine.writer.flush()
-        self._end_attempt(answer.job_id, is_complete=answer.error is None)
+        if answer.error is not None:
+            self._end_attempt(answer.job_id, is_complete=False)
+            return
+        steps, previous = attempt.request.checked_steps, self._results.get(answer.job_id)
+        found_steps = set(steps).difference(answer.absent_steps)
+        if previous is not None and previous.backup_url == attempt.backup_url:
+            found_steps |= previous.found_steps
+        self._results[answer.job_id] = _Result(attempt.backup_url, steps, found_steps)
+        is_complete = found_steps.issuperset(steps) or not attempt.needs_other_host
+        self._end_attempt(answer.job_id, is_complete)
 
     def _load_archived_jobs(self) -> None:
         coordinator = self._coordinator
@@ -116,10 +129,15 @@ class BackupAudit:
             is_check_only=True,
         )
         members = context.membership.list_writable()
-        target = members[self._attempt_counts[job_id] % len(members)].node.name
+        hosts = list(dict.fromkeys(member.node.host for member in members))
+        attempt_index = self._attempt_counts[job_id]
+        node_index, host_index = divmod(attempt_index, len(hosts))
+        names = [member.node.name for member in members if member.node.host == hosts[host_index]]
+        target = names[node_index % len(names)]
+        needs_other_host = not is_url(url) and attempt_index + 1 < len(hosts)
         # The node fails a check that makes no progress. This covers the loss of its answer.
         deadline = context.environment.get_time() + 2 * timeout_seconds + len(steps)
-        self._attempt = _Attempt(request, url, deadline)
+        self._attempt = _Attempt(request, url, deadline, needs_other_host)
         context.environment.send([target], request)
 
     def _end_attempt(self, job_id: str, is_complete: bool) -> None:
@@ -128,8 +146,19 @@ class BackupAudit:
         self._attempt_counts[job_id] += 1
         if is_complete or self._attempt_counts[job_id] >= MAX_ATTEMPT_COUNT:
             del self._attempt_counts[job_id]
+            self._record_result(job_id)
         else:
             self.pending_ids[job_id] = None
+
+    def _record_result(self, job_id: str) -> None:
+        result, machine = self._results.pop(job_id, None), self._coordinator.jobs.get(job_id)
+        if result is None or machine is None:
+            return
+        with machine.isolate_errors():
+            if _get_audited_url(machine) == result.backup_url:
+                steps = result.checked_steps
+                correct_missing_backups(machine.writer, steps, set(steps) - result.found_steps)
+        machine.writer.flush()
 
 
 def _get_audited_url(machine: JobMachine) -> str | None:
