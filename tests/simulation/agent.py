@@ -154,6 +154,7 @@ class Agent(Process):
 
     def _copy_chunks(self, session, request):
         backups = self.world.local_backups.get(self.node.name, self.world.backups)
+        is_read_only = self.node.name in self.world.read_only_backup_nodes
 
         def report_result(is_stored):
             if session is self.session:
@@ -176,6 +177,8 @@ class Agent(Process):
             report_result(False)
         elif isinstance(request, messages.WriteBackup) and "hung" in request.url:
             self.schedule(request.timeout_seconds, report_result, False)
+        elif isinstance(request, messages.WriteBackup) and is_read_only:
+            report_result(False)
         elif isinstance(request, messages.WriteBackup):
             backups[request.url] = training.compute_digest(values, request.source.key.step)
             report_result(True)

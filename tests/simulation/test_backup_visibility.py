@@ -72,6 +72,21 @@ def test_backups_are_written_but_pending_while_no_other_host_is_connected(is_dra
     assert world.get_status(job_id).backup_error is None
 
 
+def test_a_host_that_can_neither_find_nor_write_a_backup_delays_no_later_one():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    finish_job(world, job_id)
+    world.local_backups, world.read_only_backup_nodes = {"node1": {}}, {"node1"}
+    update_checkpoint(world, job_id, backup_url="/backups")
+    world.queue.run_for(600)
+    assert list_backup_steps(world, "/backups") == [10, 20, 30]
+    assert "can neither find nor write it" in world.get_status(job_id).backup_error
+    world.local_backups, world.read_only_backup_nodes = {}, set()
+    world.queue.run_for(600)
+    status = world.get_status(job_id)
+    assert (status.pending_backup_step, status.backup_error) == (None, None)
+
+
 def audit_skipped_backup(world, unmounted_names, silent_names=()):
     """Return the steps reported as missing for an ended job that lacks only that of step 5."""
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))

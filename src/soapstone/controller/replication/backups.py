@@ -171,8 +171,10 @@ class Backups:
                 abandon_backups(context.writer, [pin])
 
     def _start_next_backup(self, job: Job, url: str, pins: list[Pin], survey: Survey) -> None:
-        """A backup that only awaits another host delays no later one."""
+        """A written backup delays no later one while other hosts are absent, or fail to write."""
         membership = self._context.membership
+        if self._failure_count:
+            pins = sorted(pins, key=lambda pin: bool(self._get_visibility(pin).writer_hosts))
         if ready := [p for p in pins if not self._get_visibility(p).is_awaiting_host(membership)]:
             available = (pin for pin in ready if survey.is_available(pin.stored.checkpoint))
             self._start_backup(job, url, next(available, ready[0]), survey)
@@ -271,6 +273,11 @@ class Backups:
             self._unshared_hosts.add(self._last_host)
             self._active = None
             return
+        if self._active and (hosts := self._get_visibility(self._active[2]).writer_hosts):
+            error += (
+                f". {abbreviate_list(hosts)} wrote this backup, but {self._last_host} can neither "
+                "find nor write it; mount its file system on all nodes"
+            )
         context = self._context
         seconds = context.timeouts.retry_seconds * self._get_backoff_factor()
         self._retry_at = context.environment.get_time() + seconds
