@@ -5,9 +5,10 @@ from heapq import nlargest
 
 from msgspec.structs import replace
 
-from soapstone.controller.queue.division import Claim, Rules, group_claims
+from soapstone.controller.queue.backfill import Backfill
+from soapstone.controller.queue.division import Claim, Rules
 
-# After this many quanta, a blocked job preempts protected jobs.
+# After this many quanta, a blocked job preempts protected jobs, other than overdue ones.
 OVERDUE_QUANTA = 2
 # After this many quanta, it also preempts light users' jobs, and is not preempted by them.
 STARVED_QUANTA = 3
@@ -49,17 +50,16 @@ class Aging:
             for claim in aged
             if claim.held_count or claim.job_id in blocked_ids
         }
-        overdue_ids = {key for key in quanta.keys() & blocked_ids if quanta[key] > OVERDUE_QUANTA}
         return replace(
             rules,
-            urgent_job_ids=overdue_ids.union(rules.urgent_job_ids),
+            overdue_job_ids={key for key in quanta if quanta[key] > OVERDUE_QUANTA},
             starved_job_ids={key for key in quanta if quanta[key] > STARVED_QUANTA},
         )
 
     def record_decision(
         self,
         claims: Sequence[Claim],
-        node_count: int,
+        backfills: Sequence[Backfill],
         rules: Rules,
         counts: Mapping[str, int],
         count_fair_nodes: Callable[[], Mapping[str, int]],
@@ -71,32 +71,26 @@ class Aging:
         waiting_ids = [claim.job_id for claim in claims if not claim.held_count]
         fair_counts, overtaken_ids = counts, set[str]()
         if not all(map(counts.get, waiting_ids)):
-            overtaken_ids = _find_overtaken_jobs(claims, node_count, rules)
-            if rules.urgent_job_ids or any(claim.is_protected for claim in claims):
+            overtaken_ids = _find_overtaken_jobs(backfills, rules.excess_nodes)
+            has_urgent = rules.urgent_job_ids or rules.overdue_job_ids
+            if has_urgent or any(claim.is_protected for claim in claims):
                 fair_counts = count_fair_nodes()
         self._blocked_ids = [
             key for key in waiting_ids if counts[key] or fair_counts[key] or key in overtaken_ids
         ]
 
 
-def _find_overtaken_jobs(claims: Sequence[Claim], node_count: int, rules: Rules) -> set[str]:
-    """Return each user's first waiting job, if later jobs hold most of that user's nodes.
+def _find_overtaken_jobs(
+    backfills: Sequence[Backfill], excess_nodes: Mapping[str, float]
+) -> set[str]:
+    """Return the waiting jobs of `backfills` whose users have repaid their last turn.
 
     Such a user receives a fair share, so fair share alone never frees enough nodes for the job.
+    An excess that all competing users have too cannot be repaid, and does not count.
     """
     job_ids = set()
-    for user, ordered in group_claims(claims).items():
-        index = next((i for i, claim in enumerate(ordered) if not claim.held_count), None)
-        if index is None:
-            continue
-        claim = ordered[index]
-        earlier_count = sum(other.held_count for other in ordered[:index])
-        later_count = sum(other.held_count for other in ordered[index:])
-        node_limit = min(node_count, rules.node_quotas.get(user, node_count))
-        if (
-            later_count >= max(1, earlier_count)
-            and earlier_count + claim.min_nodes <= node_limit
-            and rules.excess_nodes.get(user, 0.0) < claim.min_nodes
-        ):
+    for claim, _, competing_users in backfills:
+        common_excess = min((excess_nodes[user] for user in competing_users), default=0.0)
+        if excess_nodes[claim.user] - max(0.0, common_excess) < claim.min_nodes:
             job_ids.add(claim.job_id)
     return job_ids

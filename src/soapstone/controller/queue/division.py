@@ -30,22 +30,31 @@ class Claim(msgspec.Struct, frozen=True, kw_only=True):
     is_protected: bool
     can_grow: bool
 
+    @property
+    def next_count(self) -> int:
+        """The least node count above `held_count` for which the job competes, up to `max_nodes`."""
+        count = ceil(self.held_count * (1 + MIN_GROWTH_FRACTION))
+        return min(self.max_nodes, max(self.min_nodes, count))
+
 
 class Rules(msgspec.Struct, frozen=True, kw_only=True):
     """What a decision depends on besides the jobs.
 
     `excess_nodes` is each user's past use above the fair share, as a number of nodes to give up
-    for it. `reservations` are (users, node count). `urgent_job_ids` get their `min_nodes` even
-    from protected jobs, and `starved_job_ids` even from urgent ones. `user_order` breaks ties
-    between users, lowest first.
+    for it. `reservations` are (users, node count). `overdue_job_ids` get their `min_nodes` even
+    from protected jobs, `urgent_job_ids` also from overdue ones, and `starved_job_ids` from all of
+    those. `user_order` breaks ties between users, lowest first. `reserved_job_counts` is that of
+    the last `Division`, if any.
     """
 
     excess_nodes: Mapping[str, float] = {}
     user_order: Mapping[str, float] = {}
     node_quotas: Mapping[str, int] = {}
     reservations: Sequence[tuple[Collection[str], int]] = ()
+    overdue_job_ids: Collection[str] = ()
     urgent_job_ids: Collection[str] = ()
     starved_job_ids: Collection[str] = ()
+    reserved_job_counts: Mapping[str, int] = {}
 
 
 def group_claims(claims: Sequence[Claim]) -> dict[str, list[Claim]]:
@@ -57,11 +66,18 @@ def group_claims(claims: Sequence[Claim]) -> dict[str, list[Claim]]:
 
 
 class _Increment(NamedTuple):
-    """Raises `claim` to `node_count` nodes. `bias` is added to its user's score."""
+    """Raises `claim` to `node_count` nodes. `bias` is added to its user's score.
+
+    The jobs `outranking_ids` can take the nodes back.
+    """
 
     claim: Claim
     node_count: int
     bias: float
+    outranking_ids: Sequence[str] = ()
+
+
+_Pass = Callable[[list[Claim]], Iterator[_Increment]]
 
 
 class Division:
@@ -69,74 +85,209 @@ class Division:
 
     A score is the user's excess plus the unreserved nodes given so far. An increment that does
     not fit is skipped, and later ones take its nodes: that is backfill. `claims` are in order of
-    submission. The results are `counts` by job and `reserved_counts` by user. `ranks` has, for
-    the jobs that got nodes by a reservation, as starved or as urgent, their position in that order.
+    submission.
+
+    A job can get nodes before one that it does not outrank: as backfill in a reservation, or by its
+    quantum despite a lower priority. If the outranking job fits with those nodes when its turn
+    comes, the division is repeated with that job as a preempting one.
+
+    The results are `counts` and `reserved_job_counts` by job, and `reserved_counts` by user, of
+    which `reservation_counts` has each reservation's part. `ranks` has, for the jobs that got nodes
+    by a reservation, as starved or as urgent, their position in that order.
     """
 
     def __init__(self, claims: Sequence[Claim], node_count: int, rules: Rules) -> None:
-        self.counts = dict.fromkeys((claim.job_id for claim in claims), 0)
-        self.reserved_counts: Counter[str] = Counter()
-        self.ranks: dict[str, int] = {}
-        self._user_counts: Counter[str] = Counter()
-        self._free_count = node_count
+        self.node_count = node_count
         self._rules = rules
         self._claims = group_claims(claims)
-        self._unused_counts: dict[int, int] = {}
-        unused_counts = {}
-        for index, (users, reserved_count) in enumerate(rules.reservations):
-            before = self._user_counts.copy()
-            self._fill(self._iterate_fair, users, reserved_count)
-            added = self._user_counts - before
-            self.reserved_counts += added
-            if added.total() < reserved_count:
-                unused_counts[index] = reserved_count - added.total()
-        self._unused_counts = unused_counts
-        if rules.reservations:
-            self.ranks = {job_id: 0 for job_id, count in self.counts.items() if count}
-        for rank, job_ids in enumerate((rules.starved_job_ids, rules.urgent_job_ids), 1):
-            self._fill(partial(self._iterate_urgent, job_ids), self._claims, node_count)
+        self._reservation_indices = defaultdict(list)
+        for index, (users, _) in enumerate(rules.reservations):
+            for user in set(users):
+                self._reservation_indices[user].append(index)
+        # By the id of each preempting job, the number of nodes that it takes back.
+        self._preempting_counts: dict[str, int] = {}
+        self._rejected_ids: set[str] = set()
+        while True:
+            self._divide_nodes(claims)
+            if self._free_count < 0:  # The last preempting job took nodes of a later reservation.
+                self._rejected_ids.add(self._preempting_counts.popitem()[0])
+            elif (job_id := self._next_preempting_id) is not None:
+                self._preempting_counts[job_id] = self._revocable_counts[job_id].total()
+            else:
+                return
+
+    def count_retained_nodes(self) -> Counter[str]:
+        """Count, by user, the reserved nodes that no user outside their reservation can get."""
+        used_counts: Counter[str] = Counter()
+        for user, claims in self._claims.items():
+            for claim in claims:
+                count = self.reserved_job_counts[claim.job_id]
+                if count < claim.min_nodes:  # Only its backfill would keep reserved nodes.
+                    count = min(count, self._preempting_counts.get(claim.job_id, 0))
+                used_counts[user] += count
+        return used_counts
+
+    def compute_node_limits(self, users: Iterable[str]) -> dict[str, int]:
+        """Return the most nodes that the quota and others' reservations leave each of `users`."""
+        used_counts = self.count_retained_nodes()
+        limits = dict.fromkeys(users, self.node_count)
+        for index, (members, _) in enumerate(self._rules.reservations):
+            used_count = (self.reservation_counts[index] & used_counts).total()
+            used_counts -= self.reservation_counts[index]
+            for user in limits.keys() - members:
+                limits[user] -= used_count
+        quotas = self._rules.node_quotas
+        return {user: min(limit, quotas.get(user, limit)) for user, limit in limits.items()}
+
+    def _divide_nodes(self, claims: Sequence[Claim]) -> None:
+        """Compute the results, unless a further preempting job is found."""
+        rules = self._rules
+        self.counts = dict.fromkeys((claim.job_id for claim in claims), 0)
+        self.reserved_job_counts = self.counts.copy()
+        self.reserved_counts: Counter[str] = Counter()
+        self.reservation_counts = [Counter[str]() for _ in rules.reservations]
+        self._user_counts: Counter[str] = Counter()
+        self._free_count = self.node_count
+        self._unused_counts = {index: count for index, (_, count) in enumerate(rules.reservations)}
+        # By job id and then by user, the nodes that the job can take back from jobs it outranks.
+        self._revocable_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        self._next_preempting_id: str | None = None
+        urgent_ids = (rules.starved_job_ids, rules.urgent_job_ids, rules.overdue_job_ids)
+        urgent_passes = (
+            partial(self._iterate_urgent, rules.starved_job_ids),
+            partial(self._iterate_urgent, rules.urgent_job_ids),
+            self._iterate_overdue,
+        )
+        turn_passes = (*urgent_passes, partial(self._iterate_protected, rules.reserved_job_counts))
+        self._fill_reservations(turn_passes)
+        self.ranks = {
+            claim.job_id: 0
+            for claim in claims
+            if self.reserved_job_counts[claim.job_id] >= claim.min_nodes
+        }
+        for rank, job_ids in enumerate(urgent_ids, 1):
+            self._fill(urgent_passes[rank - 1], self._claims)
             self.ranks = {key: rank for key in job_ids if self.counts.get(key)} | self.ranks
-        for iterate in (self._iterate_protected, self._iterate_fair, self._iterate_surplus):
-            self._fill(iterate, self._claims, node_count)
+        self._fill(partial(self._iterate_protected, {}), self._claims)
+        self._fill(self._iterate_fair, self._claims)
+        self._fill(self._iterate_surplus, self._claims)
+
+    def _fill_reservations(self, turn_passes: Sequence[_Pass]) -> None:
+        """Hand out the reserved nodes. `turn_passes` apply where several users have jobs."""
+        indices = set(self._unused_counts)
+        skipped_ids: frozenset[str] = frozenset()
+        while indices:
+            earlier_skipped_ids = skipped_ids
+            for index in sorted(indices):
+                users, _ = self._rules.reservations[index]
+                self._skipped_ids = set(earlier_skipped_ids)
+                is_shared = len(self._claims.keys() & users) > 1
+                for iterate in (*(turn_passes if is_shared else ()), self._iterate_fair):
+                    self._fill(iterate, users, index)
+                skipped_ids |= self._skipped_ids
+            indices = self._move_reserved_counts()
+        self._skipped_ids = set()
 
     def _fill(
         self,
-        iterate: Callable[[list[Claim]], Iterator[_Increment]],
+        iterate: _Pass,
         users: Iterable[str],
-        budget: int,
+        reservation_index: int | None = None,
     ) -> None:
-        rules, budget = self._rules, min(budget, self._free_count)
+        """Hand out all free nodes, or those of the reservation at `reservation_index`."""
+        rules = self._rules
         increments = {user: iterate(self._claims[user]) for user in users if user in self._claims}
         heap: list[tuple[float, float, str, _Increment]] = []
 
         def push_increment(user: str) -> None:
             if (increment := next(increments[user], None)) is not None:
-                score = rules.excess_nodes.get(user, 0.0) + self._count_shared(user)
+                count = self._count_shared(user)
+                if reservation_index is not None:
+                    count += self.reservation_counts[reservation_index][user]
+                if revocable := self._revocable_counts.get(increment.claim.job_id):
+                    count = max(0, count - revocable[user])
+                score = rules.excess_nodes.get(user, 0.0) + count
                 order = rules.user_order.get(user, 0.0)
                 heapq.heappush(heap, (score + increment.bias, order, user, increment))
 
-        for user in increments if budget else ():
+        def has_nodes() -> bool:
+            has_free = self._count_free_nodes(reservation_index) > 0
+            return self._next_preempting_id is None and (has_free or bool(self._revocable_counts))
+
+        for user in increments if has_nodes() else ():
             push_increment(user)
-        while heap and budget:
-            *_, user, (claim, count, _) = heapq.heappop(heap)
-            size = count - self.counts[claim.job_id]
-            quota = rules.node_quotas.get(user)
-            if size <= budget and (quota is None or self._user_counts[user] + size <= quota):
-                self.counts[claim.job_id] = count
-                self._user_counts[user] += size
-                self._free_count -= size
-                budget -= size
-                self._credit_reservations(user, size)
+        while heap and has_nodes():
+            *_, user, increment = heapq.heappop(heap)
+            self._offer_increment(increment, reservation_index)
             push_increment(user)
 
-    def _credit_reservations(self, user: str, node_count: int) -> None:
+    def _offer_increment(self, increment: _Increment, reservation_index: int | None) -> None:
+        """Grant `increment`, skip it, or find that its job is a preempting one."""
+        job_id, user = increment.claim.job_id, increment.claim.user
+        size = increment.node_count - self.counts[job_id]
+        quota = self._rules.node_quotas.get(user, inf) - self._user_counts[user]
+        is_preempting = job_id in self._preempting_counts and not self.counts[job_id]
+        budget = self._count_free_nodes(reservation_index)
+        if reservation_index is not None and not is_preempting:
+            indices = (i for i in self._reservation_indices[user] if i <= reservation_index)
+            budget = min(budget, sum(self._unused_counts[index] for index in indices))
+        revocable = self._revocable_counts.get(job_id) if self._skipped_ids <= {job_id} else None
+        if revocable and size <= min(budget + revocable.total(), quota + revocable[user]):
+            self._next_preempting_id = job_id
+        elif size <= min(budget, quota):
+            self.counts[job_id] += size
+            self._user_counts[user] += size
+            self._free_count -= size
+            self._credit_reservations(increment.claim, size)
+            self._revocable_counts.pop(job_id, None)
+            for key in self._skipped_ids.union(increment.outranking_ids) - self._rejected_ids:
+                if not self.counts[key] and key not in self._preempting_counts:
+                    self._revocable_counts[key][user] += size
+        elif reservation_index is not None and not self.counts[job_id]:
+            self._skipped_ids.add(job_id)
+
+    def _count_free_nodes(self, reservation_index: int | None) -> int:
+        """A reservation that has unused nodes can take all that no reservation has used."""
+        if reservation_index is None:
+            return self._free_count
+        has_unused = self._unused_counts[reservation_index] > 0
+        return self.node_count - self.reserved_counts.total() if has_unused else 0
+
+    def _credit_reservations(self, claim: Claim, node_count: int) -> None:
         """A job that is larger than what is left of its user's reservations still uses that."""
-        for index, unused_count in self._unused_counts.items():
-            if user in self._rules.reservations[index][0]:
-                count = min(node_count, unused_count)
+        count = self._use_reservations(claim.user, node_count)
+        self.reserved_counts[claim.user] += count
+        self.reserved_job_counts[claim.job_id] += count
+
+    def _use_reservations(self, user: str, node_count: int, first_index: int = 0) -> int:
+        """Take up to `node_count` unused nodes of `user` from `first_index` on. Return how many."""
+        used_count = 0
+        for index in self._reservation_indices[user]:
+            if index >= first_index:
+                count = min(node_count - used_count, self._unused_counts[index])
                 self._unused_counts[index] -= count
-                self.reserved_counts[user] += count
-                node_count -= count
+                self.reservation_counts[index][user] += count
+                used_count += count
+        return used_count
+
+    def _move_reserved_counts(self) -> set[int]:
+        """Move users' nodes to their later reservations, where others ask for the earlier one.
+
+        Return the indices of the reservations that have gained unused nodes.
+        """
+        indices = set()
+        for index, counts in enumerate(self.reservation_counts):
+            unmet_users = {
+                user
+                for user in self._rules.reservations[index][0]
+                if any(self.counts[c.job_id] < c.max_nodes for c in self._claims.get(user, ()))
+            }
+            for user in [user for user in +counts if unmet_users - {user}]:
+                if moved_count := self._use_reservations(user, counts[user], index + 1):
+                    counts[user] -= moved_count
+                    self._unused_counts[index] += moved_count
+                    indices.add(index)
+        return indices
 
     def _count_shared(self, user: str) -> int:
         return self._user_counts[user] - self.reserved_counts[user]
@@ -145,16 +296,38 @@ class Division:
         self, job_ids: Collection[str], claims: list[Claim]
     ) -> Iterator[_Increment]:
         """Urgent jobs that have their nodes come before all that do not."""
-        for claim in claims:
-            if claim.job_id in job_ids and not self.counts[claim.job_id]:
+        urgent = [claim for claim in claims if claim.job_id in job_ids]
+        for claim in sorted(urgent, key=lambda claim: not claim.kept_count):
+            if not self.counts[claim.job_id]:
                 yield _Increment(claim, claim.min_nodes, -inf if claim.kept_count else 0.0)
 
-    def _iterate_protected(self, claims: list[Claim]) -> Iterator[_Increment]:
-        """No job is protected while its own user has one of higher priority waiting."""
-        priority = next((claim.priority for claim in claims if not claim.held_count), None)
-        for claim in claims:
-            if claim.is_protected and (priority is None or claim.priority >= priority):
-                yield from self._iterate_up_to(claim, claim.kept_count)
+    def _iterate_overdue(self, claims: list[Claim]) -> Iterator[_Increment]:
+        """Like a protected job, an overdue one yields to its user's jobs of higher priority."""
+        for increment in self._iterate_urgent(self._rules.overdue_job_ids, claims):
+            priority = increment.claim.priority
+            waiting_ids = [c.job_id for c in claims if c.priority > priority and not c.held_count]
+            if self._preempting_counts.keys().isdisjoint(waiting_ids):
+                yield increment._replace(outranking_ids=waiting_ids)
+
+    def _iterate_protected(
+        self, max_counts: Mapping[str, int], claims: list[Claim]
+    ) -> Iterator[_Increment]:
+        """Protect up to `max_counts` nodes by job id, unless a job of higher priority starts."""
+        waiting_ids: list[str] = []
+        for _, members in groupby(claims, key=lambda claim: claim.priority):
+            group = list(members)
+            for claim in group:
+                if claim.is_protected:
+                    limit = min(claim.kept_count, max_counts.get(claim.job_id, claim.kept_count))
+                    for increment in self._iterate_up_to(claim, limit):
+                        yield increment._replace(outranking_ids=waiting_ids)
+            waiting = [claim for claim in group if not claim.held_count]
+            for claim in waiting:
+                if claim.job_id in self._preempting_counts:
+                    yield from self._iterate_up_to(claim, claim.min_nodes)
+            if any(self.counts[claim.job_id] for claim in waiting):
+                return
+            waiting_ids += (claim.job_id for claim in waiting)
 
     def _iterate_fair(self, claims: list[Claim]) -> Iterator[_Increment]:
         """Within a priority, jobs keep their nodes before any grows or a later one starts."""
@@ -172,7 +345,7 @@ class Division:
                     yield from self._iterate_growth(claim)
 
     def _iterate_growth(self, claim: Claim) -> Iterator[_Increment]:
-        count = min(claim.max_nodes, ceil(claim.held_count * (1 + MIN_GROWTH_FRACTION)))
+        count = claim.next_count
         if self.counts[claim.job_id] == claim.held_count < count:
             yield _Increment(claim, count, count - claim.held_count - 1)
         if self.counts[claim.job_id] >= count:

@@ -1,7 +1,7 @@
 """The queue policy over time: charges usage, and decides which job has which nodes."""
 
-from collections import Counter
-from collections.abc import Collection, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from statistics import fmean
 
@@ -16,6 +16,7 @@ from soapstone.controller.queue.allocation import (
     limit_claims,
     select_nodes,
 )
+from soapstone.controller.queue.backfill import Backfill, find_backfills
 from soapstone.controller.queue.division import Claim, Division, Rules
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.usage import Usage, charge_usage, compute_fair_shares
@@ -50,6 +51,7 @@ class Scheduler:
         self.fair_shares: dict[str, float] = {}
         self._excess_counts: dict[str, float] = {}
         self._counts: dict[str, int] = {}
+        self._reserved_job_counts: dict[str, int] = {}
         self.aging = Aging(registry.blocked_seconds)
 
     def schedule_jobs(
@@ -67,10 +69,11 @@ class Scheduler:
         rules = self._build_rules(candidates, len(names), registry, fmean(quanta))
         rules = self.aging.promote_jobs(claims, rules, max(quanta))
         division, selected, limited_ids = _divide_nodes(candidates, claims, names, rules)
-        self._counts = division.counts
+        self._counts, self._reserved_job_counts = division.counts, division.reserved_job_counts
+        backfills = find_backfills(claims, len(names), rules, division)
         count_fair_nodes = partial(_count_fair_nodes, candidates, claims, names, rules)
-        self.aging.record_decision(claims, len(names), rules, division.counts, count_fair_nodes)
-        self._measure_shares(candidates, claims, division.reserved_counts, rules)
+        self.aging.record_decision(claims, backfills, rules, division.counts, count_fair_nodes)
+        self._measure_shares(candidates, claims, division, backfills, rules)
         grants = self._build_grants(demands, selected, rules, division.reserved_counts)
         waiting_ids = (job_id for job_id in limited_ids if not selected[job_id])
         return grants | dict.fromkeys(waiting_ids, Grant(reason=UNSUITABLE_NODES_REASON))
@@ -86,43 +89,57 @@ class Scheduler:
         now = self.charged_at or 0.0
         usages = {demand.user: self.usages.get(demand.user, Usage()) for demand in demands}
         quotas = {user: registry.get_limits(user).node_quota for user in usages}
+        reservations = [item for item in registry.reservations.values() if item.is_active(now)]
+        # A user's own reservation is used before one that others need too.
+        reservations.sort(key=lambda item: len(usages.keys() & item.users))
         return Rules(
             excess_nodes={user: usage.excess / mean_quantum for user, usage in usages.items()},
             user_order={user: usage.decayed for user, usage in usages.items()},
             node_quotas={user: quota for user, quota in quotas.items() if quota is not None},
-            reservations=[
-                (item.users, item.node_count)
-                for item in registry.reservations.values()
-                if item.is_active(now)
-            ],
+            reservations=[(item.users, item.node_count) for item in reservations],
+            reserved_job_counts=self._reserved_job_counts,
             urgent_job_ids=_find_light_jobs(demands, usages, node_count),
         )
 
     def _measure_shares(
-        self, demands: Sequence[Demand], claims: list[Claim], reserved: Counter[str], rules: Rules
+        self,
+        demands: Sequence[Demand],
+        claims: list[Claim],
+        division: Division,
+        backfills: Sequence[Backfill],
+        rules: Rules,
     ) -> None:
         """Compare what users hold with equal shares of it.
 
-        Reserved nodes do not count, nor those that are too small for the other users' jobs.
+        Reserved nodes count only between the users of their reservation. Nodes that are too small
+        for the other users' jobs do not count, nor does backfill for which nobody competes.
         """
-        unmet: list[Demand] = []
         held: Counter[str] = Counter()
-        limits: Counter[str] = Counter()
-        for demand, claim in zip(demands, claims, strict=True):
-            quota = rules.node_quotas.get(claim.user)
+        for claim in claims:
             held[claim.user] += claim.held_count
-            if quota is None or claim.min_nodes <= quota:
-                limit = claim.max_nodes if claim.can_grow else claim.held_count or claim.max_nodes
-                total = limits[claim.user] + limit
-                limits[claim.user] = total if quota is None else min(total, quota)
-                if limit > claim.held_count:
-                    unmet.append(demand)
-        uncontested = _count_uncontested_nodes(demands, unmet) & (held - reserved)
-        shared = held - reserved - uncontested
-        shares = compute_fair_shares(limits - reserved - uncontested, shared.total())
+        node_limits = division.compute_node_limits(held)
+        limits, unmet = _count_usable_nodes(demands, claims, node_limits)
+        uncontested = _count_uncontested_nodes(demands, unmet) & (held - division.reserved_counts)
+        uncontested |= Counter(
+            {item.claim.user: item.node_count for item in backfills if not item.competing_users}
+        )
+        shared = held - uncontested
+        reserved_excess = _measure_reserved_excess(shared, limits - uncontested, division, rules)
+        if rules.reservations:
+            node_limits = _limit_reservation_users(claims, node_limits, division, rules)
+            limits, _ = _count_usable_nodes(demands, claims, node_limits)
+        reserved = shared & division.reserved_counts
+        shared -= reserved
+        shared_limits = {
+            user: max(0.0, count + min(0.0, reserved_excess[user]))
+            for user, count in (limits - uncontested - reserved).items()
+        }
+        shares = compute_fair_shares(shared_limits, shared.total())
         self.held_counts = held
         self.fair_shares = shares | {u: shares.get(u, 0.0) + n for u, n in uncontested.items()}
-        self._excess_counts = {user: shared[user] - shares.get(user, 0.0) for user in held}
+        self._excess_counts = {
+            user: reserved_excess[user] + shared[user] - shares.get(user, 0.0) for user in held
+        }
 
     def _build_grants(
         self,
@@ -200,6 +217,60 @@ def _divide_nodes(
         max_counts |= limits
 
 
+def _count_usable_nodes(
+    demands: Sequence[Demand], claims: Sequence[Claim], node_limits: Mapping[str, int]
+) -> tuple[Counter[str], list[Demand]]:
+    """Return how many of `node_limits` each user can use, and the demands that ask for more nodes.
+
+    A waiting job does not count if it cannot run beside its user's earlier jobs.
+    """
+    counts: Counter[str] = Counter()
+    unmet = []
+    pairs = zip(demands, claims, strict=True)
+    for demand, claim in sorted(pairs, key=lambda pair: -pair[1].priority):
+        if claim.held_count or counts[claim.user] + claim.min_nodes <= node_limits[claim.user]:
+            count = claim.max_nodes if claim.can_grow else claim.held_count or claim.max_nodes
+            counts[claim.user] = min(node_limits[claim.user], counts[claim.user] + count)
+            if count > claim.held_count:
+                unmet.append(demand)
+    return counts, unmet
+
+
+def _limit_reservation_users(
+    claims: Sequence[Claim], node_limits: Mapping[str, int], division: Division, rules: Rules
+) -> dict[str, int]:
+    """Lower `node_limits` by the nodes that other users retain in the same reservations.
+
+    A job that exceeds its user's reservations needs unreserved nodes for its turn, so it keeps the
+    user's limit.
+    """
+    reserved_totals: Counter[str] = Counter()
+    for users, count in rules.reservations:
+        reserved_totals.update(dict.fromkeys(users, count))
+    retained = division.count_retained_nodes()
+    free_count = division.node_count - retained.total()
+    limits = {user: min(limit, free_count + retained[user]) for user, limit in node_limits.items()}
+    for claim in claims:
+        if reserved_totals[claim.user] < claim.min_nodes <= node_limits[claim.user]:
+            limits[claim.user] = node_limits[claim.user]
+    return limits
+
+
+def _measure_reserved_excess(
+    held: Counter[str], limits: Counter[str], division: Division, rules: Rules
+) -> defaultdict[str, float]:
+    """Return, by user, the `held` reserved nodes minus equal shares of each reservation's."""
+    excess: defaultdict[str, float] = defaultdict(float)
+    missing_counts = limits - (held & division.reserved_counts)
+    for (users, _), counts in zip(rules.reservations, division.reservation_counts, strict=True):
+        reserved = counts & held
+        held = held - reserved
+        member_limits = {u: max(0.0, reserved[u] + missing_counts[u] + excess[u]) for u in users}
+        for user, share in compute_fair_shares(member_limits, reserved.total()).items():
+            excess[user] += reserved[user] - share
+    return excess
+
+
 def _count_uncontested_nodes(demands: Sequence[Demand], unmet: Sequence[Demand]) -> Counter[str]:
     """Count, by user, the held nodes that suit none of the other users' `unmet` demands.
 
@@ -220,7 +291,7 @@ def _count_fair_nodes(
 ) -> dict[str, int]:
     """Return the counts without quanta and urgent jobs. No job gets nodes that it cannot use."""
     claims = [replace(claim, is_protected=False) for claim in claims]
-    rules = replace(rules, urgent_job_ids=(), starved_job_ids=())
+    rules = replace(rules, overdue_job_ids=(), urgent_job_ids=(), starved_job_ids=())
     if not any(demand.required_nodes for demand in demands):
         return Division(claims, len(names), rules).counts
     demands = [replace(demand, is_protected=False) for demand in demands]
@@ -259,6 +330,7 @@ def _explain_wait(
         return f"{blocking_jobs} are using the nodes"
     if counts[user]:
         return f"{blocking_jobs} of user {user} are using that user's fair share"
-    if reserved.total() == counts.total():
+    is_member = any(user in users for users, _ in rules.reservations)
+    if reserved.total() == counts.total() and not is_member:
         return "the nodes are reserved for other users"
     return "other users' jobs have their turn under fair share"

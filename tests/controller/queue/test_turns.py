@@ -1,0 +1,194 @@
+"""Turns and quanta with backfill, reservations and jobs that cannot run, on modelled jobs."""
+
+import random
+
+import pytest
+
+from soapstone.controller.queue.allocation import Demand, compute_quantum
+from soapstone.controller.queue.scheduler import Scheduler
+from soapstone.protocol.registry import Account, Limits, Registry, Reservation
+from soapstone.protocol.usage import Usage
+from soapstone.spec.job import Resources
+from tests.controller.queue.test_scheduler import add_job, build_model, run_model
+
+
+def build_reservations(**node_counts):
+    """Each letter of a keyword is a user of that reservation."""
+    return {
+        users: Reservation(users=tuple(users), node_count=node_count)
+        for users, node_count in node_counts.items()
+    }
+
+
+def build_accounts(**node_quotas):
+    return {user: Account("0" * 64, Limits(node_quota=n)) for user, n in node_quotas.items()}
+
+
+def measure_running_fraction(model, job, sample_count=600):
+    """Return the fraction of samples, 5 s apart, in which `job` holds nodes."""
+    running_count = 0
+    for _ in range(sample_count):
+        run_model(model, 5)
+        running_count += bool(job.nodes)
+    return running_count / sample_count
+
+
+@pytest.mark.parametrize("priority", [0, 10])
+def test_a_reservation_does_not_let_a_small_job_preempt_an_earlier_large_one(priority):
+    model = build_model(4, reservations=build_reservations(a=2))
+    large = add_job(model, "a", 4, 4, priority)
+    run_model(model, 10)
+    small = add_job(model, "a", 1, 1)
+    run_model(model, 1000)
+    assert (len(large.nodes), large.start_count, small.start_count) == (4, 1, 0)
+
+
+def test_a_small_job_uses_the_reservation_between_the_turns_of_a_large_one():
+    model = build_model(4, reservations=build_reservations(a=2))
+    large, small = add_job(model, "a", 4, 4), add_job(model, "a", 2, 2)
+    add_job(model, "b", 2, 2)
+    assert run_model(model, 5000) == pytest.approx({"a": 3, "b": 1}, rel=0.1)
+    assert large.start_count == pytest.approx(small.start_count, abs=1)
+
+
+def test_a_job_that_exceeds_its_reservation_takes_no_node_of_another():
+    model = build_model(4, reservations=build_reservations(ab=3, bc=1))
+    large = add_job(model, "a", 4, 4)
+    add_job(model, "b", 1, 1)
+    add_job(model, "c", 4, 4)
+    model.scheduler.usages = {"c": Usage(excess=1e6)}
+    assert measure_running_fraction(model, large, 100) == 0
+
+
+@pytest.mark.parametrize(
+    ("reserved_count", "node_counts", "expected_shares"),
+    [(3, (3, 2), (1.2, 1.2)), (4, (4, 4), (2, 2)), (2, (4, 1), (4 / 3, 2 / 3))],
+)
+def test_users_of_one_reservation_take_turns_of_whole_quanta(
+    reserved_count, node_counts, expected_shares
+):
+    model = build_model(4, reservations=build_reservations(ab=reserved_count))
+    jobs = [add_job(model, user, n, n) for user, n in zip("ab", node_counts, strict=True)]
+    shares = run_model(model, 10_000)
+    assert (shares["a"], shares["b"]) == pytest.approx(expected_shares, rel=0.05)
+    assert sum(job.start_count for job in jobs) < 10_000 / compute_quantum(1.0, 2.0)
+
+
+def test_turns_in_a_reservation_cost_other_users_nothing():
+    model = build_model(4, reservations=build_reservations(ab=3))
+    add_job(model, "a", 3, 3)
+    add_job(model, "b", 3, 3)
+    other = add_job(model, "c", 1, 1)
+    assert run_model(model, 5000) == pytest.approx({"a": 1.5, "b": 1.5, "c": 1}, rel=0.05)
+    assert (other.start_count, model.scheduler.usages["c"].excess) == (1, 0)
+
+
+@pytest.mark.parametrize("reserved_counts", [{"ab": 2, "a": 2, "c": 1}, {"ab": 2, "ac": 3}])
+def test_overlapping_reservations_lend_no_node_that_their_users_need(reserved_counts):
+    model = build_model(5, reservations=build_reservations(**reserved_counts))
+    jobs = []
+    for user, node_count in {"b": 2, "a": 2, "c": 1, "e": 2}.items():
+        jobs.append(add_job(model, user, node_count, node_count))
+        run_model(model, 200)
+    assert [job.start_count for job in jobs] == [1, 1, 1, 0]
+    assert {usage.excess for usage in model.scheduler.usages.values()} == {0}
+
+
+def test_only_users_outside_a_reservation_wait_because_of_it():
+    registry = Registry(reservations=build_reservations(ab=2))
+    demands = [Demand(user, Resources(2, 2), user=user) for user in "abc"]
+    grants = Scheduler(registry).schedule_jobs(demands, ["n0", "n1"], registry, 0.0)
+    assert grants["b"].reason == "other users' jobs have their turn under fair share"
+    assert grants["c"].reason == "the nodes are reserved for other users"
+
+
+@pytest.mark.parametrize("reserved_counts", [{}, {"ab": 4}])
+def test_backfill_that_nobody_else_can_use_costs_the_large_job_no_turns(reserved_counts):
+    model = build_model(4, reservations=build_reservations(**reserved_counts))
+    add_job(model, "b", 2, 2)
+    large = add_job(model, "a", 4, 4, priority=10)
+    add_job(model, "a", 2, 2)
+    assert measure_running_fraction(model, large) == pytest.approx(1 / 3, rel=0.15)
+    assert abs(model.scheduler.usages["a"].excess) < 4 * compute_quantum(1.0, 4.0)
+
+
+def test_an_excess_that_all_users_have_starves_no_large_job():
+    model = build_model(4, usages=dict.fromkeys("ab", Usage(1e4, 1e4, 1e4)))
+    add_job(model, "a", 1, 1)
+    large = add_job(model, "a", 3, 3)
+    for user in "abbb":
+        add_job(model, user, 1, 1)
+    assert measure_running_fraction(model, large) > 0.05
+
+
+@pytest.mark.parametrize(
+    ("node_counts", "registry_fields"),
+    [
+        pytest.param([9], {}, id="larger than the cluster"),
+        pytest.param([8], {"reservations": build_reservations(a=1)}, id="reserved for others"),
+        pytest.param([1, 4], {"accounts": build_accounts(b=4)}, id="quota used by an earlier job"),
+        pytest.param([1, 8], {}, id="node used by an earlier job"),
+    ],
+)
+def test_a_job_that_cannot_run_causes_no_excess(node_counts, registry_fields):
+    model = build_model(8, **registry_fields)
+    add_job(model, "a")
+    for node_count in node_counts:
+        add_job(model, "b", node_count, node_count)
+    run_model(model, 1000)
+    assert model.scheduler.usages["a"].excess == pytest.approx(0, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "registry_fields"),
+    [(4, {}), (5, {"accounts": build_accounts(a=4, b=4)})],
+)
+def test_a_job_that_cannot_run_ends_no_quantum(node_count, registry_fields):
+    model = build_model(node_count, **registry_fields)
+    for user in "ab":
+        add_job(model, user, 5, 5, priority=10)
+    jobs = [add_job(model, user, 4, 4) for user in "ab"]
+    run_model(model, 1000)
+    assert 10 < sum(job.start_count for job in jobs) <= 1000 / compute_quantum(1.0, 2.0) + 1
+
+
+@pytest.mark.parametrize(
+    ("user", "priority", "expected_job_id"), [("b", 0, "running"), ("a", 1, "waiting")]
+)
+def test_an_overdue_job_yields_to_a_higher_priority_but_not_to_another_overdue_job(
+    user, priority, expected_job_id
+):
+    registry = Registry(
+        usages={"a": Usage(excess=100)}, blocked_seconds={"running": 25, "waiting": 25}
+    )
+    demands = [
+        Demand("running", Resources(1, 1), frozenset({"n0"}), True, "a", is_protected=True),
+        Demand("waiting", Resources(1, 1, priority), user=user),
+    ]
+    scheduler = Scheduler(registry)
+    for unix_time in (0.0, 1.0):
+        grants = scheduler.schedule_jobs(demands, ["n0"], registry, unix_time)
+        assert grants[expected_job_id].nodes == {"n0"}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_users_first_job_keeps_training_in_a_generated_workload(seed):
+    generator = random.Random(seed)
+    reserved_counts = generator.choice([{}, {"abc": generator.randint(1, 4)}])
+    model = build_model(4, reservations=build_reservations(**reserved_counts))
+    first_jobs = []
+    for user in "abc":
+        node_counts = generator.choices(range(1, 5), k=generator.randint(1, 3))
+        priority = generator.randint(0, 1)
+        first_jobs.append(add_job(model, user, node_counts[0], node_counts[0], priority))
+        for node_count in node_counts[1:]:
+            add_job(model, user, node_count, node_count)
+    run_model(model, 2000)
+    remaining_counts = [count_remaining_steps(job, model.now) for job in first_jobs]
+    run_model(model, 1000)
+    for job, remaining_count in zip(first_jobs, remaining_counts, strict=True):
+        assert count_remaining_steps(job, model.now) <= remaining_count - 10
+
+
+def count_remaining_steps(job, now):
+    return job.step_count - (job.count_commits(now) if job.nodes else 0)
