@@ -9,6 +9,9 @@ only that host knew it. The nodes crashed again before the first `Retain`. A sec
 
 **Fix.** Before it adopts such a step, the controller has a second host prepare it. The wait for the nodes includes that answer.
 
+The first version asked only stores that had the job. An independent model tester, operator's tools, showed the bug again with new, empty hosts,
+so one of those is now fenced and asked too.
+
 **Cost and limits.** One round trip with two fsyncs, in this case only. If no other host can store, the step is still adopted with one
 record, and the README lists that. The alternative is to refuse the job's status and exports until a second host joins.
 

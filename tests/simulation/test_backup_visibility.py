@@ -48,6 +48,23 @@ def test_a_path_that_is_local_to_each_host_gets_a_copy_on_each():
     assert [len(backups) for backups in world.local_backups.values()] == [3, 3, 3]
 
 
+@pytest.mark.parametrize("unmounted_name", ["node0", "node1"])
+def test_the_warning_names_both_hosts_if_either_may_lack_the_mount(unmounted_name, caplog):
+    run_job(2, [unmounted_name])
+    (message,) = (text for text in caplog.messages if "mount its file system" in text)
+    assert "host0, host1 wrote it" in message
+
+
+def test_a_new_backup_url_makes_no_audited_backup_missing():
+    world = World(seed=1, node_count=3)
+    assert audit_skipped_backup(world, []) == (5,)
+    (job_id,) = world.coordinator.jobs
+    update_checkpoint(world, job_id, backup_url="/new")
+    world.queue.run_for(300)
+    assert list_backup_steps(world, "/new") == [30]
+    assert world.get_status(job_id).missing_backup_steps == (5,)
+
+
 def test_a_url_is_written_once():
     world = run_job(2, ["node0", "node1"], "s3://write-only")
     assert sum(map(len, world.local_backups.values())) == 3

@@ -159,7 +159,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     pin name of the last `unpin` commands, oldest first. `state_requested_at` is the Unix time of
     the last command that pauses, resumes or cancels the job. For a job of the first release,
     `unrecorded_backups` is the `range` of the steps that were due for a backup before its first
-    update under version 3.
+    update under version 3. It is empty once a node has looked for them.
     """
 
     job_id: str

@@ -112,7 +112,12 @@ def list_uncertain_steps(record: JobRecord, job: Job) -> tuple[int, ...]:
 def correct_missing_backups(
     writer: RecordWriter, checked_steps: Iterable[int], absent_steps: Set[int]
 ) -> None:
-    """Make exactly the `absent_steps` of the `checked_steps` missing, unless they are pending."""
+    """Make exactly the `absent_steps` of the `checked_steps` missing, unless they are pending.
+
+    A job of the first release then has no unrecorded steps left to look for at a new `backup_url`.
+    """
+    if writer.desired.submission_hash is None:
+        writer.update(unrecorded_backups=(0, 0, 1))
     pending_steps = {pin.stored.step for pin in list_backup_pins(writer.desired.pins)}
     listed_spans = [range(*fields) for fields in writer.desired.missing_backups.ranges]
     for step in checked_steps:

@@ -139,15 +139,18 @@ class Backups:
 
     def _complete_backup(self, pin: Pin) -> None:
         visibility = self._visibilities.pop(pin.stored.checkpoint.key)
-        if hosts := set(visibility.writer_hosts[:-1]) - self._unshared_hosts:
+        is_shared = self._is_check_only or len(visibility.writer_hosts) == 1
+        unconfirmed_hosts = visibility.writer_hosts[:-1] if is_shared else visibility.writer_hosts
+        if hosts := set(unconfirmed_hosts) - self._unshared_hosts:
             logger.warning(
                 "other hosts did not find %s after %s wrote it; mount its file system on all nodes",
                 self._url,
                 abbreviate_list(sorted(hosts)),
             )
             self._unshared_hosts |= hosts
-        absent_steps = set(self._checked_steps) - visibility.found_steps
-        correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
+        if self._checked_settings_version != self._attempted_settings_version:
+            absent_steps = set(self._checked_steps) - visibility.found_steps
+            correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
         self._checked_settings_version = self._attempted_settings_version
         self._remove_pin(pin)
         self._unfinished_uploads -= {(self._backup_url, pin.stored.step)}

@@ -41,6 +41,7 @@ class Survey:
         self.prepared: dict[StateKey, Checkpoint] = {}
         self._prepared_steps: dict[str, int] = {}
         self._preparing: set[str] = set()
+        self._fenced_for_preparation: set[str] = set()
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -67,7 +68,7 @@ class Survey:
     @property
     def is_preparing(self) -> bool:
         """Whether a store has yet to answer `replicate_prepared`."""
-        return not self._preparing.isdisjoint(self._awaited)
+        return not self._awaited.isdisjoint(self._preparing | self._fenced_for_preparation)
 
     def advance(self) -> None:
         """Fence the members that hold the job, and repeat the fences that have not succeeded."""
@@ -102,7 +103,11 @@ class Survey:
         steps = self._prepared_steps.items()
         hosts = {known[name].host for name, step in steps if step >= checkpoint.key.step}
         names = sorted(n for n in self.fenced - self._preparing if known[n].host not in hosts)[:1]
-        if len(hosts) < COPY_COUNT and names and not self.is_preparing:
+        if len(hosts) >= COPY_COUNT or self.is_preparing:
+            return
+        if not names:
+            self._fence_further_host(hosts)
+        else:
             request = PrepareCommit(
                 job_id=context.job_id, generation=self.generation, checkpoint=checkpoint
             )
@@ -110,6 +115,16 @@ class Survey:
             self._preparing.update(names)
             self.fenced.difference_update(names)
             self.fence(names)
+
+    def _fence_further_host(self, hosts: set[str]) -> None:
+        """Fence one healthy member outside `hosts` that does not have the job yet."""
+        membership = self._context.membership
+        asked = self._fenced_for_preparation | self._preparing | self.unanswered
+        for name in sorted(membership.members.keys() - asked):
+            if membership.known[name].host not in hosts and membership.get_problem(name) is None:
+                self._fenced_for_preparation.add(name)
+                self.fence([name])
+                return
 
     def handle_inventory(self, name: str, inventory: Inventory) -> bool:
         """Replace the holdings of node `name`. Return False for an inventory that is a repeat."""
@@ -139,6 +154,7 @@ class Survey:
         self._awaited.discard(name)
         self._new_stores.discard(name)
         self._preparing.discard(name)
+        self._fenced_for_preparation.discard(name)
         self._prepared_steps.pop(name, None)
         self._fence_sent_at.pop(name, None)
         self._remove_holdings(name)
