@@ -5,6 +5,7 @@ import pytest
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.restore.restoration import Restoration
+from tests.simulation import test_repeated_restores as repeated
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, train_twice
 from tests.simulation.test_prepared_steps import kill_nodes_at_preparation
@@ -97,3 +98,11 @@ def test_a_step_that_the_only_host_prepared_survives_a_restore_without_that_host
 def test_a_drain_waits_for_copies_of_the_usage():
     expected_totals, totals = drain_usage_holders(silent_names=["node3", "node4"])
     assert totals == expected_totals
+
+
+@mark_open("clients may have seen the longer history's step, and a job's step never decreases")
+def test_a_shorter_later_history_keeps_its_pin_if_it_returns_after_the_wait():
+    world = repeated.build_world()
+    job_id, snapshots = repeated.train_two_histories(world, 27, 22, "fault")
+    restore_with_join_order(world, snapshots[0], repeated.HOLDERS + repeated.NEW_HOLDERS)
+    assert "new" in list_pins(world, job_id)

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from msgspec.msgpack import decode
 
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.restore.lost_history import is_later_branch
 from soapstone.protocol.record import JobRecord
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require
@@ -18,6 +19,7 @@ class Checker:
     def __init__(self, world):
         self.records = {}
         self.miscomputed_job_ids = set()
+        self.branched_job_ids = set()
         self._world = world
         self._fsynced_hosts = defaultdict(set)
         self._seen_steps = defaultdict(int)
@@ -113,7 +115,13 @@ class Checker:
         self.records[record.job_id] = record
         if record.is_deleted or previous is None:
             return
-        require(record.step >= previous.step, f"P2: step {previous.step} became {record.step}")
+        # A restored record may yield to a shorter history that was trained later.
+        is_rewound = record.latest and is_later_branch(record.latest.checkpoint, previous)
+        is_rewound = is_rewound and record.job_id in self.branched_job_ids
+        require(
+            record.step >= previous.step or is_rewound,
+            f"P2: step {previous.step} became {record.step}",
+        )
         if record.latest is None:
             return
         key = record.latest.checkpoint.key

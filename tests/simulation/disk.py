@@ -127,6 +127,7 @@ class Store:
 
     def read_rows(self, request):
         rows = self.disk.rows[request.job_id].items()
+        ledger = self._ledgers.get(request.job_id)
         return messages.RowsRead(
             job_id=request.job_id,
             generation=request.generation,
@@ -134,6 +135,7 @@ class Store:
             rows=tuple(
                 row for step, row in rows if step // messages.ROW_PAGE_STEPS == request.page
             ),
+            has_unchecked_rows=ledger is not None and ledger.has_unchecked_rows,
         )
 
     def prepare_commit(self, request):
@@ -151,7 +153,7 @@ class Store:
     def retain(self, retain):
         ledger = self._ledgers.get(retain.job_id)
         if ledger and (record := ledger.decide_retain(retain)) and not self.disk.is_failing:
-            if ledger.is_superseded(retain.confirmed):
+            if ledger.has_obsolete_rows(retain):
                 self.disk.rows.pop(retain.job_id, None)
             ledger.record = self.disk.records[retain.job_id] = record
             self.disk.rows[retain.job_id][retain.confirmed.key.step] = retain.confirmed.row

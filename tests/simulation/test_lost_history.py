@@ -6,9 +6,9 @@ from soapstone.controller import commands
 from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.metadata.history import pack_block
 from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import rebuild_job
+from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.controller.restore.restoration import Restoration
-from soapstone.protocol.api import PinRequest
+from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.messages import Inventory
 from tests.simulation import test_descendants as descendants
 from tests.simulation.test_late_nodes import restart_nodes
@@ -142,6 +142,25 @@ def test_a_longer_diverged_history_is_not_adopted(world, monkeypatch, lost_step,
     finish_job(world, job_id)
     check_stored_steps(world, job_id)
     assert list_stored_steps(world, job_id) == [10, 16, 20, 30]
+
+
+@pytest.mark.parametrize("has_rows", [True, False])
+@pytest.mark.parametrize("generation_mode", [False], indirect=True)
+@pytest.mark.usefixtures("generation_mode")
+def test_a_longer_diverged_history_of_higher_generations_is_rejected_or_fails_verify(
+    world, has_rows
+):
+    job_id = train_twice(world, 30, 20)
+    step = world.get_status(job_id).step
+    for name in () if has_rows else HOLDERS:
+        world.agents[name].store.disk.rows[job_id].pop(step, None)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(20)
+    assert world.get_status(job_id).step == (step if has_rows else 30)
+    if not has_rows:  # `verify` must not start from a kept step of the lost history.
+        world.miscompute = lambda name, step: 0
+        world.run_command(verify_job, job_id, VerifyRequest(from_step=21))
+        assert world.wait_for_status(job_id, "failed").wrong_step == step + 1 == 21
 
 
 @pytest.mark.parametrize("wrong_step", range(20, 26))

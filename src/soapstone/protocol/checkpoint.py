@@ -38,6 +38,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
 
     That excludes `skip_steps`: the (start, stop) ranges of the steps that were skipped so far.
     `used_seconds` is that of the job's record at the commit, for a restore of the metadata.
+    If the job has adopted this state after a restore, `replaced_generation` is the highest
+    generation of the commits that it had until then, or 0 if that of `row` is no lower.
     """
 
     key: StateKey
@@ -46,21 +48,35 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     row: HistoryRow
     skip_steps: tuple[tuple[int, int], ...] = ()
     used_seconds: float = 0.0
+    replaced_generation: int = 0
+
+    @property
+    def history_generation(self) -> int:
+        """The highest generation of the rows up to this step. It never decreases in one history."""
+        return max(self.row.generation, self.replaced_generation)
+
+    def may_span_restore(self, other: "Checkpoint", min_generation: int) -> bool:
+        """Return whether `other` may be of another history. `min_generation` is the registry's."""
+        earlier, later = sorted((self.history_generation, other.history_generation))
+        is_adopted = bool(self.replaced_generation or other.replaced_generation)
+        return is_adopted or (earlier < later and earlier <= min_generation)
 
     def supersedes(self, other: "Checkpoint", other_row: HistoryRow | None = None) -> bool:
         """Return whether a restore had lost `other`, which is not known to follow from this state.
 
-        `other_row` is this step's row in the history of a later `other`. Generations never
-        decrease within one history.
+        `other_row` is this step's row in the history of a later `other`.
         """
+        if self.history_generation <= other.replaced_generation != 0:
+            return False
         if self.key.step == other.key.step:
             other_row = other.row
         elif self.key.step > other.key.step:
             return False
         elif other_row is None or other_row.metrics.step != self.key.step:
-            return self.row.generation > other.row.generation
-        is_different = self.row.digest != other_row.digest
-        return is_different and self.row.committed_at > other.row.committed_at
+            return self.history_generation > other.history_generation
+        is_later = self.row.committed_at > other.row.committed_at
+        is_later |= self.replaced_generation >= other.history_generation > 0
+        return is_later and self.row.digest != other_row.digest
 
 
 class Shard(msgspec.Struct, frozen=True, array_like=True):

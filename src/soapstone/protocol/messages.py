@@ -377,10 +377,14 @@ class ReadRows(JobMessage, frozen=True, kw_only=True):
 
 
 class RowsRead(JobMessage, frozen=True, kw_only=True):
-    """The history `rows` of `page` that the store has had in a `Retain`."""
+    """The history `rows` of `page` that the store has had in a `Retain`.
+
+    If the store `has_unchecked_rows`, they may be of a history that a restore has lost.
+    """
 
     page: int
     rows: tuple[HistoryRow, ...]
+    has_unchecked_rows: bool = False
 
 
 class StoreRows(JobMessage, frozen=True, kw_only=True):
@@ -459,13 +463,14 @@ class Retain(JobMessage, frozen=True, kw_only=True):
     A store ignores this message unless `generation` is its own and `confirmed.key` is at least
     that of its confirmed checkpoint, or `confirmed` supersedes that. There is no answer.
     A generation that `is_recomputing` writes steps up to the confirmed one, and pins each in turn.
-    `protected_steps` is the record's.
+    `protected_steps` is the record's. While that `has_missing_rows`, unchecked rows stay.
     """
 
     confirmed: Checkpoint
     pinned: tuple[StateKey, ...] = ()
     is_recomputing: bool = False
     protected_steps: tuple[int, int] | None = None
+    has_missing_rows: bool = False
 
     def is_obsolete(self, key: StateKey) -> bool:
         """Return whether the state `key` is neither confirmed, pinned nor still to be committed."""

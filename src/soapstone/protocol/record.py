@@ -157,9 +157,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     While it `has_unchecked_pins`, adopted pins have yet to be compared with the history.
     `updated_at` is the Unix time of the last `update`. `unpinned_names` has the Unix time and the
     pin name of the last `unpin` commands, oldest first. `state_requested_at` is the Unix time of
-    the last command that pauses, resumes or cancels the job. For a job of the first release,
+    the last pause, resumption, cancellation or failure of the job. For a job of the first release,
     `unrecorded_backups` is the `range` of the steps that were due for a backup before its first
     update under version 3. It is empty once a node has looked for them.
+    `deferred_pins` are those of a lost history's steps beyond `step`,
+    which a store may yet show to follow from it.
     """
 
     job_id: str
@@ -213,6 +215,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     unpinned_names: tuple[tuple[float, str], ...] = ()
     state_requested_at: float = 0.0
     unrecorded_backups: tuple[int, int, int] | None = None
+    deferred_pins: tuple[Pin, ...] = ()
 
     @property
     def owner(self) -> str:

@@ -22,12 +22,14 @@ class StoreRecord(msgspec.Struct, frozen=True):
 
     States up to `lost_generation` stay until `confirmed` reaches their step. They are of a lost
     history, and another store may yet show that they follow from the job's.
+    If the store `has_unchecked_rows`, its log may be of a lost history, or the only copy of rows.
     """
 
     generation: int = 0
     confirmed: Checkpoint | None = None
     prepared: Checkpoint | None = None
     lost_generation: int = 0
+    has_unchecked_rows: bool = False
 
 
 class SegmentId(NamedTuple):
@@ -54,6 +56,13 @@ class Ledger:
         self._segments: dict[StateKey, list[SegmentId]] = {}
         self._compared_row: HistoryRow | None = None
         self._superseded: Checkpoint | None = None
+        self._unchecked: Checkpoint | None = None
+
+    @property
+    def has_unchecked_rows(self) -> bool:
+        """Whether the logged rows may be of a history that a restore has lost."""
+        is_unchecked = self._unchecked is not None and self._unchecked == self.record.confirmed
+        return is_unchecked or self.record.has_unchecked_rows
 
     def accepts_generation(self, generation: int) -> bool:
         """Return whether `generation` may write, be acknowledged and delete."""
@@ -75,10 +84,12 @@ class Ledger:
         rows = (
             row
             for row in (read_rows(step) if step < confirmed.key.step else [confirmed.row])
-            if row.metrics.step == step and row.generation <= confirmed.row.generation
+            if row.metrics.step == step and row.generation <= confirmed.history_generation
         )
         self._compared_row = max(rows, key=lambda row: row.generation, default=None)
         self._superseded = confirmed if latest.supersedes(confirmed, self._compared_row) else None
+        is_equal = self._compared_row is not None and self._compared_row.digest == latest.row.digest
+        self._unchecked = confirmed if self._may_span_restore(fence) and not is_equal else None
 
     def is_superseded(self, latest: Checkpoint) -> bool:
         """Return whether `latest` replaces the confirmed checkpoint, which a restore has lost."""
@@ -89,11 +100,16 @@ class Ledger:
         return confirmed == self._superseded or (is_same_step and latest.supersedes(confirmed))
 
     def has_lost_rows(self, fence: Fence) -> bool:
-        """Return whether the job has passed the logged rows, which may be of a lost history."""
+        """Return whether the job has committed the confirmed step again, with another digest."""
         confirmed, latest = self.record.confirmed, fence.latest
-        if confirmed is None or latest is None or confirmed.key.step > latest.key.step:
+        if confirmed is None or latest is None or confirmed.key.step != latest.key.step:
             return False
-        return latest.supersedes(confirmed) or self._precedes_restore(fence)
+        return latest.supersedes(confirmed)
+
+    def has_obsolete_rows(self, retain: Retain) -> bool:
+        """Return whether to delete the logged rows before the record for `retain` is written."""
+        is_redundant = self.has_unchecked_rows and not retain.has_missing_rows
+        return is_redundant or self.is_superseded(retain.confirmed)
 
     def is_foreign(self, fence: Fence) -> bool:
         """Return whether the stored job is another one than that of `fence`, with the same id.
@@ -116,7 +132,7 @@ class Ledger:
             {step for step in iterate_chunks(item.skip_steps) if step <= last_step}
             for item in (confirmed or latest, latest)
         )
-        return stored_steps != expected_steps and not self._precedes_restore(fence)
+        return stored_steps != expected_steps and not self._may_span_restore(fence)
 
     def decide_fence(self, fence: Fence) -> StoreRecord | None:
         """Return the record to fsync before answering `fence`, or None if `fence` is stale."""
@@ -143,7 +159,10 @@ class Ledger:
         lost_generation = self.record.lost_generation
         if confirmed and confirmed.key.step > retain.confirmed.key.step and not self._compared_row:
             lost_generation = confirmed.key.generation
-        return StoreRecord(retain.generation, retain.confirmed, prepared, lost_generation)
+        has_unchecked_rows = self.has_unchecked_rows and not self.has_obsolete_rows(retain)
+        return StoreRecord(
+            retain.generation, retain.confirmed, prepared, lost_generation, has_unchecked_rows
+        )
 
     def add_segment(
         self,
@@ -279,12 +298,12 @@ class Ledger:
             compared_row=self._compared_row if is_compared else None,
         )
 
-    def _precedes_restore(self, fence: Fence) -> bool:
-        """Return whether a restore lies between the confirmed checkpoint and `fence.latest`."""
+    def _may_span_restore(self, fence: Fence) -> bool:
+        """Return whether a restore may lie between the confirmed checkpoint and `fence.latest`."""
         confirmed, latest = self.record.confirmed, fence.latest
         if confirmed is None or latest is None:
             return False
-        return confirmed.key.generation <= fence.min_generation < latest.row.generation
+        return confirmed.may_span_restore(latest, fence.min_generation)
 
     def _get_previous_key(self, key: StateKey) -> StateKey:
         """Return the state that a gradient of `key` applies to. A generation loads only one."""

@@ -161,11 +161,13 @@ class ManifestFiles:
         """Return the answer to `request`."""
         with self._store.disk.track_call():
             rows = read_values(self._store.get_rows_path(request.job_id, request.page), HistoryRow)
+        job = self._store.jobs.get(request.job_id)
         return RowsRead(
             job_id=request.job_id,
             generation=request.generation,
             page=request.page,
             rows=tuple(rows),
+            has_unchecked_rows=job is not None and job.ledger.has_unchecked_rows,
         )
 
     def prefetch_manifest(self, job_id: str) -> None:

@@ -156,7 +156,7 @@ class ChunkStore(Catalog):
         if job is None or (record := job.ledger.decide_retain(retain)) is None:
             return True
         try:
-            if job.ledger.is_superseded(retain.confirmed):
+            if job.ledger.has_obsolete_rows(retain):
                 self._delete_rows(job)
             self._write_record(job, record)
         except DiskError:

@@ -16,6 +16,7 @@ from soapstone.controller.dashboard.picture import draw_job_plan
 from soapstone.controller.http import routes
 from soapstone.controller.http.listing_routes import list_unfinished_jobs
 from soapstone.controller.job.machine import JobMachine
+from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.plan import Prediction
 
 CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
@@ -52,7 +53,12 @@ async def _serve_file(text: str, content_type: str, request: web.Request) -> web
 async def get_curves(active: ActiveController, request: web.Request) -> Curves:
     machine = await routes.find_served_job(active, request)
     builder = _curve_builders.setdefault(machine, CurveBuilder())
-    read_history = functools.partial(active.metadata.read_history, machine.record.job_id)
+    record = machine.writer.confirmed or machine.record
+
+    def read_history(after_step: int, limit: int) -> list[HistoryRow]:
+        rows = active.metadata.read_history(record.job_id, after_step, limit)
+        return [row for row in rows if row.metrics.step <= record.step]  # Others may be replaced.
+
     return await asyncio.to_thread(builder.update_curves, read_history)
 
 

@@ -89,6 +89,7 @@ def _find_end(machine: "JobMachine") -> Restart | None:
     if record.step == record.last_step:
         return Restart("finished", None)
     if limit_seconds is not None and record.used_seconds >= limit_seconds:
+        machine.writer.record_end()
         return Restart("cancelled", f"the time limit of {limit_seconds:g} s was reached")
     return None
 
@@ -154,6 +155,7 @@ def commit_step(context: JobContext, job: Job, latest: StoredCheckpoint, has_dis
     if latest.step in job.checkpoint.keep_steps and latest.step < job.last_step:
         pins = retention.keep_listed_step(pins, latest)
     used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds
-    writer.update(latest=latest, pins=pins, used_seconds=used_seconds)
+    deferred = tuple(pin for pin in writer.desired.deferred_pins if pin.stored.step > latest.step)
+    writer.update(latest=latest, pins=pins, deferred_pins=deferred, used_seconds=used_seconds)
     writer.append_row(latest.checkpoint.row)
     schedule_backup(writer, job, has_disk)

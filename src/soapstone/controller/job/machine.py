@@ -211,6 +211,7 @@ class JobMachine:
         else:
             self.restart("failed", reason)
             self.writer.update(is_input_error=is_input_error)
+            self.writer.record_end()
 
     @contextmanager
     def isolate_errors(self) -> Iterator[None]:

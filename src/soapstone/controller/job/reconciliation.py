@@ -11,9 +11,11 @@ from soapstone.controller.job.suspect_steps import reopen_quarantines
 from soapstone.controller.replication.backup_schedule import schedule_backup
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.lost_history import (
+    is_later_branch,
     list_later_checkpoints,
     remove_diverged_steps,
     replace_diverged_rows,
+    rewind_record,
 )
 from soapstone.controller.restore.manifests import (
     describes_job,
@@ -60,6 +62,16 @@ def adopt_inventory(
     replicas.note_inventory(inventory)
     machine.context.rollback.check_manifest(name, inventory)
     source = f"the store of node {name}"
+    confirmed = inventory.confirmed
+    rollback = machine.context.rollback
+    may_rewind = rollback.is_strong and rollback.is_awaiting_nodes and not replicas.was_verified
+    if confirmed and may_rewind and is_later_branch(confirmed, previous):
+        if previous.is_recomputing:
+            machine.apply_restart(machine.recomputer.finish("the metadata was restored"))
+        rewind_record(machine.writer, confirmed)
+        replicas.is_adopting = True
+        rollback.reporting_nodes.add(name)
+        return _build_restart(machine, source, inventory.store_generation)
     later_checkpoints = list_later_checkpoints(inventory, previous)
     if later_checkpoints and inventory.compared_step not in (None, previous.step):
         # The job has committed a step since the fence. The next one compares that step.
@@ -79,16 +91,14 @@ def adopt_inventory(
         return None
     step = machine.record.step
     replicas.adopt_checkpoint(inventory.confirmed)
-    replace_diverged_rows(machine.writer, previous, inventory)
+    replace_diverged_rows(machine.writer, previous, inventory, rollback.min_generation)
     machine.recomputer.digests.discard_page()
     reopen_quarantines(machine, previous, manifest if is_new else None)
     if inventory.confirmed is not None and machine.record.step > step:
         used_seconds = max(machine.record.used_seconds, inventory.confirmed.used_seconds)
         machine.writer.update(used_seconds=used_seconds)
         schedule_backup(machine.writer, machine.job, has_disk=True)
-        # A store without `compared_row` may have supplied the manifest, without its later pins.
-        needs_row = previous.latest and previous.latest.checkpoint.supersedes(inventory.confirmed)
-        if inventory.manifest_version is None or (needs_row and not is_new):
+        if inventory.manifest_version is None:
             protect_steps(machine.writer, step + 1, machine.record.step)
     if machine.record.step > previous.step or machine.record.lineage != previous.lineage:
         machine.context.rollback.reporting_nodes.add(name)

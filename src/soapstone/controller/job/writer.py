@@ -88,6 +88,11 @@ class RecordWriter:
             self.update(state_requested_at=max(self.desired.state_requested_at, unix_time))
         self.add_version(kind)
 
+    def record_end(self) -> None:
+        """Make a failure or an expired time limit outrank every earlier command."""
+        if self.is_versioning:
+            self.record_command("settings", needs_job=False)
+
     def record_update(self) -> None:
         """Make the specification outrank that of every earlier `update`."""
         self.update(updated_at=max(self.desired.updated_at, self._environment.get_unix_time()))
@@ -97,7 +102,8 @@ class RecordWriter:
     def record_unpin(self, name: str) -> None:
         """Make an `unpin` outrank every earlier pin `name`, even one that the record lacks."""
         entry = (self._environment.get_unix_time(), name)
-        self.update(unpinned_names=(*self.desired.unpinned_names, entry))
+        deferred = tuple(pin for pin in self.desired.deferred_pins if pin.name != name)
+        self.update(unpinned_names=(*self.desired.unpinned_names, entry), deferred_pins=deferred)
         self.record_command("pins", needs_job=False)
 
     def start_versioning(self) -> None:

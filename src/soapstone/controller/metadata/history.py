@@ -64,7 +64,7 @@ def pack_block(
     packed_key = f"history/{job_id}/-packed"
     packed = store.read_value(packed_key)
     after = _get_cursor(job_id, int(packed) * BLOCK_STEPS - 1 if packed else 0)
-    entries = store.read_range(f"history/{job_id}/", after, BLOCK_STEPS + 1)
+    entries = store.read_range(f"history/{job_id}/", after, 2 * BLOCK_STEPS)
     if not entries:
         return False
     first_key, first_value = entries[0]

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.membership import Member
@@ -10,6 +12,7 @@ from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
 from soapstone.controller.restore.manifest_publisher import ManifestPublisher
 from soapstone.controller.restore.manifests import (
+    adopt_deferred_pins,
     locate_checkpoint,
     merge_manifest,
 )
@@ -52,6 +55,7 @@ class Replicas:
         self.reported_step = -1
         self.partial_manifests: list[Manifest] = []
         self._was_unconfirmed = False
+        self.was_verified = False
         self._checked_digests: set[str] = set()
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
@@ -150,7 +154,7 @@ class Replicas:
             self.missing_rows.advance()
             if not self.missing_rows.is_reading and self._check_adopted_pins():
                 self._remove_released_pins()
-                self.is_adopting = False
+                self.is_adopting, self.was_verified = False, True
                 self._context.writer.start_versioning()
         if self.is_verified:
             self.manifests.fence_further_stores()
@@ -174,7 +178,10 @@ class Replicas:
                 self._checked_digests.add(digest)
             else:
                 writer.update(pins=tuple(other for other in writer.desired.pins if other != pin))
-        writer.update(has_unchecked_pins=False)
+        if writer.desired.has_unchecked_pins:  # Without a row, two pins may still share a name.
+            pins = {pin.name: pin for pin in writer.desired.pins}
+            writer.update(pins=tuple(pins.values()), has_unchecked_pins=False)
+            self._checked_digests.clear()
         return True
 
     def _remove_released_pins(self) -> None:
@@ -230,8 +237,11 @@ class Replicas:
             confirmed=checkpoint,
             is_recomputing=record.is_recomputing,
             protected_steps=record.protected_steps,
+            has_missing_rows=record.missing_rows is not None,
             pinned=tuple(sorted({pin.stored.checkpoint.key for pin in record.pins})),
         )
+        if self._retain and self._retain.has_missing_rows and not retain.has_missing_rows:
+            is_repeat = True
         if is_repeat or not _name_same_states(retain, self._retain):
             if self._retain is not None:
                 self._min_current_copy_id = next(self._context.copy_ids)
@@ -239,6 +249,8 @@ class Replicas:
         if len(self._informed) < len(self.survey.fenced):
             self._context.environment.send(sorted(self.survey.fenced - self._informed), retain)
             self._informed |= self.survey.fenced
+            if not retain.has_missing_rows:
+                self.rows.recount_logs(self.survey.fenced)
 
     def forget_node(self, name: str) -> None:
         """Drop what is known about node `name`, whose session has ended."""
@@ -284,9 +296,13 @@ class Replicas:
         if step > record.step + 1:
             first_step = record.missing_rows[0] if record.missing_rows else record.step + 1
             writer.update(missing_rows=(first_step, step - 1))
+        generation = record.latest.checkpoint.history_generation if record.latest else 0
+        if generation > checkpoint.history_generation:
+            checkpoint = replace(checkpoint, replaced_generation=generation)
         writer.update(latest=locate_checkpoint(writer, checkpoint))
         self.is_adopting = True
         self.revoke_verification()
+        adopt_deferred_pins(writer)
 
     def _is_ahead(self, checkpoint: Checkpoint | None) -> bool:
         latest = self._context.writer.desired.latest
@@ -294,6 +310,8 @@ class Replicas:
             return checkpoint is not None
         if checkpoint.key.step > latest.step:  # `remove_diverged_steps` has checked its history.
             return True
+        if checkpoint.key == latest.checkpoint.key:
+            return checkpoint.replaced_generation > latest.checkpoint.replaced_generation
         return checkpoint.key > latest.checkpoint.key and not latest.checkpoint.supersedes(
             checkpoint
         )

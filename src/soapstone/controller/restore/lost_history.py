@@ -1,8 +1,9 @@
 """Keeps a job from mixing two histories that have diverged after a restore."""
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.restore.manifests import locate_checkpoint
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.messages import Inventory
 from soapstone.protocol.record import JobRecord
@@ -27,24 +28,68 @@ def remove_diverged_steps(inventory: Inventory, record: JobRecord) -> Inventory:
     manifest = inventory.manifest
     if manifest and manifest.record.latest and manifest.record.latest.checkpoint in diverged:
         truncated = _truncate_record(manifest.record, record)
+        if inventory.compared_row is not None:  # Its digest proves that the histories differ.
+            truncated = replace(truncated, deferred_pins=manifest.record.deferred_pins)
         inventory = replace(inventory, manifest=replace(manifest, record=truncated))
     return inventory
 
 
-def replace_diverged_rows(writer: RecordWriter, previous: JobRecord, inventory: Inventory) -> None:
-    """Have all rows and pins checked, if a later history has replaced that of `previous`.
+def replace_diverged_rows(
+    writer: RecordWriter, previous: JobRecord, inventory: Inventory, min_generation: int
+) -> None:
+    """Have all rows and pins checked, if a later history may have replaced that of `previous`.
 
     That happens after the restore of a snapshot of a history that an earlier restore had lost.
     """
     record, row = writer.desired, inventory.compared_row
-    if row is None or previous.latest is None or record.latest == previous.latest:
+    if previous.latest is None or record.latest is None or record.latest == previous.latest:
         return
-    if row.metrics.step == previous.step and row.digest != previous.latest.checkpoint.row.digest:
-        writer.update(
-            missing_rows=(record.start_step + 1, record.step),
-            has_unchecked_pins=True,
-            participation_step=record.start_step,
-        )
+    replaced, adopted = previous.latest.checkpoint, record.latest.checkpoint
+    if row is None:
+        may_differ = replaced.may_span_restore(adopted, min_generation)
+    else:
+        may_differ = row.metrics.step == previous.step and row.digest != replaced.row.digest
+    if may_differ:
+        _schedule_history_check(writer)
+
+
+def is_later_branch(checkpoint: Checkpoint, record: JobRecord) -> bool:
+    """Return whether the earlier step `checkpoint` was committed after `record`'s last one."""
+    if record.latest is None or checkpoint.key.step >= record.step:
+        return False
+    latest = record.latest.checkpoint
+    is_later = checkpoint.row.committed_at > latest.row.committed_at
+    is_later |= checkpoint.replaced_generation > 0
+    return is_later and checkpoint.history_generation > latest.history_generation
+
+
+def rewind_record(writer: RecordWriter, checkpoint: Checkpoint) -> None:
+    """Make the later branch `checkpoint` the last commit, as if its store had reported first.
+
+    The next fence adopts the later steps again if they follow from it.
+    """
+    record = writer.desired
+    truncated = _truncate_record(
+        record, replace(record, latest=locate_checkpoint(writer, checkpoint))
+    )
+    writer.update(
+        **{
+            name: value
+            for name, value in asdict(truncated).items()
+            if value != getattr(record, name)
+        }
+    )
+    writer.append_row(checkpoint.row)
+    _schedule_history_check(writer)
+
+
+def _schedule_history_check(writer: RecordWriter) -> None:
+    record = writer.desired
+    writer.update(
+        missing_rows=(record.start_step + 1, record.step),
+        has_unchecked_pins=True,
+        participation_step=record.start_step,
+    )
 
 
 def _truncate_record(stored: JobRecord, record: JobRecord) -> JobRecord:
@@ -55,8 +100,10 @@ def _truncate_record(stored: JobRecord, record: JobRecord) -> JobRecord:
 
     if stored.visible_state == "finished":
         stored = replace(stored, state="queued", reason=None, recomputation=None)
+    later_pins = (pin for pin in stored.list_lasting_pins() if pin.stored.step > record.step)
     return replace(
         stored,
+        deferred_pins=(*stored.deferred_pins, *later_pins),
         latest=record.latest,
         pins=tuple(pin for pin in stored.pins if pin.stored.step <= record.step),
         suspect_steps=truncate_steps(stored.suspect_steps),

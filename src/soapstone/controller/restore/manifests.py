@@ -72,6 +72,8 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     has_later_update = (stored.updated_at, is_later) > (record.updated_at, False)
     if is_later and record.due_version == "settings":  # Its commands are not acknowledged.
         has_later_state = has_later_update = True
+    if record.visible_state == "finished" != stored.visible_state and not is_descendant:
+        has_later_state = False
     if (stored.wrong_step or inf, not has_later_state) <= (record.wrong_step or inf, False):
         changes |= _select_state(record, stored)
         changes["state_requested_at"] = stored.state_requested_at
@@ -89,6 +91,7 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         changes["used_seconds"] = stored.used_seconds
     writer.update(
         pins=_merge_pins(writer, stored, is_descendant),
+        deferred_pins=_merge_deferred_pins(record, stored),
         lineage=merge_lineages(record.lineage, stored.lineage),
         settings_version=stored_version if is_later else own_version,
         retained_at=max(record.retained_at, stored.retained_at),
@@ -102,6 +105,17 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         protect_steps(writer, *stored.protected_steps)
     if not is_descendant or writer.desired.get_versioned_values() != stored.get_versioned_values():
         writer.add_version("pins")
+
+
+def adopt_deferred_pins(writer: RecordWriter) -> None:
+    """Add the deferred pins up to the step that the record has adopted, and have them checked."""
+    record = writer.desired
+    for pin in (pin for pin in record.deferred_pins if pin.stored.step <= record.step):
+        writer.update(
+            pins=_merge_pins(writer, replace(record, pins=(pin,)), is_descendant=False),
+            deferred_pins=tuple(other for other in writer.desired.deferred_pins if other != pin),
+            has_unchecked_pins=True,
+        )
 
 
 def protect_steps(writer: RecordWriter, first_step: int, last_step: int) -> None:
@@ -184,11 +198,26 @@ def _merge_suspicions(
     }
 
 
+def _list_later_unpins(record: JobRecord, other: JobRecord) -> set[str]:
+    """Return the names that `record` has unpinned since the last command of `other`."""
+    last_command_at = max([other.retained_at, *(time for time, _ in other.unpinned_names)])
+    return {name for time, name in record.unpinned_names if time > last_command_at}
+
+
+def _merge_deferred_pins(record: JobRecord, stored: JobRecord) -> tuple[Pin, ...]:
+    """Return the deferred pins beyond the step of `record` that neither has unpinned since."""
+    return tuple(
+        pin
+        for source, other in ((record, stored), (stored, record))
+        for pin in source.deferred_pins
+        if pin.stored.step > record.step and pin.name not in _list_later_unpins(other, source)
+    )
+
+
 def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) -> tuple[Pin, ...]:
     """Return the merged pins in order of step, and append the history rows of the new ones."""
     record = writer.desired
-    last_command_at = max([stored.retained_at, *(time for time, _ in stored.unpinned_names)])
-    unpinned_names = {name for time, name in record.unpinned_names if time > last_command_at}
+    unpinned_names = _list_later_unpins(record, stored)
     pins = {
         pin.name: _locate_pin(writer, pin)
         for pin in stored.list_lasting_pins()
@@ -214,7 +243,7 @@ def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) ->
             name = f"{pin.name}-{other.stored.step}"
             pins |= {pin.name: pin, name: replace(other, name=name)}
         elif pin.stored.checkpoint.row.digest != other.stored.checkpoint.row.digest:
-            pins[pin.name] = pin  # The other is of a history that a restore has lost.
+            pins[f"{pin.name}/{pin.stored.checkpoint.row.digest}"] = pin  # The history decides.
         else:  # A later generation has rebuilt the step, because the earlier copies were lost.
             pins[pin.name] = max(pin, other, key=_rank_pin)
     return tuple(sorted(pins.values(), key=lambda pin: pin.stored.step))

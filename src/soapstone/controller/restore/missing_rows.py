@@ -17,6 +17,7 @@ class MissingRows:
     `missing_rows` for another pass, until every node that is not drained has been asked.
     While the record `has_unchecked_pins`, the metadata or a store may have a lost history's rows,
     so it asks all stores, and writes the rows that differ from the metadata's.
+    An unchecked row applies only if no store has another one of its step.
     """
 
     def __init__(self, context: JobContext, survey: Survey, digests: CommittedDigests) -> None:
@@ -29,6 +30,7 @@ class MissingRows:
         self._written_sequence = 0
         self._page: int | None = None
         self._rows: dict[int, HistoryRow] = {}
+        self._unchecked_rows: dict[int, HistoryRow] = {}
         self._answered_names: set[str] = set()
         self._asked_at: dict[str, float] = {}
 
@@ -45,9 +47,10 @@ class MissingRows:
         """Keep the `answer` of node `name`. The last generation's row of a step applies."""
         if answer.page == self._page:
             self._answered_names.add(name)
+            rows = self._unchecked_rows if answer.has_unchecked_rows else self._rows
             for row in answer.rows:
-                other = self._rows.get(row.metrics.step, row)
-                self._rows[row.metrics.step] = max(other, row, key=lambda item: item.generation)
+                other = rows.get(row.metrics.step, row)
+                rows[row.metrics.step] = max(other, row, key=lambda item: item.generation)
 
     def advance(self) -> None:
         """Ask for the first missing page, or write its next rows."""
@@ -62,7 +65,7 @@ class MissingRows:
         first_step, last_step = writer.desired.missing_rows
         first_step = self._next_step or first_step
         if (page := first_step // ROW_PAGE_STEPS) != self._page:
-            self._page, self._rows = page, {}
+            self._page, self._rows, self._unchecked_rows = page, {}, {}
             self._answered_names, self._asked_at = set(), {}
         steps = range(first_step, min(last_step + 1, (page + 1) * ROW_PAGE_STEPS))
         if writer.desired.has_unchecked_pins:
@@ -73,14 +76,15 @@ class MissingRows:
 
     def _write_rows(self, steps: range, last_step: int) -> None:
         writer = self._context.writer
-        found_rows = (self._rows[step] for step in steps if step in self._rows)
+        rows = self._unchecked_rows | self._rows
+        found_rows = (rows[step] for step in steps if step in rows)
         new_steps = [row.metrics.step for row in found_rows if not self._digests.contains_row(row)]
         self._digests.discard_page()
         stop = self._next_step = next(iter(new_steps[MAX_ROWS_PER_WRITE:]), steps.stop)
         for step in new_steps[:MAX_ROWS_PER_WRITE]:
-            writer.append_row(self._rows[step])
+            writer.append_row(rows[step])
         for step in range(steps.start, stop):
-            if step not in self._rows:
+            if step not in rows:
                 self._absent_steps = (self._absent_steps[0] if self._absent_steps else step, step)
         if stop <= last_step:
             remaining = (self._absent_steps[0] if self._absent_steps else stop, last_step)

@@ -24,6 +24,7 @@ class RowPublisher:
         self._target_names: set[str] = set()
         self._complete_names: set[str] = set()
         self._failed_names: set[str] = set()
+        self._recounted_names: set[str] = set()
         self._required_steps: dict[str, int] = {}
         self._retry_times: dict[str, float] = {}
         self._requests: dict[str, HistoryRequest] = {}
@@ -68,8 +69,15 @@ class RowPublisher:
             del self._requests[name]
             self._send_rows(name, request.steps[-1], rows)
 
+    def recount_logs(self, names: set[str]) -> None:
+        """Ask again those of `names` whose first `Retain` may just have deleted unchecked rows."""
+        for name in names - self._recounted_names:
+            self.forget_node(name)
+        self._recounted_names |= names
+
     def forget_node(self, name: str) -> None:
         """Drop what is known about node `name`, which may return with another disk."""
+        self._recounted_names.discard(name)
         self._complete_names.discard(name)
         self._failed_names.discard(name)
         for table in (self._required_steps, self._retry_times, self._requests):

@@ -1,0 +1,209 @@
+"""Two histories of one job, whose holders and snapshots return in any order."""
+
+import random
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.queue.reservations import set_drained
+from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.protocol.api import PinRequest, VerifyRequest
+from soapstone.spec.job import Resources
+from tests.simulation import test_descendants as descendants
+from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
+from tests.simulation.test_lost_history import HOLDERS, check_stored_steps
+from tests.simulation.test_restore import list_pins, restore_metadata
+from tests.simulation.test_restore_order import restore_with_join_order
+from tests.simulation.test_suspect_steps import start_job
+from tests.simulation.test_unacknowledged_commands import request_state, resume_job, update_job
+from tests.simulation.world import World, build_node
+
+NEW_HOLDERS = ("other", "second")
+
+
+def build_world(seed=1):
+    return World(seed=seed, node_count=3, stores_registry=True)
+
+
+def pause_at_step(world, job_id, step, pin_name):
+    """Pin the step at which the job pauses, and return a snapshot."""
+    world.wait_for_status(job_id, min_step=step)
+    request_state(world, job_id, commands.pause_job)
+    world.run_command(commands.pin_step, job_id, pin_name, PinRequest())
+    world.coordinator.jobs[job_id].writer.record_command("pins")
+    world.queue.run_for(3)
+    return dict(world.store.entries)
+
+
+def rebuild_on_new_holders(world, job_id, snapshot):
+    descendants.restore_without_holders(world, snapshot)
+    world.add_node(build_node("second"))
+    descendants.accept_restored_step(world, job_id)
+    world.run_command(rebuild_job, job_id)
+
+
+def train_two_histories(world, lost_step, new_step, divergence=None):
+    """Return the job, and snapshots from before both histories and of each. They differ from 14."""
+    job_id = start_job(world, min_step=5, wrong_steps=[14 if divergence else None])
+    world.checker.branched_job_ids.add(job_id)
+    snapshots = [pause_at_step(world, job_id, 5, "common")]
+    if divergence == "skip":  # A simulated skip changes no digest, so it needs the fault too.
+        update_job(world, job_id, skip_steps=(14,))
+    resume_job(world, job_id)
+    snapshots.append(pause_at_step(world, job_id, lost_step, "old"))
+    world.miscompute = lambda name, step: 0
+    rebuild_on_new_holders(world, job_id, snapshots[0])
+    snapshots.append(pause_at_step(world, job_id, new_step, "new"))
+    return job_id, snapshots
+
+
+def restore_with_known_nodes(world, snapshot, names, gap_seconds=10):
+    """The controller knows all nodes, as from its directory."""
+    nodes = {key: value for key, value in world.store.entries.items() if key.startswith("nodes/")}
+    restore_with_join_order(world, snapshot | nodes, names, gap_seconds)
+
+
+def read_digests(world, job_id):
+    rows = Metadata(world.store).read_history(job_id, 0, world.checker.records[job_id].step)
+    return {row.metrics.step: row.digest for row in rows}
+
+
+def summarize_job(world, job_id, log_count=3):
+    """Return the state, step, history and pins. Check the copies of checkpoints and rows."""
+    status, record = world.get_status(job_id), world.checker.records[job_id]
+    digests = read_digests(world, job_id)
+    for stored in record.list_checkpoints():
+        assert world.checker.count_copies(job_id, stored.checkpoint.key) >= 2
+        assert stored.checkpoint.row.digest == digests[stored.step]
+    logs = [agent.store.disk.rows[job_id] for agent in world.agents.values()]
+    logged_digests = [{step: row.digest for step, row in log.items()} for log in logs]
+    assert logged_digests.count(digests) >= log_count
+    return status.state, status.step, digests, sorted((p.name, p.stored.step) for p in record.pins)
+
+
+@pytest.mark.parametrize("has_rows", [True, False])
+def test_adopted_steps_survive_a_snapshot_from_before_the_adoption(has_rows):
+    world = build_world()
+    job_id, snapshots = train_two_histories(world, 25, 12)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(60)
+    assert world.get_status(job_id).step >= 25
+    expected = summarize_job(world, job_id)
+    kill_nodes(world, HOLDERS)
+    for name in () if has_rows else NEW_HOLDERS:
+        world.agents[name].store.disk.rows[job_id].pop(dict(expected[-1])["new"], None)
+    restore_metadata(world, snapshots[2], is_detected=True)
+    set_drained(world.coordinator, HOLDERS, True)
+    world.queue.run_for(60)
+    assert summarize_job(world, job_id) == expected
+
+
+@pytest.mark.parametrize("event", [None, "failover", "unpin"])
+def test_a_later_pin_returns_although_its_first_holder_lacks_the_row(event):
+    world = build_world()
+    job_id, _ = train_two_histories(world, 25, 12)
+    world.agents["node0"].store.disk.rows.clear()
+    restart_nodes(world, ["node0"])
+    world.queue.run_for(20)
+    if event == "failover":
+        world.controllers[-1].kill()
+        world.queue.run_for(20)
+    elif event == "unpin":
+        world.coordinator.jobs[job_id].writer.record_unpin("old")
+    restart_nodes(world, HOLDERS[1:])
+    world.queue.run_for(60)
+    _, step, _, pins = summarize_job(world, job_id)
+    assert step >= 25 and ("kept-20", 20) in pins
+    assert (("old", step) in pins) == (event != "unpin")
+
+
+def test_a_returning_store_supplies_the_missing_rows_of_a_job_that_has_trained_on():
+    world = build_world()
+    job_id = start_job(world, min_step=5)
+    snapshot = descendants.pause_and_snapshot(world, job_id)
+    pause_at_step(world, job_id, 18, "old")
+    for name in NEW_HOLDERS:
+        world.add_node(build_node(name))
+    set_drained(world.coordinator, HOLDERS, True)
+    world.queue.run_for(60)
+    set_drained(world.coordinator, HOLDERS, False)
+    world.queue.run_for(3)
+    kill_nodes(world, HOLDERS)
+    for name in NEW_HOLDERS:
+        world.agents[name].store.disk.rows.clear()
+    restore_metadata(world, snapshot, is_detected=True)
+    set_drained(world.coordinator, HOLDERS[:2], True)
+    world.queue.run_for(60)
+    resume_job(world, job_id)
+    pause_at_step(world, job_id, 24, "new")
+    assert world.checker.records[job_id].missing_rows
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(60)
+    check_stored_steps(world, job_id)
+
+
+@pytest.mark.parametrize("state", ["cancelled", "failed", "finished"])
+def test_a_returning_command_replaces_no_later_end(state):
+    world = build_world()
+    job_id = start_job(world, min_step=5)
+    snapshot = dict(world.store.entries)
+    request_state(world, job_id, commands.cancel_job if state == "finished" else commands.pause_job)
+    rebuild_on_new_holders(world, job_id, snapshot)
+    world.wait_for_status(job_id, min_step=12)
+    if state == "cancelled":
+        update_job(world, job_id, resources=Resources(time_limit_seconds=0.001))
+    elif state == "failed":
+        world.coordinator.jobs[job_id].fail("the loss is not finite")
+    expected = world.wait_for_status(job_id, state)
+    if state == "finished":
+        world.queue.run_for(3)
+        world.run_command(verify_job, job_id, VerifyRequest(from_step=1))
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(120)
+    status = world.get_status(job_id)
+    assert (status.state, status.step) == (state, expected.step)
+
+
+@pytest.mark.parametrize("divergence", ["fault", "skip"])
+@pytest.mark.parametrize("snapshot_index", [0, 1])
+def test_a_shorter_later_history_applies_although_its_holders_join_last(divergence, snapshot_index):
+    world = build_world()
+    job_id, snapshots = train_two_histories(world, 27, 22, divergence)
+    expected = summarize_job(world, job_id, log_count=len(NEW_HOLDERS))
+    restore_with_known_nodes(world, snapshots[snapshot_index], HOLDERS + NEW_HOLDERS)
+    assert summarize_job(world, job_id) == expected
+
+
+@pytest.mark.parametrize("seed", [*range(30), 101, 566])
+def test_random_restores_of_several_snapshots_change_nothing(seed):
+    world, generator = build_world(seed), random.Random(seed)
+    lost_step, new_step = generator.randint(9, 26), generator.randint(9, 26)
+    divergence = generator.choice([None, "fault", "skip"])
+    job_id, snapshots = train_two_histories(world, lost_step, new_step, divergence)
+    expected_digests = read_digests(world, job_id)
+
+    def restore_random_snapshot():
+        names = generator.sample(list(world.agents), len(world.agents))
+        snapshot, gap_seconds = generator.choice(snapshots), generator.choice([0, 3])
+        restore_with_known_nodes(world, snapshot, names, gap_seconds)
+        world.queue.run_for(60)
+
+    if generator.random() < 0.5:
+        restore_random_snapshot()
+    else:
+        for name in generator.sample(HOLDERS, len(HOLDERS)):
+            restart_nodes(world, [name])
+            world.queue.run_for(generator.choice([0, 0.1, 10]))
+    set_drained(world.coordinator, HOLDERS, False)
+    world.queue.run_for(60)
+    assert {"common", "new"} <= set(list_pins(world, job_id))
+    assert expected_digests.items() <= read_digests(world, job_id).items()
+    for index in range(4):
+        if (step := world.get_status(job_id).step) < 25 and generator.random() < 0.3:
+            resume_job(world, job_id)
+            pause_at_step(world, job_id, step + 2, f"pin{index}")
+        snapshots.append(dict(world.store.entries))
+        expected = summarize_job(world, job_id)
+        restore_random_snapshot()
+        assert summarize_job(world, job_id) == expected
