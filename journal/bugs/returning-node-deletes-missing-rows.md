@@ -7,6 +7,7 @@
 **Cause.** A regression of the fix for diverged histories. A fence deleted every log from before the restore, because it might be of a lost history.
 
 **Fix.** The store only marks such a log. Its rows apply where no other store has any. A `Retain` deletes it once the record has no `missing_rows`.
+In a first version, that could follow `RowPublisher`'s count of complete logs, which it now repeats.
 
 **Cost.** Version 3 of the store's record and of two messages has one more field. A row that only marked logs have is adopted, although nothing shows which history it is of.
 

@@ -260,6 +260,8 @@ class Worker(Process):
             self._apply_update()
         elif is_first and isinstance(message, messages.ConnectMesh):
             self.schedule(self.queue.draw_delay(0.1), self._load_state)
+        elif self.applied_step is None:  # Duplicates of `StartWorker` and `RunSteps` have arrived.
+            self._received_types.discard(type(message))
         elif is_first:
             self._start_computing()
 

@@ -13,7 +13,7 @@ from soapstone.spec.job import Resources
 from tests.simulation import test_descendants as descendants
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, check_stored_steps
-from tests.simulation.test_restore import list_pins, restore_metadata
+from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_suspect_steps import start_job
 from tests.simulation.test_unacknowledged_commands import request_state, resume_job, update_job
@@ -141,6 +141,19 @@ def test_a_returning_store_supplies_the_missing_rows_of_a_job_that_has_trained_o
     restart_nodes(world, HOLDERS)
     world.queue.run_for(60)
     check_stored_steps(world, job_id)
+
+
+def test_an_adopted_last_step_without_a_manifest_is_kept():
+    world = build_world()
+    job_id = start_job(world, min_step=5)
+    snapshot = dict(world.store.entries)
+    disks = [agent.store.disk for agent in world.agents.values()]
+    world.run_until(lambda: any(20 in disk.rows[job_id] for disk in disks))
+    for disk in disks:
+        disk.manifests.clear()
+    restore_with_join_order(world, snapshot, HOLDERS)
+    finish_job(world, job_id)
+    assert list_pins(world, job_id) == ["kept-10", "kept-20"]
 
 
 @pytest.mark.parametrize("state", ["cancelled", "failed", "finished"])

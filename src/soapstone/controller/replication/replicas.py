@@ -249,7 +249,7 @@ class Replicas:
         if len(self._informed) < len(self.survey.fenced):
             self._context.environment.send(sorted(self.survey.fenced - self._informed), retain)
             self._informed |= self.survey.fenced
-            if not retain.has_missing_rows:
+            if self._context.rollback.min_generation and not retain.has_missing_rows:
                 self.rows.recount_logs(self.survey.fenced)
 
     def forget_node(self, name: str) -> None:

@@ -3,7 +3,11 @@
 from msgspec.structs import replace
 
 from soapstone.controller.job.context import JobContext
-from soapstone.controller.replication.retention import has_pin_capacity, keep_checkpoint
+from soapstone.controller.replication.retention import (
+    KEPT_PREFIX,
+    has_pin_capacity,
+    keep_checkpoint,
+)
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.restore.manifests import locate_checkpoint
 from soapstone.optimizer.state import sum_digests
@@ -45,6 +49,7 @@ class UnlistedSteps:
         self.is_reading &= not writer.is_idle
         if record.protected_steps is None or record.latest is None or not self._survey.is_complete:
             return
+        self._keep_latest_step(job, record.latest.checkpoint, *record.protected_steps)
         is_done = all(map(self._has_reported, self._context.membership.known))
         for key in self._list_keys(job, *record.protected_steps):
             checkpoint = _build_checkpoint(job, record.latest.checkpoint, key)
@@ -62,6 +67,17 @@ class UnlistedSteps:
                 self._pin_checkpoint(job, replace(checkpoint, row=row))
         if is_done:
             writer.update(protected_steps=None)
+
+    def _keep_latest_step(
+        self, job: Job, latest: Checkpoint, first_step: int, last_step: int
+    ) -> None:
+        """Pin `latest` if it is protected and due, since the next commit would release it."""
+        record, step = self._context.writer.desired, latest.key.step
+        names = {pin.name for pin in record.pins} | {name for _, name in record.unpinned_names}
+        is_due = step % get_kept_interval(job) == 0 and step < job.last_step
+        is_known = step in self._pinned_steps or f"{KEPT_PREFIX}{step}" in names
+        if is_due and not is_known and first_step <= step <= last_step:
+            self._pin_checkpoint(job, latest)
 
     def _has_reported(self, name: str) -> bool:
         member = self._context.membership.members.get(name)
