@@ -4,13 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.data.roots import iterate_job_urls
-from soapstone.data.sources import rewinds_order
+from soapstone.jobs.resolve import resolve_job
+from soapstone.jobs.rewinds import rewinds_order
 from soapstone.models.config import read_model
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.jobs.test_repeated_samples import Corpus
 from tests.support.checkpoints import write_constant_model
+from tests.support.commands import write_job_file
 from tests.support.jobs import build_tiny_job
 from tests.support.threaded_controller import ThreadedController
 
@@ -34,6 +36,14 @@ def test_only_an_edited_job_rewinds_the_order(tmp_path, files):
             assert rewinds_order(replace(initial, start_step=step), origin)
         assert rewinds_order(replace(origin, start_step=5), origin)
         assert not rewinds_order(replace(corpus.resolve_job({"": "c"}), start_step=5), origin)
+
+
+def test_a_job_that_was_resolved_for_an_earlier_step_rewinds_the_order(tmp_path):
+    path = write_job_file(tmp_path, steps=8)
+    origin = resolve_job(path)
+    job = resolve_job(path, ["seed=3"], origin=(origin, 1))
+    assert not rewinds_order(job, origin)
+    assert rewinds_order(replace(job, start_step=2), origin)
 
 
 def test_a_resumed_job_names_its_init_from_only_if_a_backup_reads_it(tmp_path):

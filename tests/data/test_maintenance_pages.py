@@ -149,6 +149,7 @@ def read_response(request, tmp_path):
         ("/a.html", "/maintenance.html?X-Amz-Signature=9c1e", "text/html", PAGE),
         ("/a.html", "/login?csrf_token=ab", "text/html", PAGE),
         ("/a.html", "/login?token=ab", "text/html", PAGE),
+        ("/a.html", "/login?token=ab", "application/xhtml+xml", PAGE),
         ("/a.html", "/sso?SAMLRequest=ab&Signature=cd", "text/html", PAGE),
         ("/a.txt?token=ab", "/maintenance.html?token=ab", "text/html", "Down"),
         ("/latest", "/maintenance.txt", "text/html", "<p>Down"),

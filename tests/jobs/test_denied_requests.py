@@ -66,6 +66,15 @@ def test_a_checkpoint_is_read_whole_or_refused(base, status, name):
             assert denied_paths
 
 
+@pytest.mark.parametrize("denial_count", [1, *DENIAL_COUNTS])
+def test_a_briefly_absent_directory_keeps_its_chat_templates(base, denial_count):
+    with serve_directory(base.parent) as server:
+        denied_paths = deny_requests(server, 404, "additional_chat_templates", denial_count)
+        with suppress(InputError):
+            assert len(read_model(init_from=f"{server.url}/base").attachments) == 4
+        assert denied_paths
+
+
 def test_a_named_tokenizer_that_is_denied_after_its_listing_is_refused(base):
     with serve_directory(base) as server:
 

@@ -325,6 +325,9 @@ def list_file_names(directory: str, known_url: str) -> list[str] | None:
     with refuse_unreadable_files():
         try:
             entries = _list_directory(directory, may_be_absent=True)
+            if not entries:  # See `list_existing_files`.
+                check_readable(known_url)
+                entries = _list_directory(directory, may_be_absent=True)
         except DataUnavailableError as error:
             if is_url(directory) and _is_denial(error):
                 check_readable(known_url)

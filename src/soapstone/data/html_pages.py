@@ -48,7 +48,7 @@ _PAGE_TEXT = re.compile(r">[^<\n]+</|\S +\S+ +\S")
 
 
 class ResponseFlags(NamedTuple):
-    """Whether a response has the media type `text/html`, and follows a redirect to another name."""
+    """Whether a response has an HTML media type, and follows a redirect to another name."""
 
     has_html_type: bool
     has_other_name: bool
@@ -56,7 +56,7 @@ class ResponseFlags(NamedTuple):
 
 def classify_response(url: str, final_url: str, media_type: str) -> ResponseFlags:
     """Return the flags of the response to `url`, which came from `final_url` after redirects."""
-    has_html_type = media_type.strip().lower() == "text/html"
+    has_html_type = media_type.strip().lower() in ("text/html", "application/xhtml+xml")
     is_same_file = _is_alias(url, final_url) or _is_signed_download(url, final_url, has_html_type)
     return ResponseFlags(has_html_type, not is_same_file)
 

@@ -40,20 +40,6 @@ def build_initial_mixture(data: Dataset, seed: int) -> Mixture:
     )
 
 
-def rewinds_order(job: Job, origin: Job) -> bool:
-    """Return whether `job` reads files of `origin` from before the end of its `job.start_step`.
-
-    A resolved resume has the origin's mixture and position, or a mixture that starts there.
-    """
-    mixture, origin_mixture = (replace(get_mixture(item), phases=()) for item in (job, origin))
-    is_behind = job.start_position < origin.get_positions(job.start_step).stop
-    if mixture != origin_mixture:
-        is_initial = mixture == build_initial_mixture(job.data, job.seed)
-        is_behind = is_initial and (is_behind or origin_mixture.token_count > 0)
-    fingerprints = {item.file.fingerprint for item in origin.data.files}
-    return is_behind and any(item.file.fingerprint in fingerprints for item in job.data.files)
-
-
 def split_groups(mixture: Mixture) -> dict[str, Mixture]:
     """Return the sources of each name as a mixture without phases, in that group's epoch."""
     return {

@@ -89,8 +89,8 @@ def judge_metadata(health: MetadataHealth) -> list[Finding]:
     repaired_title = "values with a corrupt byte were corrected; check the disk"
     lost_title = "corrupt values were lost; jobs and accounts are restored from the nodes"
     awaited_title = (
-        "restored metadata is not served until these nodes report with their earlier disks "
-        "or are drained"
+        "a node with an empty disk counts as absent, and restored metadata is not served until "
+        "these nodes join or are drained"
     )
     unknown_title = "jobs that only the nodes know; submit them with their idempotency keys"
     protected_title = (

@@ -36,7 +36,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.deferred_admission import exceeds_node_quota
 from soapstone.controller.shared_calls import InProgressError, compute_for_job
 from soapstone.controller.stragglers.speeds import scale_cluster
-from soapstone.data.sources import rewinds_order
+from soapstone.jobs.rewinds import rewinds_order
 from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
 from soapstone.protocol.encoding import decompress_broadcast
