@@ -104,6 +104,19 @@ def test_a_host_that_can_neither_find_nor_write_a_backup_delays_no_later_one():
     assert (status.pending_backup_step, status.backup_error) == (None, None)
 
 
+@pytest.mark.parametrize("name", ["node0", "node1"])
+def test_unconfirmed_backups_displace_no_later_one(name):
+    world = World(seed=1, node_count=2)
+    world.local_backups, world.read_only_backup_nodes = {name: {}}, {name}
+    job_id = start_job(world, 3, 120, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
+    world.run_until(lambda: world.get_status(job_id).step >= 109)
+    assert list_backup_steps(world, "/backups") == list(range(10, 101, 10))
+    world.local_backups, world.read_only_backup_nodes = {}, set()
+    world.queue.run_for(600)
+    status = world.get_status(job_id)
+    assert (status.pending_backup_step, status.missing_backup_count) == (None, 0)
+
+
 def audit_skipped_backup(world, unmounted_names, silent_names=()):
     """Return the steps reported as missing for an ended job that lacks only that of step 5."""
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))

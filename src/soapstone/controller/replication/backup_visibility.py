@@ -13,12 +13,15 @@ class BackupVisibility:
     """A backup counts once a host that has not written it finds it, or every host has written it.
 
     `failed_hosts` have not found it since the last attempt to write it. `found_steps` are the
-    job's other backups that any host has found.
+    job's other backups that any host has found. `failure_count` attempts of further hosts to write
+    it have failed, and the next is due at `retry_at`.
     """
 
     writer_hosts: list[str] = field(default_factory=list)
     failed_hosts: set[str] = field(default_factory=set)
     found_steps: set[int] = field(default_factory=set)
+    failure_count: int = 0
+    retry_at: float = 0.0
 
     def list_remaining_hosts(self, membership: Membership) -> set[str]:
         """Return the connected hosts that have not written the backup."""

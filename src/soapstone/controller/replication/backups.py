@@ -7,6 +7,7 @@ from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member, abbreviate_list
 from soapstone.controller.replication.backup_schedule import (
+    MAX_WAITING_STEP_COUNT,
     abandon_backups,
     correct_missing_backups,
     get_backup_root,
@@ -73,6 +74,7 @@ class Backups:
             if transfer.has_stalled():
                 self._note_failure(f"node {transfer.target} made no progress")
             return
+        self._abandon_unconfirmed_backups()
         pins = list_backup_pins(context.writer.desired.pins)
         self._visibilities = {
             key: self._visibilities.get(key) or BackupVisibility()
@@ -129,7 +131,7 @@ class Backups:
             visibility.failed_hosts.add(self._last_host)
             return
         if not self._is_check_only and not is_url(self._url):
-            self.error = None
+            self.error, self._failure_count = None, 0
             if self._last_host not in visibility.writer_hosts:
                 visibility.writer_hosts.append(self._last_host)
             has_other_hosts = bool(visibility.list_remaining_hosts(membership))
@@ -159,6 +161,18 @@ class Backups:
     def _get_visibility(self, pin: Pin) -> BackupVisibility:
         return self._visibilities[pin.stored.checkpoint.key]
 
+    def _abandon_unconfirmed_backups(self) -> None:
+        """Keep written backups that other hosts fail to confirm from displacing unwritten ones.
+
+        They count as missing until the check of a later backup finds them.
+        """
+        keys = {key for key, item in self._visibilities.items() if item.failure_count}
+        pins = list_waiting_pins(self._context.writer.desired) if keys else []
+        if len(pins) >= MAX_WAITING_STEP_COUNT:
+            unconfirmed = [pin for pin in pins if pin.stored.checkpoint.key in keys]
+            abandon_backups(self._context.writer, unconfirmed)
+            self._checked_settings_version = None
+
     def _free_disk_space(self, survey: Survey) -> None:
         """Give up the failing backups whose steps are on a disk that has become full."""
         context = self._context
@@ -176,11 +190,12 @@ class Backups:
     def _start_next_backup(self, job: Job, url: str, pins: list[Pin], survey: Survey) -> None:
         """A written backup delays no later one while other hosts are absent, or fail to write."""
         membership = self._context.membership
-        if self._failure_count:
-            pins = sorted(pins, key=lambda pin: bool(self._get_visibility(pin).writer_hosts))
         if ready := [p for p in pins if not self._get_visibility(p).is_awaiting_host(membership)]:
-            available = (pin for pin in ready if survey.is_available(pin.stored.checkpoint))
-            self._start_backup(job, url, next(available, ready[0]), survey)
+            now = self._context.environment.get_time()
+            if due := [pin for pin in ready if self._get_visibility(pin).retry_at <= now]:
+                due.sort(key=lambda pin: self._get_visibility(pin).failure_count > 0)
+                available = (pin for pin in due if survey.is_available(pin.stored.checkpoint))
+                self._start_backup(job, url, next(available, due[0]), survey)
         elif not membership.is_awaiting_return():
             self.error = (
                 f"{self._build_step_url(url, pins[0].stored.step)} is written, but counts only "
@@ -202,7 +217,8 @@ class Backups:
             self.error = survey.describe_missing(pin.stored)
             self._retry_at = context.environment.get_time() + context.timeouts.retry_seconds
             return
-        if self._failure_count == 0:  # Chunks that were missing have returned.
+        failure_count = self._failure_count + visibility.failure_count
+        if failure_count == 0:  # Chunks that were missing have returned.
             self.error = None
         step_bytes = context.membership.sum_step_bytes()
         self._is_check_only = bool(checking_hosts)
@@ -219,9 +235,9 @@ class Backups:
                     < state_bytes + RESERVED_STEP_COUNT * step_bytes[member.disk_name]
                 )
             )
-        writer = members[self._failure_count % len(members)]
+        writer = members[failure_count % len(members)]
         target = writer.node.name
-        timeout_seconds = context.timeouts.stall_seconds * self._get_backoff_factor()
+        timeout_seconds = context.timeouts.stall_seconds * _get_backoff_factor(failure_count)
         self._attempted_settings_version = record.get_settings_version()
         is_checked = record.get_settings_version() == self._checked_settings_version
         self._checked_steps = () if is_checked else list_uncertain_steps(record, job)
@@ -265,10 +281,6 @@ class Backups:
         members.sort(key=lambda m: (m.heartbeat.worker is not None, m.node.name))
         return sorted(members, key=lambda m: m.node.host in self._unshared_hosts)
 
-    def _get_backoff_factor(self) -> float:
-        """The timeout doubles too, so that a destination that is only slow finally succeeds."""
-        return 2.0 ** min(self._failure_count, MAX_RETRY_DOUBLINGS)
-
     def _note_failure(self, error: str) -> None:
         """A failed check is no error: another host repeats it, or writes the backup."""
         if self._active is not None and self._is_check_only:
@@ -276,17 +288,29 @@ class Backups:
             self._unshared_hosts.add(self._last_host)
             self._active = None
             return
-        if self._active and (hosts := self._get_visibility(self._active[2]).writer_hosts):
-            error += (
-                f". {abbreviate_list(hosts)} wrote this backup, but {self._last_host} can neither "
-                "find nor write it; mount its file system on all nodes"
-            )
-        context = self._context
-        seconds = context.timeouts.retry_seconds * self._get_backoff_factor()
-        self._retry_at = context.environment.get_time() + seconds
+        visibility = self._get_visibility(self._active[2]) if self._active else None
         self._active, self.error = None, error
-        self._failure_count += 1
+        if visibility and visibility.writer_hosts:
+            self.error += (
+                f". {abbreviate_list(visibility.writer_hosts)} wrote this backup, but "
+                f"{self._last_host} can neither find nor write it; "
+                "mount its file system on all nodes"
+            )
+            visibility.retry_at = self._get_retry_time(visibility.failure_count)
+            visibility.failure_count += 1
+        else:
+            self._retry_at = self._get_retry_time(self._failure_count)
+            self._failure_count += 1
+
+    def _get_retry_time(self, failure_count: int) -> float:
+        seconds = self._context.timeouts.retry_seconds * _get_backoff_factor(failure_count)
+        return self._context.environment.get_time() + seconds
 
     def _remove_pin(self, removed: Pin) -> None:
         writer = self._context.writer
         writer.update(pins=tuple(pin for pin in writer.desired.pins if pin.name != removed.name))
+
+
+def _get_backoff_factor(failure_count: int) -> float:
+    """The timeout doubles too, so that a destination that is only slow finally succeeds."""
+    return 2.0 ** min(failure_count, MAX_RETRY_DOUBLINGS)
