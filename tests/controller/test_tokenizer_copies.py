@@ -48,6 +48,8 @@ def test_only_blocks_that_exist_and_are_new_to_the_job_are_awaited(controller, t
     for content in (b"first", b"second"):
         send_request("PUT", f"/attachments/{hash_block(content)}", zlib.compress(content))
     assert send_request("PUT", path, api.Specification(replace(job, name="renamed")))[0] == 200
+    client, specification = Client(controller.address, TOKEN, 20), api.Specification(job)
+    assert client.update_job(msgspec.json.decode(body)["job_id"], specification).name == job.name
     model = build_job_with_tokenizer(tmp_path / "other", b"second").model
     status, body = send_request("PUT", path, api.Specification(replace(job, model=model)))
     assert (status, b"tokenizer files" in body) == (503, True)

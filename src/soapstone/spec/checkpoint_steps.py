@@ -20,10 +20,9 @@ def count_listed_steps(job: Job) -> int:
 
 def count_required_checkpoints(job: Job) -> int:
     """Return how many earlier steps the job keeps even while disk is short."""
-    limit = job.checkpoint.keep_latest
-    if limit is None:
-        limit = 1 if job.checkpoint.keep_every else 0
-    return min(limit, _count_periodic_steps(job)) + count_listed_steps(job)
+    if job.checkpoint.keep_latest is None and job.checkpoint.keep_every is not None:
+        return min(1, _count_periodic_steps(job)) + count_listed_steps(job)
+    return (job.checkpoint.keep_latest or 0) + count_listed_steps(job)
 
 
 def count_possible_checkpoints(job: Job) -> int:

@@ -15,10 +15,17 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import BlockId
 
 
+async def _confirm_unused_blocks(active: ActiveController, block_ids: set[str]) -> None:
+    """The blocks of an existing job must not prevent its update while a host is absent."""
+    if due_ids := {item for item in block_ids if not active.block_mirror.has_two_copies(item)}:
+        unused_ids = await asyncio.to_thread(active.attachments.select_unused_blocks, due_ids)
+        await active.confirm_blocks(unused_ids)
+
+
 async def list_missing_blocks(active: ActiveController, request: web.Request) -> list[str]:
     block_ids = await read_body(request, list[BlockId])
     missing_ids = await asyncio.to_thread(active.attachments.list_missing_blocks, block_ids)
-    await active.confirm_blocks(set(block_ids).difference(missing_ids))
+    await _confirm_unused_blocks(active, set(block_ids).difference(missing_ids))
     return missing_ids
 
 
@@ -31,7 +38,7 @@ async def write_block(active: ActiveController, request: web.Request) -> None:
         )
     await check_metadata_space(active)
     await active.block_mirror.write_block(block_id, compressed)
-    await active.confirm_blocks([block_id])
+    await _confirm_unused_blocks(active, {block_id})
 
 
 async def read_block(active: ActiveController, request: web.Request) -> bytes | None:

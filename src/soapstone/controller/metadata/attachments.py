@@ -81,16 +81,22 @@ class AttachmentStore:
         recent_ids = sorted(index.keys() - unused_ids)
         for start in range(0, len(recent_ids), _BATCH_SIZE):
             self._change_index(recent_ids[start : start + _BATCH_SIZE], _RECENT, _OLD)
-        for _, value in self._metadata.scan_prefix(_JOBS, PAGE_SIZE):
-            unused_ids.difference_update(value.hex(" ", _ID_BYTES).split())
-            if not unused_ids:
-                break
+        unused_ids = self.select_unused_blocks(unused_ids)
         if self._metadata.store.list_corrupt_keys(_JOBS):
             return set()  # That job may use any block.
         for block_id in unused_ids:
             keys = (_BLOCKS + block_id, _INDEX + block_id)
             self._apply_change(Transaction({_INDEX + block_id: _OLD}, deleted_keys=keys))
         return unused_ids - self.list_blocks()
+
+    def select_unused_blocks(self, block_ids: set[str]) -> set[str]:
+        """Return those of `block_ids` that no job retains."""
+        unused_ids = set(block_ids)
+        for _, value in self._metadata.scan_prefix(_JOBS, PAGE_SIZE):
+            unused_ids.difference_update(value.hex(" ", _ID_BYTES).split())
+            if not unused_ids:
+                break
+        return unused_ids
 
     def list_blocks(self) -> set[str]:
         """Return the ids of all stored blocks."""
