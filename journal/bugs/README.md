@@ -5,19 +5,24 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 
 - [The progress of a long rebuild was deleted at once when copies returned](abandoned-progress-expires-early.md)
 - [A job that was submitted after a restore blocked all listings](accepted-steps-not-stored.md)
-- [An acknowledged job's tokenizer has no copy (open)](acknowledged-tokenizer-has-no-copy.md)
+- [An acknowledged job's tokenizer had no copy](acknowledged-tokenizer-has-no-copy.md)
 - [A renewal with a further DNS name stopped the cluster](added-dns-name-breaks-renewal.md)
 - [A node with a new address kept advertising the old one](address-change.md)
+- [An adopted last step was not kept](adopted-last-step-is-not-kept.md)
+- [A second rollback undid a step that the first had adopted](adopted-step-has-one-record.md)
 - [An older step is shown if every machine that knew the newer one is rolled back (open)](all-witnesses-rolled-back.md)
 - [The API dropped unknown keys of a job](api-ignores-unknown-job-keys.md)
 - [An inconsistent sequence length gave status 500](api-sequence-length-gives-500.md)
 - [Archived jobs whose holders returned on one host were never repaired](archived-holders-on-one-host.md)
 - [The authority of `init` could vouch for any site](authority-without-name-constraints.md)
+- [Backfill kept a user from repaying the turn of her large job](backfill-starves-large-job.md)
+- [A host without the mount reported existing backups as missing](backup-audit-trusts-one-host.md)
 - [A second full-state export deleted a user's file in `optimizer/`](backup-deletes-optimizer-files.md)
 - [A swapped link made a node write outside the data roots](backup-follows-swapped-link.md)
 - [A backup belonged to a name, or to everyone](backup-owner-by-name.md)
 - [A full-state export replaced the backup of a sibling job](backup-replaces-sibling.md)
 - [Staging a backup for a URL filled the disk of a running job](backup-staging-fills-disk.md)
+- [A node without the shared file system wrote backups to its own disk](backup-to-unmounted-share.md)
 - [A new `backup_url` of an ended job wrote no backup during `verify`](backup-url-ignored-during-verify.md)
 - [`backup_url` was read in two ways](backup-url-misread.md)
 - [A backup to the old URL counted for the new one](backup-url-race.md)
@@ -28,9 +33,11 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A holder's check of its redo logs counted as a stall](chain-check-counts-as-stall.md)
 - [A user was charged for nodes that nobody else could use](charged-for-unusable-nodes.md)
 - [A failed listing dropped a tokenizer's chat templates](chat-template-listing.md)
+- [Most fault tests accepted unavailability, and none observed samples](checker-derives-samples.md)
 - [The checker accepted failed final reads, and joined separate timeouts](checker-misjudges-availability.md)
 - [The check of two lost hosts never saw a lost step](checker-skips-lost-steps.md)
-- [A `chmod` hides a replaced tokenizer (open)](chmod-hides-replaced-tokenizer.md)
+- [A `chmod` hid a replaced tokenizer](chmod-hides-replaced-tokenizer.md)
+- [`Client` raised built-in errors for an invalid token or `ca_file`](client-raises-builtin-errors.md)
 - [A cloned controller could take over twice](clone-takes-over-twice.md)
 - [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
 - [The compaction of a redo log deleted both copies of a chunk](compaction-deletes-only-snapshot.md)
@@ -42,7 +49,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Containers with their own boot id counted as separate hosts](containers-hide-their-machine.md)
 - [After the loss of a node, copies filled the disks for good](copies-block-recovery.md)
 - [Second copies filled a small disk](copies-overfill-small-disks.md)
-- [Copies reserve no space for another, paused job (open)](copies-reserve-no-space-for-paused-job.md)
+- [Copies reserved no space for another, paused job](copies-reserve-no-space-for-paused-job.md)
 - [A copy without a reserve wrote until the disk was full](copy-fills-disk.md)
 - [One corrupt index kept every earlier step](corrupt-index-blocks-deletion.md)
 - [A corrupt metadata value was taken for an absent one](corrupt-value-read-as-absent.md)
@@ -50,12 +57,15 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A delayed or repeated request undid a later one](delayed-requests.md)
 - [No update worked after the backup that a job resumed from was deleted](deleted-backup-blocks-update.md)
 - [Deleted directories were created again only by a fence](deleted-node-directory.md)
+- [The wait for a commit's deletions counted as disk time](deletion-barrier-counts-as-slow-disk.md)
 - [Deletions stalled other jobs, and failed ones were forgotten](deletions-block-or-are-dropped.md)
+- [A period of 403 responses hid a checkpoint's tokenizer](denial-hides-optional-files.md)
 - [Flushed denormals change the gradient behind a tiny embedding row (open)](denormals-flushed.md)
 - [Weights that descend from a wrong or suspect step exported as good](descendants-of-wrong-steps.md)
 - [A differing copy of a large corpus trained without a message](differing-corpus-copy.md)
 - [A directory with a job's name hid the job](directory-hides-job-id.md)
 - [`false` did not disable a feature that the family always has](disabling-key-ignored.md)
+- [A discarded chunk excluded its segment from the compaction](discarded-chunk-blocks-compaction.md)
 - [A node stayed out of service after the fault of its disk had ended](disk-faults-outlast-their-cause.md)
 - [One diverged etcd member was believed](diverged-member-believed.md)
 - [`doctor` counted standbys that could not reach etcd](doctor-counts-isolated-standby.md)
@@ -65,13 +75,17 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [After a restore, `drain --wait` released the last copies of a step](drain-after-restore-releases-last-copy.md)
 - [A `drain` during a restore was undone](drain-during-restore-undone.md)
 - [`drain --wait` never ended if the node's partner had a full disk](drain-hangs-beside-full-disk.md)
+- [A drain does not wait for copies of the usage figures (open)](drain-ignores-usage-copies.md)
 - [`drain --wait` released a node with the only copy](drain-releases-last-copy.md)
+- [A drain released the only copies of a tokenizer](drain-releases-tokenizer-copies.md)
 - [`drain --wait` relied on a deletion that a failover could undo](drain-relies-on-unconfirmed-deletion.md)
 - [A job wrote to a drained node while it avoided a slow disk](drain-waits-for-avoided-disk.md)
 - [A duplicate of an old `cancel` accepted an unconfirmed step](duplicate-cancel-accepts-step.md)
+- [An earlier release's plan was reused after it had exceeded the memory](earlier-plan-exceeds-memory-again.md)
 - [A stored job accepted an edited corpus](edited-corpus-accepted.md)
 - [A forgotten node with an empty disk counted as never having computed](empty-disk-clears-unchecked-steps.md)
 - [A busy loop in a worker's set-up was never detected](endless-set-up.md)
+- [An override that equalled the config missed the generation config](equal-override-misses-generation-config.md)
 - [Two concurrent updates with the same result applied as one](equal-updates-lose-one-change.md)
 - [A member with an old disk outvoted the current one](etcd-gate-trusts-running-member.md)
 - [An etcd member ended without a log line (open)](etcd-member-ended-silently.md)
@@ -84,6 +98,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The export of a wide job ran out of file descriptors](export-exceeds-descriptor-limit.md)
 - [`return_dict` and `output_attentions` broke an export](export-keeps-breaking-call-options.md)
 - [An export had a tokenizer's settings but not its vocabulary](export-omits-vocabulary.md)
+- [An export in `JOB_ID/step-N` counts as a private backup (open)](export-path-counts-as-backup.md)
 - [An export replaced the submitted pre-tokenizer](export-replaces-pre-tokenizer.md)
 - [An exported tokenizer did not load, or gave other ids in Transformers 4.57](exported-tokenizer-class.md)
 - [A job never used a returned node after its background planner had hung](failed-background-search-not-repeated.md)
@@ -92,8 +107,10 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A confirmed miscomputation was forgotten in a failover](failover-loses-quarantine.md)
 - [A failover restarted a wide job's wait](failover-restarts-wait.md)
 - [Failovers postponed the deletion of unused blocks](failovers-postpone-block-deletion.md)
+- [A job of the first release listed steps that were never due as missing backups](false-missing-backups-after-update.md)
 - [`queue` blamed other jobs for a job whose data was missing](false-reason-for-avoided-nodes.md)
 - [Files trained in another format than they had](files-read-in-wrong-format.md)
+- [A repeated `train` ignored a finished job's new name](finished-train-keeps-name.md)
 - [Four slow plans kept a recovery waiting](first-plans-block-repair.md)
 - [A restored copy of a first-release controller's directory was served at once](first-release-directory-trusted.md)
 - [A restored snapshot of the first release was served at once](first-release-snapshot-trusted.md)
@@ -105,11 +122,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A directory that was upgraded on a full disk kept its old version](full-disk-keeps-old-version.md)
 - [A full disk deleted the only copy in its rack](full-disk-loses-second-rack.md)
 - [Tokenizer blocks that a full disk had refused counted as copies](full-disk-loses-tokenizer-copies.md)
+- [A controller on etcd did not start on a full disk](full-disk-stops-controller-start.md)
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
 - [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
 - [Heads beyond the kernels' limits crashed at step 1](head-limits-not-checked.md)
 - [A restore lost history rows after the disks had been replaced](history-not-copied.md)
-- [`tokenize` refuses valid text and accepts maintenance pages (open)](html-page-check-misjudges-responses.md)
+- [`tokenize` refused valid text and accepted maintenance pages](html-page-check-misjudges-responses.md)
 - [An HTTP glob without `*` was not expanded](http-glob-needs-asterisk.md)
 - [An HTTP glob omitted a directory whose listing links elsewhere](http-glob-omits-linked-directory.md)
 - [The HTTP glob `part??` selected the file `part`](http-question-mark-selects-prefix.md)
@@ -124,16 +142,21 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [An `index.html` hid a directory from an HTTP glob](index-page-hides-directory.md)
 - [`Infinity` in a config's metadata blocked every resume](infinite-config-value.md)
 - [`init_from` and `train` continued from a wrong step](init-from-ignores-verdict.md)
+- [A hand-built job with `initial_state` repeats samples (open)](initial-state-rewinds-order.md)
 - [`init_from` trained on a corrupt safetensors file](invalid-safetensors-accepted.md)
 - [Tokens, rotary tables and kept steps exceeded the planned memory](job-memory-not-planned.md)
 - [A job kept returning to a node that reached none of its peers](job-returns-to-isolated-node.md)
+- [The order of returning holders decided whether a pin survived](join-order-loses-later-pin.md)
 - [A joining node's share of a disk counted as the disk's free space](join-reports-share-as-free-space.md)
+- [`keep_latest` required disk for steps that a job never keeps (open)](keep-latest-plans-unused-disk.md)
 - [Adding a stored step to `keep_steps` did not keep it](keep-steps-ignores-stored-step.md)
+- [A job's kept steps blocked its export](kept-steps-block-export.md)
 - [`keep_every` filled the disk](kept-steps-fill-disk.md)
 - [The key of a `--new-epoch` job was accepted without that option](key-ignores-new-epoch.md)
 - [A killed export left neither the old model nor the new one](killed-export-destroys-earlier.md)
 - [A controller that had been away served restored metadata](lagging-controller-trusts-rollback.md)
 - [A large specification disconnected every node](large-specification-disconnects-nodes.md)
+- [A late copy of a released step stayed on the disk](late-copy-of-released-step-stays.md)
 - [A `pin` that got only status 503 undid a later `unpin` after a restore](late-pin-undoes-unpin.md)
 - [A late repair replaced the plan of running workers](late-repair-replaces-plan.md)
 - [A saved layer list hid overrides](layer-list-hides-override.md)
@@ -143,10 +166,13 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A quarantine that listed a job did not cover the steps that it adopted later](listed-quarantine-skips-adopted-steps.md)
 - [Listings lost jobs during a verification](listing-during-verify.md)
 - [Listings kept an archived job's old copy count](listing-keeps-old-copy-count.md)
+- [`tokenize` accepted pages with a token in their URL or an unlisted first tag](login-page-passes-as-signed-download.md)
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
-- [A longer lost history is adopted although it has diverged (open)](longer-diverged-history-is-adopted.md)
+- [A longer lost history was adopted although it had diverged](longer-diverged-history-is-adopted.md)
 - [Returning holders replaced steps that had been trained again](lost-history-replaces-trained-steps.md)
 - [`status` and `checkpoints` did not name a lost last step](lost-last-step-not-named.md)
+- [A snapshot's diverged rows stayed under the current history's last step](lost-snapshot-keeps-diverged-rows.md)
+- [A snapshot with other skipped steps moved the job aside on every node](lost-snapshot-moves-job-aside.md)
 - [An empty `steps.jsonl` and a further shard blocked `train`](lost-step-log-blocks-resume.md)
 - [An empty `steps.jsonl` let an edited tokenizer replace the submitted one](lost-step-log-replaces-tokenizer.md)
 - [Descendants of steps that a restore had lost escaped a later quarantine](lost-steps-escape-later-quarantine.md)
@@ -155,19 +181,24 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A maintenance message in plain text or JSON failed a job](maintenance-message-fails-job.md)
 - [The first new host got a manifest of every job](manifests-on-first-new-host.md)
 - [An etcd member that had missed a restore stopped the cluster](member-that-missed-a-restore.md)
+- [A resume that merged sources and added a file crashed](merge-with-added-file-crashes.md)
 - [A resume on merged or converted files repeated samples](merged-numpy-repeats-samples.md)
 - [A resume that merged sources of two packings could not train](merged-sources-fail-job.md)
 - [Messages after the handshake were not authenticated](messages-not-authenticated.md)
 - [Admission accepted a `min_nodes` on which the job does not fit](min-nodes-not-checked-at-admission.md)
+- [The warning of a missing mount named the healthy host](mount-warning-names-healthy-host.md)
+- [A move overwrote a pending discard](move-overwrites-pending-discard.md)
 - [A file that joined an unused source was trained again in epoch 0](move-to-unused-source-repeats.md)
 - [A finished job kept the old location of its corpus](moved-corpus-not-stored.md)
 - [A moved directory could not be verified or rebuilt](moved-directory-loses-origin.md)
 - [An earlier release's job was refused after a move and a new shard](moved-older-job-refuses-new-shard.md)
 - [A further shard blocked `train` under another path of the job file](moved-project-blocks-resume.md)
 - [A new account was charged for a removed user's job](namesake-charged-for-old-job.md)
+- [A removed namesake's job blocked `user remove`](namesake-job-blocks-user-removal.md)
 - [A path through many backup directories took quadratic time](nested-backups-take-quadratic-time.md)
 - [`--new-epoch` was ignored for a directory with steps](new-epoch-option-ignored.md)
 - [A further shard made `train` refuse its own job](new-shard-blocks-resume.md)
+- [A new `backup_url` made a first-release job's backups missing](new-url-makes-old-backups-missing.md)
 - [A cached hub model was refused without the hub](offline-hub-model-refused.md)
 - [Replacing every disk lost the deletions before the last 256](old-deletions-lost-with-replaced-disks.md)
 - [The page and the metrics showed old figures as current](old-figures-shown-as-current.md)
@@ -175,12 +206,17 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A standby of the previous release took over migrated metadata](older-standby-takes-over.md)
 - [OLMo 2 dropped a true gradient of leading padding](olmo2-padding-gradient.md)
 - [One large gradient rounded those of all other parameters](one-gradient-scale.md)
+- [One huge element rounded the rest of its parameter](one-scale-per-parameter.md)
 - [Two submissions of one user kept everyone else's waiting](one-user-takes-all-planners.md)
 - [Compression, mirrors and a maintenance page broke HTTP corpora](ordinary-http-servers-refused.md)
 - [The pin of `--resume-from` expired during a long scan](origin-pin-expires.md)
+- [A submission with `origin` repeated the epoch's samples](origin-submission-rewinds-order.md)
 - [Another history of a job counted as a copy](other-history-counts-as-copy.md)
 - [A short outage of two nodes ended an automatic verification](outage-ends-automatic-verification.md)
+- [With one of two hosts dead, no update of a job with a tokenizer applied](outage-refuses-update-with-tokenizer.md)
 - [Outputs deleted or replaced files that were not theirs](outputs-replace-user-files.md)
+- [Jobs that had waited for two quanta preempted each other at every commit](overdue-jobs-preempt-each-other.md)
+- [Overlapping reservations lent nodes that their users needed](overlapping-reservations-lend-needed-nodes.md)
 - [An oversized stream replaced a stored block](oversized-block-replaces-block.md)
 - [One job's value stopped the controller, or every job](oversized-values.md)
 - [A deep model with biases failed at a sample that starts with padding](padding-fails-model-with-biases.md)
@@ -188,9 +224,13 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Second copies stayed in one rack, or on a drained node](partners-never-improve.md)
 - [`train` gave up during a healthy step](pause-timeout-ends-healthy-step.md)
 - [After a failover, jobs showed as paused for lack of copies](paused-after-failover.md)
+- [A paused job cost another job its second rack](paused-job-costs-second-rack.md)
+- [A paused job's step stays in one rack (open)](paused-job-stays-in-one-rack.md)
 - [A past phase silently overrode a changed weight](phase-hides-changed-key.md)
 - [Many phases of many sources exceeded the planned memory](phases-exceed-planned-memory.md)
 - [A `--plan` that did not fit was silently changed](plan-file-rewritten.md)
+- [A job that resumed from a private backup exported no tokenizer](private-backup-lost-tokenizer.md)
+- [A backup in a bucket that only the cluster may read could not be resumed](private-url-backup-refused.md)
 - [A quarantine missed some deleted jobs, and suspected others wrongly](quarantine-and-deleted-jobs.md)
 - [A quarantine missed the steps of archived and adopted jobs](quarantine-misses-steps.md)
 - [A quarantined host counted as given up](quarantine-weakens-acknowledgement.md)
@@ -204,30 +244,37 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`rebuild` without a usable source left a finished job paused](rebuild-without-a-source.md)
 - [A restore after `rebuild` duplicated a history row](rebuilt-step-duplicates-row.md)
 - [A recomputation lost all its progress when two nodes restarted](recomputation-progress-discarded.md)
-- [A local run's recorded origin is misclassified (open)](recorded-origin-is-misclassified.md)
+- [A local run's recorded origin was misclassified](recorded-origin-is-misclassified.md)
 - [Nodes followed redirects out of the data roots](redirect-leaves-data-root.md)
 - [A long redo log left no room for the recovery](redo-log-blocks-recovery.md)
 - [Exporting the same weights again blocked a job that had them as `init_from`](reexport-blocks-child-resume.md)
 - [`reference` left files of two runs](reference-mixes-outputs.md)
+- [A refined step's digest depended on the plan](refinement-depends-on-micro-batch.md)
 - [A refinement failed a step that was finite](refinement-fails-finite-step.md)
 - [A refusal showed every user the password in a data root](refusal-shows-root-password.md)
 - [A refused `rebuild` accepted an unconfirmed step](refused-rebuild-accepts-step.md)
 - [A refused redirect put workers into an endless loop](refused-redirect-hangs-worker.md)
 - [A delayed attempt of a refused update or submission applied later](refused-request-applies-later.md)
 - [With an idle node's disk full, a failed `user token` took effect](refused-token-is-replaced.md)
+- [Commands on the registry were acknowledged without a copy during a restore](registry-command-acknowledged-without-copy.md)
 - [A node's registry could count as durable before it was](registry-copy-not-synced-at-start.md)
-- [A change of packing hides a moved file, or reports an unmoved one (open)](repacking-misjudges-moved-files.md)
+- [A change of packing hid a moved file, or reported an unmoved one](repacking-misjudges-moved-files.md)
 - [A job paused after a loss although a plan fitted the survivors](repair-misses-fitting-plan.md)
-- [A repeated export changes a resumed child's RoPE (open)](repeated-export-changes-resumed-rope.md)
+- [A repaired `--plan` job stored a longer redo log than was admitted](repaired-plan-exceeds-admitted-log.md)
+- [A repeated export changed a resumed child's RoPE](repeated-export-changes-resumed-rope.md)
 - [A repeated `submit --wait --output` kept another job's tokenizer](repeated-output-keeps-old-tokenizer.md)
+- [A repeated restore mixed two histories](repeated-restore-mixes-histories.md)
 - [A repeated `submit --resume-from` was refused after the upgrade](repeated-resume-refused-after-upgrade.md)
 - [A repeated submission was refused after the upgrade](repeated-submission-refused-after-upgrade.md)
 - [A repeated `submit --wait --output` was refused once a job started from its model](repeated-submit-refused-by-child.md)
 - [A repeated unpin of an export's pin got status 503](repeated-unpin-refused.md)
+- [A replaced `init_from` gave the old config with the new weights](replaced-checkpoint-mixes-config.md)
 - [A `train` whose directory was moved wrote into the next run's directory](replaced-directory-gets-old-job.md)
 - [A job of the first release exported whatever tokenizer was at its source path](replaced-tokenizer-exported.md)
+- [A plan with an idle replica won a near-tie](replica-without-micro-batch-wins-tie.md)
 - [A job that needed all large nodes waited for every later job](required-nodes-starve-wide-job.md)
 - [A reservation did nothing for a job that was larger than it](reservation-ignored-for-larger-job.md)
+- [A reservation let a small job block its user's large job for ever](reservation-starves-large-job.md)
 - [`verify` removed a user's pin](reserved-pin-names.md)
 - [A paused job kept one copy, to reserve space for a step that could not run](reserved-space-blocks-second-copy.md)
 - [A restart on a full disk made the node small](restart-on-full-disk-shrinks-capacity.md)
@@ -238,6 +285,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A restore forgot the time of adopted steps](restore-forgets-used-time.md)
 - [A restore lost queued jobs, commands, history rows and deletions](restore-loses-acknowledged-data.md)
 - [A restore lost the usage since the snapshot](restore-loses-usage.md)
+- [A refusal asked for nodes to join that had joined](restore-refusal-names-joined-nodes.md)
 - [A restore started an ended `verify` again](restore-restarts-verify.md)
 - [A restore of the metadata let a delayed request apply](restore-revives-delayed-request.md)
 - [The simulation's restores missed the bugs of restores](restore-simulation.md)
@@ -245,6 +293,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A restore undid the `resume` or `pause` of a rebuild](restore-undoes-resume-of-rebuild.md)
 - [A restore failed a job again that had been resumed over its suspect steps](restore-undoes-resume-over-suspect-steps.md)
 - [After a restore the visible step went back, and revoked tokens worked again](restore-wait-ends-early.md)
+- [A restore in a cluster without nodes lost an uploaded tokenizer](restore-without-nodes-loses-tokenizer.md)
 - [An export's pin returned from a snapshot without its step](restored-export-pin-has-no-copy.md)
 - [A repeated submission adopted the wrong steps of a lost job](resubmission-adopts-wrong-steps.md)
 - [`resume` bypassed the quotas](resume-bypasses-quotas.md)
@@ -253,10 +302,16 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A repeated `submit --resume-from` was refused](resume-from-retry-refused.md)
 - [A resume ignored an added RoPE key](resume-ignores-rope-edit.md)
 - [A resume took null and an absent key for the same value](resume-misses-null-key.md)
+- [A resume was acknowledged without storing its new tokenizer](resume-omits-new-tokenizer.md)
+- [A resume was refused for an `init_from` that no node reads](resume-refused-for-unused-init-from.md)
 - [A resume trained samples twice in one epoch](resume-repeats-samples.md)
+- [A resumed job started before its copies were reported](resume-starts-before-copies-are-reported.md)
 - [A resumed job could not be rebuilt once its parent had trained on](resumed-job-cannot-be-rebuilt.md)
 - [Steps that returned after a restore escaped a quarantine](returned-steps-escape-quarantine.md)
-- [A returning holder's correct pin is lost (open)](returning-holder-loses-correct-pin.md)
+- [A returning command replaced a later end of the job](returning-command-replaces-end.md)
+- [A returning holder's correct pin was lost](returning-holder-loses-correct-pin.md)
+- [A returning node deleted the only copies of history rows](returning-node-deletes-missing-rows.md)
+- [An update that returned after a restore started no backup](returning-update-without-effects.md)
 - [Other spellings of a key did not follow an override](rope-alias-override-refused.md)
 - [A killed backup left a multipart upload in S3](s3-backup-leaves-uploads.md)
 - [`web//*.bin` in a bucket selected `web/*.bin`](s3-double-slash-pattern.md)
@@ -265,13 +320,17 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Another cluster's directory was adopted if the secret was the same](same-secret-directory-adopted.md)
 - [A run on 1,000 emulated nodes did not end](scale-benchmark-never-ends.md)
 - [The search lost to a baseline, or refused a job that one fits](search-loses-to-baseline.md)
+- [The search misses the optimum with a redo log on a slow network (open)](search-misses-optimum-with-log.md)
 - [A second change of `sequence_length` left "nothing to train"](second-length-change-refused.md)
 - [A second `rebuild` was acknowledged and ignored](second-rebuild-ignored.md)
+- [A second restore rejected the steps that a job had adopted](second-restore-rejects-adopted-steps.md)
 - [Commands trusted any `cluster.json`](shared-directory-cluster.md)
 - [A shared system prompt made a resume refuse new documents](shared-prompt-refuses-resume.md)
+- [Users who shared a reservation got no turns](shared-reservation-gives-no-turns.md)
 - [A resume on a shuffled corpus repeated samples](shuffled-corpus-repeats-samples.md)
 - [A resume on shuffled DNA repeated samples](shuffled-dna-repeats-samples.md)
 - [A resume on shuffled short documents repeated samples](shuffled-short-documents.md)
+- [The fault simulator did not check the removal of a foreign job](simulator-skips-foreign-removals.md)
 - [The smallest node count was confirmed only at powers of two](sizing-trusts-estimate-between-counts.md)
 - [`submit` accepted a job that then failed with "does not fit"](sizing-trusts-estimate.md)
 - [A failed job stayed failed if it gained `skip_steps` during `verify`](skip-steps-during-verify.md)
@@ -288,6 +347,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`generation_config.json` kept the old EOS](stale-generation-token-ids.md)
 - [A stale inventory hid a corrupt chunk](stale-inventory.md)
 - [A stale etcd majority showed an older step if the holders were late](stale-majority-with-late-nodes.md)
+- [A lowered node quota blocked a job that fitted on newer nodes](stale-sizing-exceeds-node-quota.md)
 - [A kill left an earlier command's `summary.json`](stale-summary-after-kill.md)
 - [`steps.jsonl` and `job.json` were never compared with the job](step-log-keeps-other-history.md)
 - [A line of the step log took quadratic time in the number of phases](step-log-quadratic-in-phases.md)
@@ -300,14 +360,17 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Returning holders discarded a pin whose digest was right](superseded-holder-loses-right-pin.md)
 - [A renamed corpus removed a first-release job's tokenizer from exports](switched-corpus-drops-tokenizer.md)
 - [A running TensorBoard showed the replaced run](tensorboard-shows-replaced-run.md)
+- [An update in another thread undid a concurrent update](threaded-update-has-no-precondition.md)
 - [A tiny `epsilon` gave weights of 1e8](tiny-epsilon-explodes-weights.md)
 - [`tokenize` hung after Ctrl-C or a killed process](tokenize-hangs-when-interrupted.md)
 - [`tokenize` accepted some maintenance pages, and refused Markdown](tokenize-misjudges-html.md)
+- [`tokenize` combined two versions of an input](tokenize-mixes-file-versions.md)
 - [`tokenize` wrote a maintenance page in place of text files](tokenize-reads-maintenance-page.md)
 - [`tokenize` wrote a linked file's documents twice](tokenize-repeats-linked-files.md)
 - [`tokenize --output train` replaced the index of `train.bin`](tokenize-replaces-other-index.md)
 - [A tokenizer that Transformers 5 had saved did not load in 4.57](tokenizer-export-fails-in-4-57.md)
 - [`tokenize` differed from Transformers within long runs](tokens-depend-on-distant-text.md)
+- [The copy of a tombstone outranked a later `resume`](tombstone-copy-outranks-resume.md)
 - [`train` took any job of its cluster for its own](train-directory-has-no-job-id.md)
 - [A repeated `train --resume-from JOB` ignored the verdict once JOB was deleted](train-ignores-verdict-of-deleted-job.md)
 - [A repeated `train --resume-from JOB` skipped the verdict without a valid token](train-without-token-skips-verdict.md)
@@ -317,14 +380,20 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Responses came from an old term, from undurable state, or went to a revoked token](unconfirmed-reads.md)
 - [Peers without the secret could hold any number of a store's threads](unlimited-store-handshakes.md)
 - [One user's credential could hold any number of a store's threads](unlimited-user-connections.md)
+- [Two hosts without the mount confirm each other's backup after a failover (open)](unmounted-hosts-confirm-each-other.md)
+- [An etcd member that missed a restore could not be replaced](unnamed-member-cannot-be-replaced.md)
 - [One unreadable job stopped a node, and an unreadable record reset its generation](unreadable-job-directory.md)
+- [A job that could not run made other users pay for their nodes](unrunnable-job-causes-excess.md)
+- [A waiting job of higher priority left its user's jobs without a quantum](unrunnable-job-ends-quantum.md)
 - [Replacing every disk lost the manifest of an archived job that never ran](unstarted-job-lost-with-replaced-disks.md)
-- [After a restore, an `update` outranks a returning `pause` or `cancel` (open)](update-outranks-returning-pause.md)
+- [A host that could neither find nor write a backup stopped all later ones](unwritable-host-blocks-backups.md)
+- [An update replaced a stored tokenizer by a missing one](update-drops-stored-tokenizer.md)
+- [After a restore, an `update` outranked a returning `pause` or `cancel`](update-outranks-returning-pause.md)
 - [`update` paused a `--plan` job that had lost a node](update-pauses-given-plan.md)
 - [An upgrade with two retired hosts blocked every job that had never run](upgrade-blocks-unstarted-jobs.md)
 - [After the upgrade, a repeated export blocked the job that starts from it](upgrade-reexport-blocks-child.md)
 - [After the upgrade, a repeated export blocked a child by its RoPE keys](upgrade-reexport-changes-rope-keys.md)
-- [An unedited output of the second release is refused (open)](upgrade-refuses-repeated-output.md)
+- [An unedited output of the second release was refused](upgrade-refuses-repeated-output.md)
 - [The guide's upgrade restarted a cancelled job](upgrade-resumes-cancelled-job.md)
 - [A node left its controller while it uploaded a large specification](upload-silences-controller.md)
 - [Every user could read the credentials in every job's URLs](url-credentials-readable.md)
@@ -334,6 +403,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`verify` claimed steps that it had skipped](verify-claims-skipped-steps.md)
 - [`verify` exited with 0 for steps that it had not compared](verify-passes-unchecked-steps.md)
 - [The guide's `wait_for_cluster` never ended on a warning](wait-for-cluster-never-ends.md)
+- [A submission that waited during a restore lost its tokenizer](waiting-submission-loses-tokenizer.md)
 - [A wiped etcd member started under its old identity](wiped-etcd-member-starts.md)
 - [A wrong redo log counted as two copies](wrong-redo-log-counts-as-copies.md)
 - [During a `verify`, a wrong step lost its warning](wrong-step-exported-during-verify.md)
