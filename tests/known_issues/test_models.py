@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -32,6 +33,20 @@ def test_a_first_release_job_exports_no_tokenizer_from_a_renamed_directory(tmp_p
         shutil.copytree(tmp_path / "project/data", tmp_path / "other/data")
     submitted_at = prepare_projects(tmp_path)
     replace_project(tmp_path)
+    assert collect_tokenizer(job, submitted_at=submitted_at) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chmod counts as a rename")
+def test_a_chmod_hides_no_replaced_tokenizer_if_the_old_project_is_deleted(tmp_path):
+    job = build_project_job(tmp_path)
+    corpus_path = Path(job.data.files[0].file.url)
+    (tmp_path / "other/data").mkdir(parents=True)
+    (tmp_path / "other/data" / corpus_path.name).write_bytes(corpus_path.read_bytes()[::-1])
+    submitted_at = prepare_projects(tmp_path)
+    replace_project(tmp_path)
+    (tmp_path / "project/data").chmod(0o750)
+    (tmp_path / "project/log.txt").touch()
+    shutil.rmtree(tmp_path / "old")
     assert collect_tokenizer(job, submitted_at=submitted_at) == {}
 
 

@@ -106,3 +106,28 @@ def test_a_shorter_later_history_keeps_its_pin_if_it_returns_after_the_wait():
     job_id, snapshots = repeated.train_two_histories(world, 27, 22, "fault")
     restore_with_join_order(world, snapshots[0], repeated.HOLDERS + repeated.NEW_HOLDERS)
     assert "new" in list_pins(world, job_id)
+
+
+@mark_open("a log from before the restore is deleted once the record has no `missing_rows`")
+def test_a_returning_drained_holder_keeps_the_only_copy_of_a_row():
+    world = repeated.build_world()
+    job_id = repeated.train_with_missing_rows(world)
+    set_drained(world.coordinator, HOLDERS, True)
+    world.queue.run_for(20)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(60)
+    logs = [agent.store.disk.rows[job_id] for agent in world.agents.values()]
+    stored_steps = set(repeated.read_digests(world, job_id)).union(*logs)
+    assert set(range(1, world.get_status(job_id).step + 1)) - stored_steps == set()
+
+
+@mark_open("a row that only logs from before the restore have is adopted unchecked")
+def test_no_row_of_a_diverged_history_replaces_a_missing_row():
+    world = repeated.build_world()
+    job_id, snapshots = repeated.train_two_histories(world, 18, 22, "fault")
+    expected_digests = repeated.read_digests(world, job_id)
+    for name in repeated.NEW_HOLDERS:
+        world.agents[name].store.disk.rows.clear()
+    repeated.restore_with_known_nodes(world, snapshots[0], repeated.NEW_HOLDERS + HOLDERS)
+    digests = repeated.read_digests(world, job_id)
+    assert [step for step in digests if digests[step] != expected_digests[step]] == []

@@ -118,8 +118,8 @@ def test_a_later_pin_returns_although_its_first_holder_lacks_the_row(event):
     assert (("old", step) in pins) == (event != "unpin")
 
 
-def test_a_returning_store_supplies_the_missing_rows_of_a_job_that_has_trained_on():
-    world = build_world()
+def train_with_missing_rows(world):
+    """Only the absent `HOLDERS` have the job's missing rows. All but the last are drained."""
     job_id = start_job(world, min_step=5)
     snapshot = descendants.pause_and_snapshot(world, job_id)
     pause_at_step(world, job_id, 18, "old")
@@ -138,6 +138,12 @@ def test_a_returning_store_supplies_the_missing_rows_of_a_job_that_has_trained_o
     resume_job(world, job_id)
     pause_at_step(world, job_id, 24, "new")
     assert world.checker.records[job_id].missing_rows
+    return job_id
+
+
+def test_a_returning_store_supplies_the_missing_rows_of_a_job_that_has_trained_on():
+    world = build_world()
+    job_id = train_with_missing_rows(world)
     restart_nodes(world, HOLDERS)
     world.queue.run_for(60)
     check_stored_steps(world, job_id)
