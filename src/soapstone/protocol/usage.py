@@ -19,7 +19,7 @@ class Usage(msgspec.Struct, frozen=True):
     excess: float = 0.0
 
 
-def compute_fair_shares(limits: Mapping[str, float], node_count: int) -> dict[str, float]:
+def compute_fair_shares(limits: Mapping[str, float], node_count: float) -> dict[str, float]:
     """Divide `node_count` equally among users, none of whom gets more than its limit."""
     shares, remaining = {}, float(node_count)
     for index, user in enumerate(sorted(limits, key=limits.__getitem__)):

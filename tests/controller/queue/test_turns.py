@@ -192,3 +192,71 @@ def test_each_users_first_job_keeps_training_in_a_generated_workload(seed):
 
 def count_remaining_steps(job, now):
     return job.step_count - (job.count_commits(now) if job.nodes else 0)
+
+
+def add_large_model(model, user, priority=0):
+    """Add a job that fits only the first node."""
+    job = add_job(model, user, 1, 1, priority)
+    job.required_nodes = job.suitable_nodes = frozenset(model.names[:1])
+    return job
+
+
+def test_backfill_does_not_give_a_lower_priority_the_required_node_of_a_higher_one():
+    model = build_model(3)
+    jobs = [add_large_model(model, "a", 5), add_large_model(model, "a"), add_job(model, "a", 1, 1)]
+    run_model(model, 2000)
+    assert [job.start_count for job in jobs] == [1, 0, 1]
+
+
+def test_reserved_nodes_that_are_too_small_for_the_other_user_cause_no_excess():
+    model = build_model(3, reservations=build_reservations(ab=3))
+    add_large_model(model, "b")
+    add_large_model(model, "b")
+    add_job(model, "a", 2, 2)
+    assert run_model(model, 1000) == pytest.approx({"a": 2, "b": 1})
+    assert model.scheduler.usages["a"].excess == pytest.approx(0, abs=1)
+
+
+@pytest.mark.parametrize(("members", "users"), [("ab", "ab"), ("ab", "abe"), ("abc", "abc")])
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_a_shared_reservation_causes_no_excess_while_no_job_waits(members, users, node_count):
+    reservations = build_reservations(**{members: node_count})
+    model = build_model(node_count * len(users), reservations=reservations)
+    for user in users:
+        add_job(model, user, node_count, node_count)
+    run_model(model, 1000)
+    excess = {user: usage.excess for user, usage in model.scheduler.usages.items()}
+    assert excess == pytest.approx(dict.fromkeys(users, 0), abs=1)
+
+
+@pytest.mark.parametrize("node_counts", [[3], [1, 2], [1, 1, 1]])
+def test_jobs_that_exceed_a_reservation_take_turns_on_the_large_node(node_counts):
+    model = build_model(3, reservations=build_reservations(a=2), usages={"b": Usage(1e4, 1e4, 200)})
+    for node_count in node_counts:
+        add_job(model, "a", node_count, node_count)
+    assert measure_running_fraction(model, add_large_model(model, "b")) > 0.3
+
+
+def test_a_reserved_job_on_its_required_node_adds_no_charge_for_small_nodes():
+    model = build_model(3, reservations=build_reservations(a=1))
+    add_large_model(model, "a")
+    add_job(model, "a", 2, 2)
+    add_large_model(model, "b")
+    assert run_model(model, 1000) == pytest.approx({"a": 3, "b": 0})
+    assert model.scheduler.usages["a"].excess == pytest.approx(0, abs=1)
+
+
+def test_a_small_reserved_node_is_contested_if_a_job_can_move_off_the_large_one():
+    reservations = build_reservations(ac=1, ab=2)
+    model = build_model(3, reservations=reservations, usages={"c": Usage(1e4, 1e4, 200)})
+    add_job(model, "b", 2, 2)
+    add_job(model, "a", 1, 1)
+    assert measure_running_fraction(model, add_large_model(model, "c")) > 0.1
+
+
+def test_users_of_a_reservation_take_turns_on_the_unreserved_node():
+    model = build_model(3, reservations=build_reservations(ab=2))
+    for user, node_count in [("a", 2), ("b", 1), ("b", 1)]:
+        add_job(model, user, node_count, node_count)
+    assert measure_running_fraction(model, model.jobs[-1]) > 0.25
+    assert sum(usage.excess for usage in model.scheduler.usages.values()) == pytest.approx(0, abs=1)

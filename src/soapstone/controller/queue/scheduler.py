@@ -70,7 +70,9 @@ class Scheduler:
         rules = self.aging.promote_jobs(claims, rules, max(quanta))
         division, selected, limited_ids = _divide_nodes(candidates, claims, names, rules)
         self._counts, self._reserved_job_counts = division.counts, division.reserved_job_counts
-        backfills = find_backfills(claims, len(names), rules, division)
+        outranked_ids = _find_outranked_jobs(candidates)
+        eligible_claims = [claim for claim in claims if claim.job_id not in outranked_ids]
+        backfills = find_backfills(eligible_claims, len(names), rules, division)
         count_fair_nodes = partial(_count_fair_nodes, candidates, claims, names, rules)
         self.aging.record_decision(claims, backfills, rules, division.counts, count_fair_nodes)
         self._measure_shares(candidates, claims, division, backfills, rules)
@@ -119,12 +121,18 @@ class Scheduler:
             held[claim.user] += claim.held_count
         node_limits = division.compute_node_limits(held)
         limits, unmet = _count_usable_nodes(demands, claims, node_limits)
-        uncontested = _count_uncontested_nodes(demands, unmet) & (held - division.reserved_counts)
-        uncontested |= Counter(
+        unsuitable = _count_uncontested_nodes(demands, unmet)
+        free_backfill = Counter(
             {item.claim.user: item.node_count for item in backfills if not item.competing_users}
         )
+        member_demands = _relax_movable_demands(demands, unmet, rules)
+        exempt = _count_uncontested_nodes(demands, member_demands) | free_backfill
+        exempt |= unsuitable & (held - division.reserved_counts)
+        missing_counts = limits - held
+        reserved_excess = _measure_reserved_excess(held - exempt, limits - exempt, division, rules)
+        unsuitable -= _count_movable_reserved_nodes(demands, division)
+        uncontested = unsuitable & (held - division.reserved_counts) | free_backfill
         shared = held - uncontested
-        reserved_excess = _measure_reserved_excess(shared, limits - uncontested, division, rules)
         if rules.reservations:
             node_limits = _limit_reservation_users(claims, node_limits, division, rules)
             limits, _ = _count_usable_nodes(demands, claims, node_limits)
@@ -140,6 +148,15 @@ class Scheduler:
         self._excess_counts = {
             user: reserved_excess[user] + shared[user] - shares.get(user, 0.0) for user in held
         }
+        # Unreserved nodes beyond `shared_limits` are due to the reservations' users.
+        surplus_count = max(0.0, shared.total() - sum(shared_limits.values()))
+        surplus_limits = {
+            user: max(0.0, missing_counts[user] + count)
+            for user, count in self._excess_counts.items()
+            if reserved_excess[user]
+        }
+        for user, share in compute_fair_shares(surplus_limits, surplus_count).items():
+            self._excess_counts[user] -= share
 
     def _build_grants(
         self,
@@ -217,6 +234,23 @@ def _divide_nodes(
         max_counts |= limits
 
 
+def _find_outranked_jobs(demands: Sequence[Demand]) -> set[str]:
+    """Return the waiting jobs that lose a required node to a higher priority of their own user.
+
+    They wait for that running job, not for backfill.
+    """
+    holders = {name: d for d in demands for name in d.required_nodes & d.held_nodes}
+    return {
+        demand.job_id
+        for demand in demands
+        if not demand.is_running
+        for name in demand.required_nodes
+        if (holder := holders.get(name))
+        and holder.user == demand.user
+        and holder.resources.priority > demand.resources.priority
+    }
+
+
 def _count_usable_nodes(
     demands: Sequence[Demand], claims: Sequence[Claim], node_limits: Mapping[str, int]
 ) -> tuple[Counter[str], list[Demand]]:
@@ -283,6 +317,39 @@ def _count_uncontested_nodes(demands: Sequence[Demand], unmet: Sequence[Demand])
         if demand.is_running and unconstrained_users <= {demand.user}:
             others = [names for user, names in suitable_sets if user != demand.user]
             counts[demand.user] += len(demand.held_nodes.difference(*others)) if others else 0
+    return counts
+
+
+def _relax_movable_demands(
+    demands: Sequence[Demand], unmet: Sequence[Demand], rules: Rules
+) -> list[Demand]:
+    """Return `unmet`, without `suitable_nodes` where a reserved node of any size would do.
+
+    Other jobs then move, unless a user of the same reservations requires the same node.
+    """
+    holders = {name: d.user for d in demands for name in d.required_nodes & d.held_nodes}
+    relaxed = []
+    for demand in unmet:
+        users = {holders[name] for name in demand.required_nodes if name in holders}
+        for members, _ in rules.reservations if users else ():
+            if demand.user in members:
+                users.intersection_update(members)
+        is_movable = demand.suitable_nodes and not users
+        relaxed.append(replace(demand, suitable_nodes=frozenset()) if is_movable else demand)
+    return relaxed
+
+
+def _count_movable_reserved_nodes(demands: Sequence[Demand], division: Division) -> Counter[str]:
+    """Count, by user, the reserved nodes for which a node of any size would do.
+
+    Only a job within its user's reservations has a right to its `required_nodes`.
+    """
+    counts: Counter[str] = Counter()
+    for demand in demands:
+        count = division.reserved_job_counts.get(demand.job_id, 0)
+        if count >= demand.min_nodes:
+            count = max(0, count - len(demand.required_nodes))
+        counts[demand.user] += count
     return counts
 
 
