@@ -118,6 +118,21 @@ def test_a_later_pin_returns_although_its_first_holder_lacks_the_row(event):
     assert (("old", step) in pins) == (event != "unpin")
 
 
+@pytest.mark.parametrize("divergence", [None, "fault"])
+def test_a_deferred_pin_applies_to_a_step_that_is_trained_again_with_its_digest(divergence):
+    world = build_world()
+    job_id, _ = train_two_histories(world, 25, 12, divergence)
+    world.agents["node0"].store.disk.rows.clear()
+    restart_nodes(world, ["node0"])
+    world.queue.run_for(20)
+    assert world.checker.records[job_id].deferred_pins
+    resume_job(world, job_id)
+    world.wait_for_status(job_id, "finished")
+    world.queue.run_for(60)
+    names = [name for name, _ in summarize_job(world, job_id, log_count=2)[-1]]
+    assert names == ["common", "kept-10", "kept-20", "new", *([] if divergence else ["old"])]
+
+
 def train_with_missing_rows(world):
     """Only the absent `HOLDERS` have the job's missing rows. All but the last are drained."""
     job_id = start_job(world, min_step=5)

@@ -2,6 +2,8 @@
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.preparation import PendingCommit
@@ -9,6 +11,7 @@ from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import schedule_backup
+from soapstone.controller.restore.manifests import adopt_deferred_pins
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.record import StoredCheckpoint
@@ -155,7 +158,13 @@ def commit_step(context: JobContext, job: Job, latest: StoredCheckpoint, has_dis
     if latest.step in job.checkpoint.keep_steps and latest.step < job.last_step:
         pins = retention.keep_listed_step(pins, latest)
     used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds
-    deferred = tuple(pin for pin in writer.desired.deferred_pins if pin.stored.step > latest.step)
+    deferred = tuple(
+        pin if pin.stored.step > latest.step else replace(pin, stored=latest)
+        for pin in writer.desired.deferred_pins
+        if pin.stored.step > latest.step
+        or pin.stored.checkpoint.row.digest == latest.checkpoint.row.digest
+    )
     writer.update(latest=latest, pins=pins, deferred_pins=deferred, used_seconds=used_seconds)
+    adopt_deferred_pins(writer)
     writer.append_row(latest.checkpoint.row)
     schedule_backup(writer, job, has_disk)

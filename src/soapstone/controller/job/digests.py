@@ -18,7 +18,7 @@ class CommittedDigests:
     def prepare_step(self, step: int) -> bool:
         """Return whether `get_digest` can answer for the committed `step`."""
         record = self._context.writer.confirmed
-        if step not in self._steps and self._request is None and record is not None:
+        if step not in self._steps and self._request is None and record and step <= record.step:
             steps = range(step, min(step + MAX_HISTORY_ROWS, record.step + 1))
             self._request = HistoryRequest(self._context.job_id, steps)
             self._context.environment.request_history(self._request)
