@@ -37,9 +37,11 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The checker accepted failed final reads, and joined separate timeouts](checker-misjudges-availability.md)
 - [The check of two lost hosts never saw a lost step](checker-skips-lost-steps.md)
 - [A `chmod` hid a replaced tokenizer](chmod-hides-replaced-tokenizer.md)
+- [A `chmod` hides a replaced tokenizer once the old project is deleted (open)](chmod-hides-replacement-of-deleted-project.md)
 - [`Client` raised built-in errors for an invalid token or `ca_file`](client-raises-builtin-errors.md)
 - [A cloned controller could take over twice](clone-takes-over-twice.md)
 - [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
+- [A commit dropped a deferred pin with its own digest](commit-drops-deferred-pin.md)
 - [The compaction of a redo log deleted both copies of a chunk](compaction-deletes-only-snapshot.md)
 - [The compaction of a redo log enlarged the store](compaction-fills-disk.md)
 - [The compaction stopped between writing snapshots and deleting their logs](compaction-stops-before-deletion.md)
@@ -68,6 +70,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A discarded chunk excluded its segment from the compaction](discarded-chunk-blocks-compaction.md)
 - [A node stayed out of service after the fault of its disk had ended](disk-faults-outlast-their-cause.md)
 - [One diverged etcd member was believed](diverged-member-believed.md)
+- [A diverged history's row replaces a missing one (open)](diverged-row-replaces-missing-row.md)
 - [`doctor` counted standbys that could not reach etcd](doctor-counts-isolated-standby.md)
 - [`doctor` printed nothing while an older controller was active](doctor-fails-on-older-controller.md)
 - [`doctor` called the metadata intact while a member was corrupt](doctor-misses-corrupt-member.md)
@@ -80,6 +83,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A drain released the only copies of a tokenizer](drain-releases-tokenizer-copies.md)
 - [`drain --wait` relied on a deletion that a failover could undo](drain-relies-on-unconfirmed-deletion.md)
 - [A job wrote to a drained node while it avoided a slow disk](drain-waits-for-avoided-disk.md)
+- [A drained holder deletes the only copies of history rows when it returns (open)](drained-holder-deletes-missing-rows.md)
 - [A duplicate of an old `cancel` accepted an unconfirmed step](duplicate-cancel-accepts-step.md)
 - [An earlier release's plan was reused after it had exceeded the memory](earlier-plan-exceeds-memory-again.md)
 - [A stored job accepted an edited corpus](edited-corpus-accepted.md)
@@ -177,6 +181,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [An empty `steps.jsonl` let an edited tokenizer replace the submitted one](lost-step-log-replaces-tokenizer.md)
 - [Descendants of steps that a restore had lost escaped a later quarantine](lost-steps-escape-later-quarantine.md)
 - [Verified steps stayed suspect for descendants after a restore](lost-steps-stay-suspect.md)
+- [A job of low priority took the large node from its user's job of high priority](low-priority-takes-large-node.md)
 - [Above the storage quota, an update that freed space was refused](lowering-keep-latest-refused.md)
 - [A maintenance message in plain text or JSON failed a job](maintenance-message-fails-job.md)
 - [The first new host got a manifest of every job](manifests-on-first-new-host.md)
@@ -273,8 +278,10 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A job of the first release exported whatever tokenizer was at its source path](replaced-tokenizer-exported.md)
 - [A plan with an idle replica won a near-tie](replica-without-micro-batch-wins-tie.md)
 - [A job that needed all large nodes waited for every later job](required-nodes-starve-wide-job.md)
+- [A chain of reservations lends a node that its users need (open)](reservation-chain-lends-needed-nodes.md)
 - [A reservation did nothing for a job that was larger than it](reservation-ignored-for-larger-job.md)
 - [A reservation let a small job block its user's large job for ever](reservation-starves-large-job.md)
+- [A job that exceeded its reservation starved a job that needed the large node](reservation-starves-large-model.md)
 - [`verify` removed a user's pin](reserved-pin-names.md)
 - [A paused job kept one copy, to reserve space for a step that could not run](reserved-space-blocks-second-copy.md)
 - [A restart on a full disk made the node small](restart-on-full-disk-shrinks-capacity.md)
@@ -326,6 +333,8 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A second restore rejected the steps that a job had adopted](second-restore-rejects-adopted-steps.md)
 - [Commands trusted any `cluster.json`](shared-directory-cluster.md)
 - [A shared system prompt made a resume refuse new documents](shared-prompt-refuses-resume.md)
+- [A shared reservation charged for nodes that were too small for the other user](shared-reservation-charges-small-nodes.md)
+- [Users of a shared reservation gained excess while no job waited](shared-reservation-false-excess.md)
 - [Users who shared a reservation got no turns](shared-reservation-gives-no-turns.md)
 - [A resume on a shuffled corpus repeated samples](shuffled-corpus-repeats-samples.md)
 - [A resume on shuffled DNA repeated samples](shuffled-dna-repeats-samples.md)
@@ -377,6 +386,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A job trained on over suspect steps that it could not recompute](training-over-suspect-steps.md)
 - [`submit` and `user token` took effect without giving their result](unacknowledged-command-loses-result.md)
 - [A command that got only status 503 undid a later one after a restore](unacknowledged-command-undoes-later-one.md)
+- [Uncharged backfill gives users unequal shares (open)](uncharged-backfill-gives-unequal-shares.md)
 - [Responses came from an old term, from undurable state, or went to a revoked token](unconfirmed-reads.md)
 - [Peers without the secret could hold any number of a store's threads](unlimited-store-handshakes.md)
 - [One user's credential could hold any number of a store's threads](unlimited-user-connections.md)
@@ -388,6 +398,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Replacing every disk lost the manifest of an archived job that never ran](unstarted-job-lost-with-replaced-disks.md)
 - [A host that could neither find nor write a backup stopped all later ones](unwritable-host-blocks-backups.md)
 - [An update replaced a stored tokenizer by a missing one](update-drops-stored-tokenizer.md)
+- [A later update misses steps that return with deferred pins (open)](update-misses-deferred-steps.md)
 - [After a restore, an `update` outranked a returning `pause` or `cancel`](update-outranks-returning-pause.md)
 - [`update` paused a `--plan` job that had lost a node](update-pauses-given-plan.md)
 - [An upgrade with two retired hosts blocked every job that had never run](upgrade-blocks-unstarted-jobs.md)
