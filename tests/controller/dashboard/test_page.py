@@ -7,6 +7,7 @@ import contextlib
 
 import pytest
 import requests
+from msgspec.structs import replace
 from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -16,10 +17,11 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.api import Specification
+from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import Heartbeat
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from tests.end_to_end.test_cluster_commands import start_local
 from tests.simulation.world import build_node
 from tests.support.commands import wait_until, write_job_file
@@ -94,7 +96,7 @@ def test_a_running_job(page, tmp_path):
 
 
 def write_metadata(directory, job, job_count, step_count):
-    """Store cancelled jobs. The last one has `step_count` history rows."""
+    """Store cancelled jobs. The last one has committed `step_count` steps."""
     directory.mkdir()
     with contextlib.closing(SqliteStore(directory / "metadata.sqlite")) as store:
         metadata, blob = Metadata(store), compress_value(Specification(job))
@@ -111,6 +113,16 @@ def write_metadata(directory, job, job_count, step_count):
                 state="cancelled",
             )
             blobs = {record.specification_id: blob}
+            if index == job_count - 1:
+                checkpoint = Checkpoint(
+                    key=StateKey(step_count, 1),
+                    chunk_count=1,
+                    job_hash="",
+                    row=generate_row(step_count),
+                )
+                placement = compress_value((Shard(((0, 1),), ()),))
+                blobs[hash_bytes(placement)] = placement
+                record = replace(record, latest=StoredCheckpoint(checkpoint, hash_bytes(placement)))
             metadata.write_record(term, RecordWrite(expected=None, record=record, blobs=blobs))
         store_rows(store, record.job_id, list(map(generate_row, range(1, step_count + 1))))
         while pack_block(store, record.job_id, step_count):
