@@ -5,6 +5,7 @@ import random
 import pytest
 
 from soapstone.controller import commands
+from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
@@ -15,7 +16,7 @@ from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, check_stored_steps
 from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
 from tests.simulation.test_restore_order import restore_with_join_order
-from tests.simulation.test_suspect_steps import start_job
+from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.simulation.test_unacknowledged_commands import request_state, resume_job, update_job
 from tests.simulation.world import World, build_node
 
@@ -207,6 +208,38 @@ def test_a_shorter_later_history_applies_although_its_holders_join_last(divergen
     expected = summarize_job(world, job_id, log_count=len(NEW_HOLDERS))
     restore_with_known_nodes(world, snapshots[snapshot_index], HOLDERS + NEW_HOLDERS)
     assert summarize_job(world, job_id) == expected
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+@pytest.mark.parametrize("is_child", [False, True], ids=["export", "child"])
+def test_a_returned_history_is_suspect_once_a_later_one_replaces_it(is_child, is_replaced):
+    world = build_world()
+    job_id, snapshots = train_two_histories(world, 18, 22, "fault")
+    world.add_node(build_node("idle"))  # It gets the registry with the loss, but not the job.
+    world.queue.run_for(0.1)
+    assert job_id not in world.agents["idle"].store.disk.records
+    kill_nodes(world, NEW_HOLDERS)
+    restore_metadata(world, snapshots[1], is_detected=True)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(10)
+    set_drained(world.coordinator, NEW_HOLDERS, True)
+    set_drained(world.coordinator, HOLDERS, False)
+    world.queue.run_for(20)
+    assert world.get_status(job_id).step == 18
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    if is_child:
+        child_id = descendants.train_child(world, job_id, 18)
+        ancestors = world.checker.records[child_id].ancestors
+    if is_replaced:
+        restart_nodes(world, NEW_HOLDERS)
+    else:
+        resume_job(world, job_id)
+    world.queue.run_for(60)
+    assert world.get_status(job_id).step == (22 if is_replaced else 30)
+    quarantine_node(world)
+    descendants.clear_suspect_steps(world, job_id)
+    suspicion = find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+    assert (suspicion is not None) == is_replaced
 
 
 @pytest.mark.parametrize("seed", [*range(30), 101, 566])

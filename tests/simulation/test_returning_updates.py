@@ -3,10 +3,13 @@
 import pytest
 
 from soapstone.controller import commands
+from soapstone.controller.queue import accounts
 from soapstone.controller.queue.reservations import set_drained
-from soapstone.spec.job import Checkpoint
+from soapstone.protocol.registry import Account, Limits
+from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.test_copies import list_backup_steps
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
+from tests.simulation.test_queue import submit_job
 from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.test_unacknowledged_commands import (
@@ -80,3 +83,29 @@ def test_a_later_backup_url_applies_to_returning_steps(world, job_id):
     restart_nodes(world, list(world.agents))
     finish_job(world, job_id)
     assert list_backup_steps(world, "/backups") == [10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    "limits", [Limits(node_quota=1), Limits(storage_quota_bytes=1)], ids=["nodes", "storage"]
+)
+def test_a_quota_holds_a_job_that_a_returning_update_resumes(world, limits):
+    world.queue.run_for(3)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64))
+    set_drained(world.coordinator, ["node0"], True)
+    job_id = submit_job(world, "a", last_step=30, resources=Resources(min_nodes=2))
+    world.wait_for_status(job_id, min_step=2)
+    hold_job(world, job_id)
+    set_drained(world.coordinator, ["node0"], False)
+    world.queue.run_for(3)
+    lose_command(world, lambda: update_job(world, job_id, skip_steps=(20,)))
+    resume_job(world, job_id)
+    world.wait_for_status(job_id, min_step=12)
+    world.coordinator.jobs[job_id].fail("the loss is not finite")
+    step = world.wait_for_status(job_id, "failed").step
+    accounts.set_limits(world.coordinator, "a", limits)
+    restart_absent_node(world)
+    world.queue.run_for(60)
+    status = world.get_status(job_id)
+    assert (status.state, status.step) == ("queued", step) and "quota" in status.reason
+    accounts.set_limits(world.coordinator, "a", Limits())
+    finish_job(world, job_id)

@@ -303,8 +303,7 @@ def _check_ancestors(
     if origin is not None:
         parent = find_job(coordinator, origin.job_id)
         coordinator.verdicts.update_job(parent)
-        unix_time = coordinator.environment.get_unix_time()
-        ancestors = ancestry.extend_ancestors(parent.record, parent.job, origin.step, unix_time)
+        ancestors = ancestry.extend_ancestors(parent.record, parent.job, origin.step)
     if reason := ancestry.describe_wrong_ancestor(ancestors, coordinator.verdicts.by_job_id):
         key = "--resume-from" if job.start_step else "model.init_from"
         raise InputError(f"{key}: the job would have wrong weights, because {reason}")

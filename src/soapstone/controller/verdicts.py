@@ -144,19 +144,24 @@ class VerdictTracker:
         if (known := earlier.lost_steps) is not None:
             first_step, since = min(first_step, known.first_step), min(since, known.since)
         lost_steps = LostSteps(first_step, record.last_step, since)
-        self._store_verdicts({key: self._add_loss(replace(earlier, lost_steps=lost_steps))})
+        self._store_verdicts({key: self._add_loss(replace(earlier, lost_steps=lost_steps), record)})
         self._publish_retained_steps(record)
 
-    def _add_loss(self, verdict: Verdict) -> Verdict:
+    def _add_loss(self, verdict: Verdict, record: JobRecord) -> Verdict:
         lost_at = self._coordinator.environment.get_unix_time()
-        retained_steps = (*verdict.retained_steps, RetainedSteps(verdict.lost_at or 0.0, lost_at))
+        steps = RetainedSteps(verdict.lost_at or 0.0, lost_at)
+        steps = _update_retained_steps(steps, record, lost_at)
+        retained_steps = (*verdict.retained_steps, replace(steps, branch_step=steps.last_step))
         return replace(verdict, lost_at=lost_at, retained_steps=retained_steps[-MAX_LOSS_COUNT:])
 
     def _publish_retained_steps(self, record: JobRecord) -> None:
         """Exempt the steps that `record` has, also returned ones, from the lost steps' verdict."""
         key = format_sort_key(record.submitted_at, record.job_id)
         if (verdict := self.by_job_id.get(key)) is not None:
-            steps = tuple(_update_retained_steps(item, record) for item in verdict.retained_steps)
+            unix_time = self._coordinator.environment.get_unix_time()
+            steps = tuple(
+                _update_retained_steps(item, record, unix_time) for item in verdict.retained_steps
+            )
             if steps != verdict.retained_steps:
                 self._store_verdicts({key: replace(verdict, retained_steps=steps)})
 
@@ -176,7 +181,8 @@ class VerdictTracker:
         bounds = (*(steps or ()), *(earlier.suspect_steps or ()))
         steps = (min(bounds), max(bounds)) if bounds else None
         wrong_step = wrong_step or earlier.wrong_step
-        return {key: self._add_loss(replace(earlier, wrong_step=wrong_step, suspect_steps=steps))}
+        verdict = replace(earlier, wrong_step=wrong_step, suspect_steps=steps)
+        return {key: self._add_loss(verdict, record)}
 
     def _suspect_lost_steps(self) -> None:
         for key, verdict in self.by_job_id.items():
@@ -258,9 +264,17 @@ class VerdictTracker:
         return ancestry.find_inherited_suspicion(entry.ancestors, verdicts, known) != known
 
 
-def _update_retained_steps(steps: RetainedSteps, record: JobRecord) -> RetainedSteps:
-    """The time of the last commit of `record` shows which history that step belongs to."""
+def _update_retained_steps(
+    steps: RetainedSteps, record: JobRecord, unix_time: float
+) -> RetainedSteps:
+    """The time of the last commit of `record` shows which history that step belongs to.
+
+    A commit between `lost_at` and `returned_at` does not follow from the returned steps.
+    """
     committed_at = record.latest.checkpoint.row.committed_at if record.latest else 0.0
     if committed_at > steps.lost_at:
-        return replace(steps, last_step=min(steps.last_step, record.step))
-    return replace(steps, last_step=record.step if committed_at > steps.since else 0)
+        max_step = steps.branch_step if committed_at < steps.returned_at else steps.last_step
+        return replace(steps, last_step=min(steps.last_step, record.step, max_step))
+    last_step = record.step if committed_at > steps.since else 0
+    returned_at = unix_time if last_step > steps.last_step else steps.returned_at
+    return replace(steps, last_step=last_step, returned_at=returned_at)

@@ -38,18 +38,10 @@ def list_ancestors(record: JobRecord, job: Job) -> tuple[Ancestor, ...]:
     return list_backup_ancestors(job)
 
 
-def extend_ancestors(
-    record: JobRecord, job: Job, step: int, unix_time: float | None = None
-) -> tuple[Ancestor, ...]:
-    """Return the ancestors of a job that starts from `step` of the job of `record`.
-
-    `record` is current at `unix_time`. That confirms only its latest step: a pin may have been
-    adopted from a lost history.
-    """
+def extend_ancestors(record: JobRecord, job: Job, step: int) -> tuple[Ancestor, ...]:
+    """Return the ancestors of a job that starts from `step` of the job of `record`."""
     rows = (item.checkpoint.row for item in record.list_checkpoints() if item.step == step)
     confirmed_at = min((row.committed_at for row in rows), default=None)
-    if unix_time is not None and step == record.step:
-        confirmed_at = unix_time
     parent = Ancestor(record.job_id, step, record.submitted_at, confirmed_at)
     return (*list_ancestors(record, job), parent)[-MAX_ANCESTOR_COUNT:]
 
