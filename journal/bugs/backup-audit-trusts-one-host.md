@@ -6,10 +6,11 @@
 
 **Cause.** The audit recorded the answer of the first node.
 
-**Fix.** For a path, it asks up to three hosts, and records only the steps that none has found. A host that does not answer discards no other answer.
+**Fix.** For a path, it asks one host after another, and records only the steps that none has found. A host that does not answer discards no other answer.
 
-**Cost and limits.** Up to two more child processes for a job with an absent backup. If all three hosts lack the mount, the report is still false.
-Asking every host would start a process on each, for each such job, at every takeover.
+**Failed attempt.** Asking at most three hosts. The report was still false if those three lacked the mount.
 
-**Test.** The audit's tests in `tests/simulation/test_backup_visibility.py`. `test_three_unmounted_hosts_report_no_existing_backup_as_missing`
-in `tests/known_issues/test_storage.py` is expected to fail.
+**Cost and limits.** For each such job with an absent backup, one child process on every host, one at a time in the cluster, at each takeover or load.
+Hosts that are disconnected or cannot store are not asked until the next audit.
+
+**Test.** The audit's tests in `tests/simulation/test_backup_visibility.py`.

@@ -7,11 +7,9 @@ from soapstone.controller import commands
 from soapstone.protocol import messages
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.test_abandoned_uploads import record_messages, start_hung_backup
-from tests.simulation.test_backup_visibility import audit_skipped_backup
-from tests.simulation.test_copies import list_backup_steps, update_checkpoint
 from tests.simulation.test_copy_placement import STATE_BYTES
 from tests.simulation.test_full_disk_recovery import LimitedDisk
-from tests.simulation.test_scenarios import finish_job, get_latest_key, hold_job, start_job
+from tests.simulation.test_scenarios import get_latest_key, hold_job, start_job
 from tests.simulation.world import World, build_node
 
 
@@ -55,22 +53,3 @@ def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(state_cou
     for name in ("node0", "node1"):
         world.agents.pop(name).kill()
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup's writers are not recorded")
-def test_unmounted_hosts_do_not_confirm_each_other_after_a_failover():
-    world = World(seed=1, node_count=4)
-    world.local_backups = {"node0": {}, "node1": {}}
-    job_id = start_job(world)
-    finish_job(world, job_id)
-    update_checkpoint(world, job_id, backup_url="/backups")
-    world.run_until(lambda: all(world.local_backups.values()))
-    world.controllers[-1].kill()
-    world.take_over()
-    world.queue.run_for(120)
-    assert list_backup_steps(world, "/backups") or world.get_status(job_id).pending_backup_step
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit asks only three hosts")
-def test_three_unmounted_hosts_report_no_existing_backup_as_missing():
-    assert audit_skipped_backup(World(seed=1, node_count=4), ["node0", "node1", "node2"]) == (5,)

@@ -161,8 +161,31 @@ def test_a_backup_reports_the_checked_steps_without_one(store, backup_request):
 
 def test_a_check_of_backups_writes_none(store, backup_request, tmp_path):
     request = replace(backup_request, checked_steps=(3,), is_check_only=True, job=b"")
-    assert backups.back_up_state(store.store, request, stores.SECRET, threading.Event()) == [3]
+    report = backups.back_up_state(store.store, request, stores.SECRET, threading.Event())
+    assert report.absent_steps == (3,)
     assert not (tmp_path / "backups").exists()
+
+
+def request_answer(store, request):
+    service, replies = BackupService(store.store, stores.SECRET), queue.Queue()
+    service.start_backup(request, replies.put)
+    answer = replies.get()
+    assert answer.error is None
+    return answer
+
+
+def test_a_check_finds_no_backup_with_another_digest(store, backup_request):
+    run_backup_in_process(store, backup_request)
+    check = replace(backup_request, checked_steps=(3,), is_check_only=True, job=b"")
+    assert request_answer(store, check).absent_steps == ()
+    assert request_answer(store, replace(check, digest="0" * 32)).absent_steps == (3,)
+
+
+@pytest.mark.parametrize("is_check_only", [False, True])
+def test_an_answer_names_the_first_writer(store, backup_request, is_check_only):
+    run_backup_in_process(store, replace(backup_request, writer_nodes=("a-0", "a-1")))
+    request = replace(backup_request, writer_nodes=("b-0",), is_check_only=is_check_only)
+    assert request_answer(store, request).writer_nodes == ("a-0", "a-1")
 
 
 def test_staging_leaves_the_reserved_disk_space(store, backup_request):

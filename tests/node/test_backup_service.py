@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from soapstone.node import backup_service
+from soapstone.node.backup_destination import BackupReport
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.disk import Disk
@@ -38,7 +39,7 @@ def test_hung_backups_time_out_and_delay_no_other_destination(
         if request.job_id.startswith("hung"):
             hung_writers.put(is_cancelled)
             is_released.wait()
-        return []
+        return BackupReport()
 
     monkeypatch.setattr(backup_service, "back_up_state", hang_or_return)
     service = backup_service.BackupService(

@@ -155,9 +155,17 @@ class Agent(Process):
     def _copy_chunks(self, session, request):
         backups = self.world.local_backups.get(self.node.name, self.world.backups)
         is_read_only = self.node.name in self.world.read_only_backup_nodes
+        disk_name = self.node.name if self.node.name in self.world.local_backups else None
+
+        def has_backup(step):
+            url = f"{request.url.rpartition('-')[0]}-{step}"
+            if url == request.url and request.digest:
+                return backups.get(url) == request.digest
+            return url in backups
 
         def report_result(is_stored):
             if session is self.session:
+                url = getattr(request, "url", None)
                 result = messages.CopyFinished(
                     job_id=request.job_id,
                     generation=request.generation,
@@ -166,8 +174,9 @@ class Agent(Process):
                     absent_steps=tuple(
                         step
                         for step in getattr(request, "checked_steps", ())
-                        if f"{request.url.rpartition('-')[0]}-{step}" not in backups
+                        if not has_backup(step)
                     ),
+                    writer_nodes=self.world.backup_writers.get((disk_name, url), ()),
                 )
                 self.send(result)
 
@@ -180,6 +189,8 @@ class Agent(Process):
         elif isinstance(request, messages.WriteBackup) and is_read_only:
             report_result(False)
         elif isinstance(request, messages.WriteBackup):
+            if request.url not in backups:
+                self.world.backup_writers[disk_name, request.url] = request.writer_nodes
             backups[request.url] = training.compute_digest(values, request.source.key.step)
             report_result(True)
         else:

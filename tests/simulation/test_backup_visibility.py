@@ -1,6 +1,7 @@
 """A backup to a path counts only once a host other than its writer has it."""
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
@@ -117,6 +118,80 @@ def test_unconfirmed_backups_displace_no_later_one(name):
     assert (status.pending_backup_step, status.missing_backup_count) == (None, 0)
 
 
+def start_last_backup(node_count, unmounted_names):
+    """Return a world and its finished job, for which a backup of step 30 has become due."""
+    world = World(seed=1, node_count=node_count)
+    world.local_backups = {name: {} for name in unmounted_names}
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    update_checkpoint(world, job_id, backup_url="/backups")
+    return world, job_id
+
+
+def wait_for_backups(world, job_id):
+    world.wait_for_status(job_id)
+    world.run_until(lambda: world.get_status(job_id).pending_backup_step is None)
+
+
+@pytest.mark.parametrize("node_count", [3, 4])
+def test_unmounted_hosts_do_not_confirm_each_other_after_a_failover(node_count):
+    world, job_id = start_last_backup(node_count, ["node0", "node1"])
+    world.run_until(lambda: all(world.local_backups.values()))
+    world.controllers[-1].kill()
+    world.take_over()
+    wait_for_backups(world, job_id)
+    assert list_backup_steps(world, "/backups") == [30]
+
+
+def test_a_rebooted_host_does_not_confirm_its_own_backup():
+    world, job_id = start_last_backup(3, ["node0"])
+    for name in ("node1", "node2"):
+        drop_messages(world.agents[name], WriteBackup)
+    world.run_until(lambda: world.local_backups["node0"])
+    world.queue.run_for(1)
+    agent = world.agents["node0"]
+    agent.kill()
+    world.add_node(replace(agent.node, host="rebooted"), agent.store.disk)
+    world.queue.run_for(60)
+    for name in ("node1", "node2"):
+        world.restart_node(name)
+    wait_for_backups(world, job_id)
+    assert list_backup_steps(world, "/backups") == [30]
+
+
+@pytest.mark.parametrize("has_writer_nodes", [False, True])
+def test_a_failover_causes_no_warning_of_a_shared_backup(has_writer_nodes, caplog):
+    world, job_id = start_last_backup(2, [])
+    world.run_until(lambda: world.backups)
+    assert world.get_status(job_id).pending_backup_step == 30
+    world.controllers[-1].kill()
+    if not has_writer_nodes:
+        world.backup_writers.clear()
+    world.take_over()
+    wait_for_backups(world, job_id)
+    assert "mount its file system" not in caplog.text
+
+
+@pytest.mark.parametrize("mounted_names", [["node2"], ["node2", "node3"]])
+def test_local_backups_do_not_count_while_the_mounted_hosts_are_disconnected(mounted_names):
+    world = World(seed=1, node_count=2 + len(mounted_names))
+    world.local_backups = {"node0": {}, "node1": {}}
+    world.queue.run_for(10)
+    for name in mounted_names:
+        world.agents[name].kill()
+    job_id = start_job(world, 3, 300, checkpoint=Checkpoint(backup_url="/backups", backup_every=30))
+    world.run_until(lambda: world.get_status(job_id).state == "finished", 300)
+    world.queue.run_for(60)
+    assert [len(backups) for backups in world.local_backups.values()] == [10, 10]
+    assert "node2 (disconnected)" in (world.get_status(job_id).backup_error or "")
+    for name in mounted_names:
+        world.restart_node(name)
+    wait_for_backups(world, job_id)
+    steps = list_backup_steps(world, "/backups")
+    missing_steps = world.get_status(job_id).missing_backup_steps
+    assert 300 in steps and sorted([*steps, *missing_steps]) == list(range(30, 301, 30))
+
+
 def audit_skipped_backup(world, unmounted_names, silent_names=()):
     """Return the steps reported as missing for an ended job that lacks only that of step 5."""
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
@@ -130,7 +205,8 @@ def audit_skipped_backup(world, unmounted_names, silent_names=()):
 
 
 @pytest.mark.parametrize(
-    ("node_count", "unmounted_indices"), [(2, [0]), (2, [1]), (3, [0, 1]), (4, [0, 2])]
+    ("node_count", "unmounted_indices"),
+    [(2, [0]), (2, [1]), (3, [0, 1]), (4, [0, 2]), (4, [0, 1, 2]), (7, range(6))],
 )
 def test_an_audit_reports_no_backup_that_another_host_finds(node_count, unmounted_indices):
     names = [f"node{index}" for index in unmounted_indices]

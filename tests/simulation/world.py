@@ -64,6 +64,7 @@ class World:
         self.seeds = {}
         self.backups = {}
         self.local_backups = {}  # Replaces `backups` for each node without the shared mount.
+        self.backup_writers = {}  # By the node that has the local copy, or None, and the URL.
         self.read_only_backup_nodes = set()
         self.step_errors, self.work = {}, {}
         self.node_errors = {}

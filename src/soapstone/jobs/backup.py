@@ -45,7 +45,8 @@ class Manifest(msgspec.Struct, frozen=True):
 
     The step after `step` starts at `gradient_exponent`. A node's backup names the job's `user`.
     `ancestors` end with this step, so that a later verdict reaches the jobs that resume from it.
-    `account_id` tells that user from another account of the same name.
+    `account_id` tells that user from another account of the same name. `writer_nodes` are the nodes
+    of the host that wrote it. Unlike a host's id, their names outlast a reboot.
     """
 
     step: int
@@ -56,6 +57,7 @@ class Manifest(msgspec.Struct, frozen=True):
     user: str | None = None
     ancestors: tuple[Ancestor, ...] = ()
     account_id: int | None = None
+    writer_nodes: tuple[str, ...] = ()
 
 
 class Backup(NamedTuple):

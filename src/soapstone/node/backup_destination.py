@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from soapstone.data.files import exists, read_file
-from soapstone.data.roots import check_access
+from soapstone.data.roots import check_access, is_url
 from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
 from soapstone.models.export_layout import OPTIMIZER_NAME
 from soapstone.models.publishing import remove_stagings
@@ -21,6 +21,13 @@ from soapstone.storage.errors import StoreError
 
 ProgressCallback = Callable[[int], None]
 """Takes a byte count, and cancels the backup by raising."""
+
+
+class BackupReport(msgspec.Struct, frozen=True):
+    """What a node has found at the destination. See `CopyFinished`."""
+
+    absent_steps: tuple[int, ...] = ()
+    writer_nodes: tuple[str, ...] = ()
 
 
 def publish_backup(
@@ -51,14 +58,20 @@ def publish_backup(
     abort_incomplete_uploads(request.url, includes_earlier_steps=True)
 
 
-def list_absent_steps(request: WriteBackup, on_progress: ProgressCallback) -> list[int]:
-    """Return those of `request.checked_steps` without a complete backup beside `request.url`."""
+def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> BackupReport:
+    """Look for `request.checked_steps`. At the path `request.url`, only its `digest` counts."""
+    has_digest = bool(request.digest) and not is_url(request.url)
+    manifest = _find_manifest(request.url) if has_digest else None
+    if manifest is not None and manifest.digest != request.digest:
+        manifest = None
     absent_steps = []
     for step in request.checked_steps:
         on_progress(0)
-        if not exists(f"{posixpath.dirname(request.url)}/step-{step}/{MANIFEST_NAME}"):
+        url = f"{posixpath.dirname(request.url)}/step-{step}"
+        is_compared = has_digest and url == request.url
+        if not (manifest if is_compared else exists(f"{url}/{MANIFEST_NAME}")):
             absent_steps.append(step)
-    return absent_steps
+    return BackupReport(tuple(absent_steps), manifest.writer_nodes if manifest else ())
 
 
 def _check_destination(url: str) -> None:
@@ -67,19 +80,23 @@ def _check_destination(url: str) -> None:
         check_access(f"{url}/{relative_path}")
 
 
-def _is_complete(request: WriteBackup) -> bool:
-    """Return whether the backup exists. Raise StoreError if another job's has its URL."""
-    manifest_url = f"{request.url}/{MANIFEST_NAME}"
+def _find_manifest(url: str) -> Manifest | None:
+    manifest_url = f"{url}/{MANIFEST_NAME}"
     with suppress(msgspec.DecodeError):
         if exists(manifest_url):
-            digest = msgspec.json.decode(read_file(manifest_url), type=Manifest).digest
-            if digest != request.digest:
-                raise StoreError(
-                    f"it holds another job's backup, with digest {digest}, expected "
-                    f"{request.digest}; move that, or set another checkpoint.backup_url"
-                )
-            return True
-    return False
+            return msgspec.json.decode(read_file(manifest_url), type=Manifest)
+    return None
+
+
+def _is_complete(request: WriteBackup) -> bool:
+    """Return whether the backup exists. Raise StoreError if another job's has its URL."""
+    manifest = _find_manifest(request.url)
+    if manifest is not None and manifest.digest != request.digest:
+        raise StoreError(
+            f"it holds another job's backup, with digest {manifest.digest}, expected "
+            f"{request.digest}; move that, or set another checkpoint.backup_url"
+        )
+    return manifest is not None
 
 
 def _upload_directory(directory: Path, url: str, record_progress: Callable[[int], None]) -> None:

@@ -19,7 +19,12 @@ from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
 from soapstone.models.export_layout import PART_DIRECTORIES
-from soapstone.node.backup_destination import ProgressCallback, list_absent_steps, publish_backup
+from soapstone.node.backup_destination import (
+    BackupReport,
+    ProgressCallback,
+    inspect_destination,
+    publish_backup,
+)
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import SoapstoneError
@@ -75,6 +80,7 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
             user=request.user,
             ancestors=request.ancestors,
             account_id=request.account_id,
+            writer_nodes=request.writer_nodes,
         )
         files = collect_tokenizer(
             job, request.blocks.get, may_convert=False, submitted_at=request.submitted_at
@@ -98,13 +104,13 @@ def _serve_agent(connection: Connection) -> None:
         connection.send(byte_count)
         connection.receive(bool)
 
-    result: list[int] | str
+    result: BackupReport | str
     try:
         task = connection.receive(BackupTask)
         restrict_process(task.data_roots)
         if not task.request.is_check_only:
             run_task(task, record_progress)
-        result = list_absent_steps(task.request, record_progress)
+        result = inspect_destination(task.request, record_progress)
     except Exception as error:
         result = str(error) if isinstance(error, SoapstoneError) else repr(error)
     with suppress(OSError):

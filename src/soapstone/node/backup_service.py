@@ -6,8 +6,9 @@ import time
 from concurrent.futures import Future, wait
 from weakref import WeakValueDictionary
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from soapstone.node.backup_destination import BackupReport
 from soapstone.node.backups import (
     POLL_SECONDS,
     abort_uploads,
@@ -89,7 +90,7 @@ class _Attempt:
         self._has_slot = False
         self._progressed_at = time.monotonic()
         self._result: Future[None] = Future()
-        self._absent_steps: list[int] = []
+        self._report = BackupReport()
 
     def write_backup(self, store: ChunkStore, secret: str) -> None:
         try:
@@ -99,7 +100,7 @@ class _Attempt:
             self._has_slot = True
             try:
                 self._check_cancelled()
-                self._absent_steps = back_up_state(
+                self._report = back_up_state(
                     store, self._request, secret, self.is_cancelled, self._record_progress
                 )
             finally:
@@ -111,7 +112,7 @@ class _Attempt:
 
     def wait_for_answer(self) -> CopyFinished:
         answer = run_transfer(self._request, self._wait_for_end)
-        return replace(answer, absent_steps=tuple(self._absent_steps))
+        return replace(answer, **asdict(self._report))
 
     def _wait_for_end(self) -> None:
         """Raise the error of `write_backup`, or StoreError once it has timed out."""

@@ -16,6 +16,7 @@ from pathlib import Path
 from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.data.roots import get_process_roots, is_url
 from soapstone.node import backup_cleanup, backup_process
+from soapstone.node.backup_destination import BackupReport
 from soapstone.node.backup_uploads import has_multipart_uploads
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import WriteBackup
@@ -34,8 +35,8 @@ def back_up_state(
     secret: str,
     is_cancelled: threading.Event,
     on_progress: Callable[[], None] = lambda: None,
-) -> list[int]:
-    """Complete the backup at `request.url`, and return the checked steps that have none.
+) -> BackupReport:
+    """Complete the backup at `request.url`, and return what the destination then has.
 
     A backup to a URL is staged on the node's disk.
     """
@@ -54,14 +55,14 @@ def back_up_state(
                 request, staging_directory, secret, disk.timeout_seconds, get_process_roots()
             )
         )
-        # The child reports byte counts, each of which needs a reply, then an error or the steps.
+        # The child reports byte counts, each of which needs a reply, then an error or a result.
         while True:
             has_report = wait([child.socket], POLL_SECONDS)
             if is_cancelled.is_set():
                 raise StoreError(f"the backup to {request.url} was cancelled")
             if not has_report:
                 continue
-            if isinstance(report := child.receive(int | str | list[int]), list):
+            if isinstance(report := child.receive(int | str | BackupReport), BackupReport):
                 return report
             if isinstance(report, str):
                 raise StoreError(report)

@@ -506,7 +506,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     not store is left out if it has changed since `submitted_at`.
     The node also looks for the job's backups of `checked_steps`. A backup that is staged on the
     node's disk fails unless that leaves `reserved_bytes` free. If it `is_check_only`, the node only
-    looks for those backups.
+    looks for those backups. A new backup names `writer_nodes`, the nodes of the recipient's host.
     """
 
     copy_id: int
@@ -524,6 +524,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     ancestors: tuple[Ancestor, ...] = ()
     submitted_at: float = math.inf
     is_check_only: bool = False
+    writer_nodes: tuple[str, ...] = ()
 
 
 class AbortUploads(Message, frozen=True, kw_only=True):
@@ -537,7 +538,8 @@ class CopyFinished(JobMessage, frozen=True, kw_only=True):
 
     The store received `moved_bytes` from other nodes. If the error is a lack of disk space,
     `stored_chunks` are those that are durable nevertheless. `absent_steps` are those of the
-    `checked_steps` of a backup that have none.
+    `checked_steps` of a backup that have none. `writer_nodes` are those that the backup at the
+    request's path names.
     """
 
     copy_id: int
@@ -545,6 +547,7 @@ class CopyFinished(JobMessage, frozen=True, kw_only=True):
     moved_bytes: int = 0
     stored_chunks: ChunkRanges | None = None
     absent_steps: tuple[int, ...] = ()
+    writer_nodes: tuple[str, ...] = ()
 
 
 class ChunksLost(Message, frozen=True, kw_only=True):

@@ -1,6 +1,6 @@
 """Looks for the backups that the first release skipped, in jobs that will write no further one."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import TYPE_CHECKING, NamedTuple
 
 from soapstone.controller.job.machine import JobMachine
@@ -27,7 +27,6 @@ class _Attempt(NamedTuple):
     request: WriteBackup
     backup_url: str
     deadline: float
-    needs_other_host: bool
 
 
 class _Result(NamedTuple):
@@ -41,14 +40,15 @@ class BackupAudit:
 
     A destination that keeps failing is tried again only when its job is next loaded. An entry of
     version 2 does not say which release accepted its job, so each is loaded once, and replaced.
-    A host may lack the mount of a path, so each attempt asks another, until all steps are found.
+    A host may lack the mount of a path, so each attempt asks another, until all steps are found or
+    every host has been asked.
     """
 
     def __init__(self, coordinator: "Coordinator") -> None:
         self.pending_ids: dict[str, None] = {}
         self._coordinator = coordinator
         self._attempt: _Attempt | None = None
-        self._attempt_counts: Counter[str] = Counter()
+        self._attempt_counts = defaultdict[str, Counter[str]](Counter)  # By job and host.
         self._results: dict[str, _Result] = {}
         self._unloaded_ids: list[str] | None = None
         self._next_load_at: float | None = None
@@ -89,7 +89,7 @@ class BackupAudit:
         if previous is not None and previous.backup_url == attempt.backup_url:
             found_steps |= previous.found_steps
         self._results[answer.job_id] = _Result(attempt.backup_url, steps, found_steps)
-        is_complete = found_steps.issuperset(steps) or not attempt.needs_other_host
+        is_complete = found_steps.issuperset(steps) or not self._needs_other_host(answer.job_id)
         self._end_attempt(answer.job_id, is_complete)
 
     def _load_archived_jobs(self) -> None:
@@ -129,22 +129,28 @@ class BackupAudit:
             is_check_only=True,
         )
         members = context.membership.list_writable()
-        hosts = list(dict.fromkeys(member.node.host for member in members))
-        attempt_index = self._attempt_counts[job_id]
-        node_index, host_index = divmod(attempt_index, len(hosts))
-        names = [member.node.name for member in members if member.node.host == hosts[host_index]]
-        target = names[node_index % len(names)]
-        needs_other_host = not is_url(url) and attempt_index + 1 < len(hosts)
+        counts = self._attempt_counts[job_id]
+        host = min((member.node.host for member in members), key=lambda host: counts[host])
+        names = [member.node.name for member in members if member.node.host == host]
+        target = names[counts[host] % len(names)]
+        counts[host] += 1
         # The node fails a check that makes no progress. This covers the loss of its answer.
         deadline = context.environment.get_time() + 2 * timeout_seconds + len(steps)
-        self._attempt = _Attempt(request, url, deadline, needs_other_host)
+        self._attempt = _Attempt(request, url, deadline)
         context.environment.send([target], request)
+
+    def _needs_other_host(self, job_id: str) -> bool:
+        """Return whether the job has a result for a path, and a host has not been asked yet."""
+        if (result := self._results.get(job_id)) is None or is_url(result.backup_url):
+            return False
+        members = self._coordinator.membership.list_writable()
+        return any(member.node.host not in self._attempt_counts[job_id] for member in members)
 
     def _end_attempt(self, job_id: str, is_complete: bool) -> None:
         self._attempt = None
         del self.pending_ids[job_id]
-        self._attempt_counts[job_id] += 1
-        if is_complete or self._attempt_counts[job_id] >= MAX_ATTEMPT_COUNT:
+        may_retry = self._attempt_counts[job_id].total() < MAX_ATTEMPT_COUNT
+        if is_complete or not (may_retry or self._needs_other_host(job_id)):
             del self._attempt_counts[job_id]
             self._record_result(job_id)
         else:

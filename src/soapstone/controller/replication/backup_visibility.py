@@ -1,5 +1,6 @@
 """Which hosts have a backup at its path. The writer's shared file system may not be mounted."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from soapstone.controller.membership import Membership
@@ -12,16 +13,33 @@ MAX_FAILED_CHECK_COUNT = 2
 class BackupVisibility:
     """A backup counts once a host that has not written it finds it, or every host has written it.
 
-    `failed_hosts` have not found it since the last attempt to write it. `found_steps` are the
-    job's other backups that any host has found. `failure_count` attempts of further hosts to write
-    it have failed, and the next is due at `retry_at`.
+    `failed_hosts` have not found it since the last attempt to write it. Of the job's other backups,
+    any host has found `found_steps`, and one of `writer_hosts` lacks each of `absent_steps`.
+    `failure_count` attempts of further hosts to write it have failed, and the next is due at
+    `retry_at`. `legacy_copy_hosts` have found a copy of an earlier release, which names no writer.
     """
 
     writer_hosts: list[str] = field(default_factory=list)
     failed_hosts: set[str] = field(default_factory=set)
     found_steps: set[int] = field(default_factory=set)
+    absent_steps: set[int] = field(default_factory=set)
     failure_count: int = 0
     retry_at: float = 0.0
+    legacy_copy_hosts: set[str] = field(default_factory=set)
+
+    def record_copy(self, host: str, writer_nodes: Sequence[str], membership: Membership) -> bool:
+        """Record that `host` has the copy of `writer_nodes`, and return whether that is shared.
+
+        The copy may be its own, from an attempt whose answer this controller did not get.
+        """
+        if writer_nodes:
+            is_shared = host not in list_hosts(writer_nodes, membership)
+        else:
+            self.legacy_copy_hosts.add(host)
+            is_shared = len(self.legacy_copy_hosts) > 1
+        if not is_shared and host not in self.writer_hosts:
+            self.writer_hosts.append(host)
+        return is_shared
 
     def list_remaining_hosts(self, membership: Membership) -> set[str]:
         """Return the connected hosts that have not written the backup."""
@@ -34,14 +52,19 @@ class BackupVisibility:
         return self.list_remaining_hosts(membership) - self.failed_hosts
 
     def is_awaiting_host(self, membership: Membership) -> bool:
-        """Return whether one host has written the backup, and all other machines are disconnected.
+        """Return whether each connected host has its own copy, and another machine is disconnected.
 
         Loopback nodes are on one machine, and drained ones may never return.
         """
-        if len(self.writer_hosts) != 1 or self.list_remaining_hosts(membership):
+        if not self.writer_hosts or self.list_remaining_hosts(membership):
             return False
         return any(
             node.host not in self.writer_hosts and not node.loopback
             for name, node in membership.known.items()
             if name not in membership.drained_by_operator
         )
+
+
+def list_hosts(node_names: Sequence[str], membership: Membership) -> set[str]:
+    """Return the hosts on which the nodes `node_names` have last joined."""
+    return {membership.known[name].host for name in node_names if name in membership.known}

@@ -11,10 +11,11 @@ from soapstone.controller.replication.backup_schedule import (
     abandon_backups,
     correct_missing_backups,
     get_backup_root,
+    list_missing_steps,
     list_uncertain_steps,
     list_waiting_pins,
 )
-from soapstone.controller.replication.backup_visibility import BackupVisibility
+from soapstone.controller.replication.backup_visibility import BackupVisibility, list_hosts
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
@@ -125,25 +126,36 @@ class Backups:
             self._note_failure(f"{self._url}: {result.error}")
             return
         pin, self._active = self._active[2], None
-        membership, visibility = self._context.membership, self._get_visibility(pin)
+        visibility = self._get_visibility(pin)
         visibility.found_steps |= set(self._checked_steps).difference(result.absent_steps)
         if self._is_check_only and pin.stored.step in result.absent_steps:
             visibility.failed_hosts.add(self._last_host)
-            return
-        if not self._is_check_only and not is_url(self._url):
-            self.error, self._failure_count = None, 0
-            if self._last_host not in visibility.writer_hosts:
-                visibility.writer_hosts.append(self._last_host)
-            has_other_hosts = bool(visibility.list_remaining_hosts(membership))
-            if has_other_hosts or visibility.is_awaiting_host(membership):
-                return
-        self._complete_backup(pin)
+        elif is_url(self._url):
+            self._complete_backup(pin, set())
+        else:
+            self._apply_copy(pin, result)
 
-    def _complete_backup(self, pin: Pin) -> None:
+    def _apply_copy(self, pin: Pin, result: CopyFinished) -> None:
+        """Complete a backup to a path if the copy of `result` is shared, or each host has one."""
+        membership, visibility = self._context.membership, self._get_visibility(pin)
+        host = membership.known[self._last_writer].host
+        if visibility.record_copy(host, result.writer_nodes, membership):
+            visibility.found_steps -= set(result.absent_steps)  # Those are on a local disk.
+            hosts = list_hosts(result.writer_nodes, membership) or visibility.legacy_copy_hosts
+            self._complete_backup(pin, set(visibility.writer_hosts) - hosts)
+            return
+        self.error, self._failure_count = None, 0
+        visibility.absent_steps.update(result.absent_steps)
+        if visibility.list_remaining_hosts(membership) or visibility.is_awaiting_host(membership):
+            return
+        missing_steps = list_missing_steps(self._context.writer.desired.missing_backups)
+        visibility.found_steps -= visibility.absent_steps.intersection(missing_steps)
+        hosts = set(visibility.writer_hosts)
+        self._complete_backup(pin, hosts if len(hosts) > 1 else set())
+
+    def _complete_backup(self, pin: Pin, unconfirmed_hosts: set[str]) -> None:
         visibility = self._visibilities.pop(pin.stored.checkpoint.key)
-        is_shared = self._is_check_only or len(visibility.writer_hosts) == 1
-        unconfirmed_hosts = visibility.writer_hosts[:-1] if is_shared else visibility.writer_hosts
-        if hosts := set(unconfirmed_hosts) - self._unshared_hosts:
+        if hosts := unconfirmed_hosts - self._unshared_hosts:
             logger.warning(
                 "other hosts did not find %s after %s wrote it; mount its file system on all nodes",
                 self._url,
@@ -166,8 +178,14 @@ class Backups:
 
         They count as missing until the check of a later backup finds them.
         """
-        keys = {key for key, item in self._visibilities.items() if item.failure_count}
-        pins = list_waiting_pins(self._context.writer.desired) if keys else []
+        record, membership = self._context.writer.desired, self._context.membership
+        is_training = record.state not in FINAL_STATES and not record.is_held
+        keys = {
+            key
+            for key, item in self._visibilities.items()
+            if item.failure_count or (is_training and item.is_awaiting_host(membership))
+        }
+        pins = list_waiting_pins(record) if keys else []
         if len(pins) >= MAX_WAITING_STEP_COUNT:
             unconfirmed = [pin for pin in pins if pin.stored.checkpoint.key in keys]
             abandon_backups(self._context.writer, unconfirmed)
@@ -259,6 +277,11 @@ class Backups:
             timeout_seconds=timeout_seconds,
             submitted_at=record.submitted_at,
             is_check_only=self._is_check_only,
+            writer_nodes=tuple(
+                name
+                for name, node in context.membership.known.items()
+                if node.host == writer.node.host
+            ),
         )
         self._url, self._last_writer, self._last_host = message.url, target, writer.node.host
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
