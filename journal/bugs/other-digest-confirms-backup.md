@@ -3,11 +3,15 @@
 **Found by.** An independent model tester, operator's tools, as a lead. Reproduced with separate processes.
 
 **Symptom.** A host without the mount wrote a step for which the shared file system held another state. The backup counted, without an error.
+Such a state also took its step off the list of missing backups.
 
-**Cause.** The second host only tested that `state.json` exists.
+**Cause.** Nodes only tested that `state.json` exists.
 
-**Fix.** It compares the digest. The backup stays pending, and `backup_error` names both digests.
+**Fix.** The second host compares the digest. The backup stays pending, and `backup_error` names both digests. For the missing steps, the node
+reports the digests that it finds, and the controller compares them with the history.
 
-**Cost.** Each write or check of a path reads `state.json` once more.
+**Cost and limits.** Each write or check reads `state.json` of the backups that it finds, and the controller reads the history pages of the missing ones
+among them. A missing step's backup counts without a comparison if its `state.json` is unreadable, as in a write-only bucket, or its history row is lost.
 
-**Test.** `test_a_check_finds_no_backup_with_another_digest` in `tests/node/test_agent_backups.py`.
+**Tests.** `test_a_check_finds_no_backup_with_another_digest` in `tests/node/test_agent_backups.py`, and those with `digest` in their names in
+`tests/simulation/test_backup_visibility.py`.

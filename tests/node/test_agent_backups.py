@@ -181,6 +181,13 @@ def test_a_check_finds_no_backup_with_another_digest(store, backup_request):
     assert request_answer(store, replace(check, digest="0" * 32)).absent_steps == (3,)
 
 
+def test_a_check_reports_the_digests_of_other_steps(store, backup_request, tmp_path):
+    run_backup_in_process(store, backup_request)
+    url = str(tmp_path / "backups/step-4")
+    check = replace(backup_request, url=url, checked_steps=(2, 3), is_check_only=True)
+    assert request_answer(store, check).step_digests == ((3, backup_request.digest),)
+
+
 @pytest.mark.parametrize("is_check_only", [False, True])
 def test_an_answer_names_the_first_writer(store, backup_request, is_check_only):
     run_backup_in_process(store, replace(backup_request, writer_nodes=("a-0", "a-1")))

@@ -157,25 +157,24 @@ class Agent(Process):
         is_read_only = self.node.name in self.world.read_only_backup_nodes
         disk_name = self.node.name if self.node.name in self.world.local_backups else None
 
-        def has_backup(step):
+        def find_digest(step):
             url = f"{request.url.rpartition('-')[0]}-{step}"
-            if url == request.url and request.digest:
-                return backups.get(url) == request.digest
-            return url in backups
+            is_rejected = url == request.url and request.digest not in ("", backups.get(url))
+            return None if is_rejected else backups.get(url)
 
         def report_result(is_stored):
             if session is self.session:
                 url = getattr(request, "url", None)
+                digests = {
+                    step: find_digest(step) for step in getattr(request, "checked_steps", ())
+                }
                 result = messages.CopyFinished(
                     job_id=request.job_id,
                     generation=request.generation,
                     copy_id=request.copy_id,
                     error=None if is_stored else "the copy failed",
-                    absent_steps=tuple(
-                        step
-                        for step in getattr(request, "checked_steps", ())
-                        if not has_backup(step)
-                    ),
+                    absent_steps=tuple(step for step in digests if not digests[step]),
+                    step_digests=tuple(item for item in digests.items() if item[1]),
                     writer_nodes=self.world.backup_writers.get((disk_name, url), ()),
                 )
                 self.send(result)

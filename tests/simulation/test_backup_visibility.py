@@ -192,6 +192,55 @@ def test_local_backups_do_not_count_while_the_mounted_hosts_are_disconnected(mou
     assert 300 in steps and sorted([*steps, *missing_steps]) == list(range(30, 301, 30))
 
 
+@pytest.mark.parametrize("url", ["/backups", "s3://backups"])
+def test_a_step_stays_missing_if_its_backup_has_another_digest(url, monkeypatch):
+    monkeypatch.setattr("soapstone.controller.job.digests.MAX_HISTORY_ROWS", 7)
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
+    finish_job(world, job_id)
+    world.backups[f"{url}/{job_id}/step-20"] = "digest of a lost history"
+    update_checkpoint(world, job_id, backup_url=None, backup_every=None)
+    update_checkpoint(world, job_id, backup_url=url, backup_every=5)
+    world.queue.run_for(10)
+    status = world.get_status(job_id)
+    assert (status.pending_backup_step, status.missing_backup_steps) == (None, (20,))
+
+
+def test_a_node_may_disconnect_while_its_digests_wait_for_the_history(caplog):
+    world, url = World(seed=1, node_count=3), "s3://backups"
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
+    finish_job(world, job_id)
+    controller, requests = world.controllers[-1], []
+    request_history, controller.request_history = controller.request_history, requests.append
+    update_checkpoint(world, job_id, backup_url=None, backup_every=None)
+    update_checkpoint(world, job_id, backup_url=url, backup_every=5)
+    world.run_until(lambda: requests)
+    world.agents["node0"].kill()
+    world.queue.run_for(10)
+    for request in requests:
+        request_history(request)
+    wait_for_backups(world, job_id)
+    assert world.get_status(job_id).missing_backup_count == 0
+    assert "cannot handle this job" not in caplog.text
+
+
+@pytest.mark.parametrize("has_other_digest", [False, True])
+def test_an_audit_compares_the_digest_of_a_missing_step(has_other_digest):
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
+    finish_job(world, job_id)
+    url = f"/backups/{job_id}/step-5"
+    digest = "digest of a lost history" if has_other_digest else world.backups[url]
+    skip_backup_as_first_release(world, job_id, 5)
+    world.queue.run_for(60)
+    assert world.get_status(job_id).missing_backup_steps == (5,)
+    world.backups[url] = digest
+    world.controllers[-1].kill()
+    world.take_over()
+    world.queue.run_for(60)
+    assert world.get_status(job_id).missing_backup_steps == ((5,) if has_other_digest else ())
+
+
 def audit_skipped_backup(world, unmounted_names, silent_names=()):
     """Return the steps reported as missing for an ended job that lacks only that of step 5."""
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))

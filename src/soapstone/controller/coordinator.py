@@ -298,6 +298,7 @@ class Coordinator:
         if (job := self.jobs.get(request.job_id)) is not None:
             job.recomputer.digests.handle_history(request, rows)
             job.replicas.digests.handle_history(request, rows)
+            job.backups.digests.handle_history(request, rows)
             job.replicas.rows.handle_history(request, rows)
 
     def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:

@@ -16,6 +16,7 @@ from soapstone.models.publishing import remove_stagings
 from soapstone.node.backup_directory import open_job_directory
 from soapstone.node.backup_uploads import abort_incomplete_uploads
 from soapstone.protocol.messages import WriteBackup
+from soapstone.spec.errors import InputError
 from soapstone.storage.disk import BUFFER_BYTES
 from soapstone.storage.errors import StoreError
 
@@ -28,6 +29,7 @@ class BackupReport(msgspec.Struct, frozen=True):
 
     absent_steps: tuple[int, ...] = ()
     writer_nodes: tuple[str, ...] = ()
+    step_digests: tuple[tuple[int, str], ...] = ()
 
 
 def publish_backup(
@@ -64,14 +66,19 @@ def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> 
     manifest = _find_manifest(request.url) if has_digest else None
     if manifest is not None and manifest.digest != request.digest:
         manifest = None
-    absent_steps = []
+    absent_steps, step_digests = [], []
     for step in request.checked_steps:
         on_progress(0)
         url = f"{posixpath.dirname(request.url)}/step-{step}"
         is_compared = has_digest and url == request.url
         if not (manifest if is_compared else exists(f"{url}/{MANIFEST_NAME}")):
             absent_steps.append(step)
-    return BackupReport(tuple(absent_steps), manifest.writer_nodes if manifest else ())
+        elif not is_compared:
+            with suppress(InputError):  # A bucket may be write-only.
+                if other := _find_manifest(url):
+                    step_digests.append((step, other.digest))
+    writer_nodes = manifest.writer_nodes if manifest else ()
+    return BackupReport(tuple(absent_steps), writer_nodes, tuple(step_digests))
 
 
 def _check_destination(url: str) -> None:

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from typing import TYPE_CHECKING, NamedTuple
 
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.replication.backup_digests import compare_digests
 from soapstone.controller.replication.backup_schedule import (
     correct_missing_backups,
     get_backup_root,
@@ -27,6 +28,7 @@ class _Attempt(NamedTuple):
     request: WriteBackup
     backup_url: str
     deadline: float
+    answer: CopyFinished | None = None  # It waits for a page of the history.
 
 
 class _Result(NamedTuple):
@@ -61,6 +63,8 @@ class BackupAudit:
     def advance(self) -> None:
         """Apply the timeout, and examine the next job."""
         coordinator = self._coordinator
+        if self._attempt and self._attempt.answer:
+            self.handle_answer(self._attempt.answer)
         if self._attempt and coordinator.environment.get_time() > self._attempt.deadline:
             self._end_attempt(self._attempt.request.job_id, is_complete=False)
         if not self.pending_ids:
@@ -84,6 +88,13 @@ class BackupAudit:
         if answer.error is not None:
             self._end_attempt(answer.job_id, is_complete=False)
             return
+        if (machine := self._coordinator.jobs.get(answer.job_id)) is not None:
+            if attempt.answer is None:
+                machine.backups.digests.discard_page()
+            answer = compare_digests(answer, machine.record, machine.backups.digests)
+            if answer.step_digests:
+                self._attempt = attempt._replace(answer=answer)
+                return
         steps, previous = attempt.request.checked_steps, self._results.get(answer.job_id)
         found_steps = set(steps).difference(answer.absent_steps)
         if previous is not None and previous.backup_url == attempt.backup_url:

@@ -5,7 +5,9 @@ from collections.abc import Set
 
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.membership import Member, abbreviate_list
+from soapstone.controller.replication.backup_digests import compare_digests
 from soapstone.controller.replication.backup_schedule import (
     MAX_WAITING_STEP_COUNT,
     abandon_backups,
@@ -42,6 +44,7 @@ class Backups:
 
     def __init__(self, context: JobContext) -> None:
         self.error: str | None = None
+        self.digests = CommittedDigests(context)
         self._context = context
         self._active: tuple[int, Transfer, Pin] | None = None
         self._result: CopyFinished | None = None
@@ -72,7 +75,8 @@ class Backups:
             self._free_disk_space(survey)
         if self._active is not None:
             transfer = self._active[1]
-            if transfer.has_stalled():
+            # A result that waits for the history outlasts the session of its node.
+            if transfer.target in context.membership.members and transfer.has_stalled():
                 self._note_failure(f"node {transfer.target} made no progress")
             return
         self._abandon_unconfirmed_backups()
@@ -111,6 +115,7 @@ class Backups:
         """Keep the result for `advance`, which knows whether `backup_url` has changed since."""
         if self._active is not None and message.copy_id == self._active[0]:
             self._result = message
+            self.digests.discard_page()
 
     def forget_node(self, name: str) -> None:
         """Let another node write the backup of node `name`, whose session has ended."""
@@ -124,6 +129,10 @@ class Backups:
             return
         if result.error is not None:
             self._note_failure(f"{self._url}: {result.error}")
+            return
+        result = compare_digests(result, self._context.writer.desired, self.digests)
+        if result.step_digests:
+            self._result = result
             return
         pin, self._active = self._active[2], None
         visibility = self._get_visibility(pin)
@@ -258,7 +267,8 @@ class Backups:
         timeout_seconds = context.timeouts.stall_seconds * _get_backoff_factor(failure_count)
         self._attempted_settings_version = record.get_settings_version()
         is_checked = record.get_settings_version() == self._checked_settings_version
-        self._checked_steps = () if is_checked else list_uncertain_steps(record, job)
+        desired = context.writer.desired  # `record` may lack steps that were just given up.
+        self._checked_steps = () if is_checked else list_uncertain_steps(desired, job)
         own_steps = (pin.stored.step,) if self._is_check_only else ()
         message = WriteBackup(
             job_id=context.job_id,
