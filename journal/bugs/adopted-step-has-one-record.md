@@ -13,6 +13,10 @@ The first version asked only stores that had the job. An independent model teste
 so one of those is now fenced and asked too.
 
 **Cost and limits.** One round trip with two fsyncs, in this case only. If no other host can store, the step is still adopted with one
-record, and the README lists that. The alternative is to refuse the job's status and exports until a second host joins.
+record, and the README lists that.
+
+**Failed attempt.** The wait for the nodes lasted until a second host had joined, or all others were drained. No older step was then shown, but
+`test_a_commit_that_no_store_has_heard_of_survives` failed: one of two hosts must serve a committed step, and its store
+cannot tell that from a step that only it has prepared. The bug also remained after a `drain`.
 
 **Tests.** `tests/simulation/test_prepared_steps.py`, and an expected failure in `tests/known_issues/test_restore.py`.

@@ -1,8 +1,12 @@
-# A later update misses steps that return with deferred pins (open)
+# A later update missed steps that returned with deferred pins
 
 - **Found by:** an independent model tester, core.
 - **Symptom:** After a restore, `keep_steps` gained a lost step. A holder without the early rows returned before the others. The step came back
-  as a periodic one only, and `keep_latest` deleted it. By reading, a new `backup_url` misses it too.
-- **Cause:** `apply_merged_update` runs on the truncated manifest, and not again after `adopt_deferred_pins`.
-- **Attempts:** None yet.
-- **Test:** `test_a_later_update_keeps_a_step_that_returns_with_a_deferred_pin` in `tests/known_issues/test_restore.py`, expected to fail.
+  as a periodic one only, and `keep_latest` deleted it. A new `backup_url` missed it too.
+- **Cause:** `apply_merged_update` ran on the truncated manifest, and not again after `adopt_deferred_pins`.
+- **Fix:** The adoption of a store's last step pins the listed steps that return with it, unless a user has unpinned them.
+  A new `backup_url` adds deferred backup pins, and gets the returning last step of an ended job.
+- **Cost:** After any other update of an ended job, its returning last step is backed up too.
+- **Open:** Steps of `backup_every` that were no longer stored are not listed as missing. Deferred pins describe only stored steps, and
+  the record does not say which lost steps were committed without a `backup_url`.
+- **Tests:** `tests/simulation/test_adopted_steps.py`, and an expected failure in `tests/known_issues/test_adopted_steps.py`.

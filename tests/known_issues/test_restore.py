@@ -6,11 +6,9 @@ from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.restore.restoration import Restoration
 from tests.simulation import test_repeated_restores as repeated
-from tests.simulation.test_copies import update_checkpoint
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, train_twice
 from tests.simulation.test_prepared_steps import kill_nodes_at_preparation
-from tests.simulation.test_repeated_restores import build_world, train_two_histories
 from tests.simulation.test_restore import list_pins, restore_metadata
 from tests.simulation.test_restore_copies import drain_usage_holders
 from tests.simulation.test_restore_order import restore_with_join_order
@@ -133,18 +131,3 @@ def test_no_row_of_a_diverged_history_replaces_a_missing_row():
     repeated.restore_with_known_nodes(world, snapshots[0], repeated.NEW_HOLDERS + HOLDERS)
     digests = repeated.read_digests(world, job_id)
     assert [step for step in digests if digests[step] != expected_digests[step]] == []
-
-
-@pytest.mark.parametrize(
-    "has_rows", [True, pytest.param(False, marks=mark_open("deferred pins miss the update"))]
-)
-def test_a_later_update_keeps_a_step_that_returns_with_a_deferred_pin(has_rows):
-    world = build_world()
-    job_id, _ = train_two_histories(world, 25, 12)
-    update_checkpoint(world, job_id, keep_steps=(20,))
-    if not has_rows:
-        world.agents["node0"].store.disk.rows.clear()
-    for names in (HOLDERS[:1], HOLDERS[1:]):
-        restart_nodes(world, names)
-        world.queue.run_for(60)
-    assert "keep-step-20" in list_pins(world, job_id)

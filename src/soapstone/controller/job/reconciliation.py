@@ -8,7 +8,8 @@ from soapstone.controller.job.commit import commit_step
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.suspect_steps import reopen_quarantines
-from soapstone.controller.replication.backup_schedule import schedule_backup
+from soapstone.controller.replication.backup_schedule import schedule_adopted_backup
+from soapstone.controller.replication.retention import pin_adopted_steps
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.lost_history import (
     is_later_branch,
@@ -97,7 +98,8 @@ def adopt_inventory(
     if inventory.confirmed is not None and machine.record.step > step:
         used_seconds = max(machine.record.used_seconds, inventory.confirmed.used_seconds)
         machine.writer.update(used_seconds=used_seconds)
-        schedule_backup(machine.writer, machine.job, has_disk=True)
+        machine.writer.update(pins=pin_adopted_steps(machine.job, machine.record, step))
+        schedule_adopted_backup(machine.writer, machine.job)
         if inventory.manifest_version is None:
             protect_steps(machine.writer, step + 1, machine.record.step)
     if machine.record.step > previous.step or machine.record.lineage != previous.lineage:

@@ -29,6 +29,15 @@ def schedule_backup(writer: RecordWriter, job: Job, has_disk: bool) -> None:
         limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1)
 
 
+def schedule_adopted_backup(writer: RecordWriter, job: Job) -> None:
+    """Pin an adopted latest step that is due, or that the update of an ended job has missed."""
+    record = writer.desired
+    is_final = record.visible_state in FINAL_STATES and job.checkpoint.backup_url is not None
+    if is_final and record.latest and record.latest.checkpoint.row.committed_at < record.updated_at:
+        _pin_for_backup(writer, record.latest)
+    schedule_backup(writer, job, has_disk=True)
+
+
 def limit_waiting_steps(writer: RecordWriter, max_count: int = MAX_WAITING_STEP_COUNT) -> None:
     """Give up all but the oldest `max_count` backups whose steps are stored only for them."""
     abandon_backups(writer, list_waiting_pins(writer.desired)[max_count:])
@@ -54,7 +63,7 @@ def reschedule_backups(
     """Back up the stored steps that are due at a new `backup_url`, after an update of `previous`.
 
     A job that has ended also gets a backup of its latest step. The record `applied` has had the
-    update already, and accounts for the backups up to its own step.
+    update already, and accounts for the backups up to its own step and of its deferred pins.
     """
     record = writer.desired
     settings = job.checkpoint
@@ -78,6 +87,12 @@ def reschedule_backups(
         writer.update(missing_backups=missing)
     for stored in reversed(due):
         _pin_for_backup(writer, stored)
+    deferred_backups = (
+        Pin(f"{BACKUP_PREFIX}{pin.stored.step}", pin.stored)
+        for pin in record.deferred_pins
+        if _is_due(job, pin.stored.step) and not (applied and pin in applied.deferred_pins)
+    )
+    writer.update(deferred_pins=(*deferred_backups, *record.deferred_pins))
 
 
 def record_missing_backup(writer: RecordWriter, step: int) -> None:

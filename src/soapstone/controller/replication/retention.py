@@ -85,6 +85,26 @@ def keep_listed_step(pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[P
     return (*(pin for pin in pins if pin.name != name), Pin(name, stored))
 
 
+def list_known_names(record: JobRecord) -> set[str]:
+    """Return the names of the pins of `record`, and of the `unpin` commands that it remembers."""
+    return {pin.name for pin in record.pins} | {name for _, name in record.unpinned_names}
+
+
+def lacks_listed_pin(job: Job, record: JobRecord, step: int) -> bool:
+    """Return whether `step` is in `keep_steps`, and `record` has neither pinned nor unpinned it."""
+    is_listed = step in job.checkpoint.keep_steps and step < job.last_step
+    return is_listed and f"{LISTED_PREFIX}{step}" not in list_known_names(record)
+
+
+def pin_adopted_steps(job: Job, record: JobRecord, previous_step: int) -> tuple[Pin, ...]:
+    """Return the record's pins with the stored `keep_steps` after `previous_step`."""
+    pins = record.pins
+    for stored in reversed(record.list_checkpoints()):
+        if stored.step > previous_step and lacks_listed_pin(job, record, stored.step):
+            pins = keep_listed_step(pins, stored)
+    return pins
+
+
 def check_added_steps(previous: Job, job: Job, record: JobRecord) -> None:
     """Refuse new `keep_steps` that are no longer stored, or that exceed `MAX_LISTED_STEPS`."""
     stored_steps = {stored.step for stored in record.list_checkpoints()}

@@ -7,6 +7,9 @@ from soapstone.controller.replication.retention import (
     KEPT_PREFIX,
     has_pin_capacity,
     keep_checkpoint,
+    keep_listed_step,
+    lacks_listed_pin,
+    list_known_names,
 )
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.restore.manifests import locate_checkpoint
@@ -73,9 +76,8 @@ class UnlistedSteps:
     ) -> None:
         """Pin `latest` if it is protected and due, since the next commit would release it."""
         record, step = self._context.writer.desired, latest.key.step
-        names = {pin.name for pin in record.pins} | {name for _, name in record.unpinned_names}
         is_due = step % get_kept_interval(job) == 0 and step < job.last_step
-        is_known = step in self._pinned_steps or f"{KEPT_PREFIX}{step}" in names
+        is_known = step in self._pinned_steps or f"{KEPT_PREFIX}{step}" in list_known_names(record)
         if is_due and not is_known and first_step <= step <= last_step:
             self._pin_checkpoint(job, latest)
 
@@ -87,12 +89,15 @@ class UnlistedSteps:
     def _list_keys(self, job: Job, first_step: int, last_step: int) -> list[StateKey]:
         """Omit mere links of a redo log. The last generation that stored a step committed it."""
         keys = {key.step: key for key in self._survey.list_keys()}
-        listed_steps = {stored.step for stored in self._context.writer.desired.list_checkpoints()}
+        record = self._context.writer.desired
+        listed_steps = {stored.step for stored in record.list_checkpoints()}
         return [
             keys[step]
             for step in sorted(keys.keys() - listed_steps - self._pinned_steps)
             if first_step <= step <= last_step
-            if step % get_kept_interval(job) == 0 or step + 1 not in keys
+            if step % get_kept_interval(job) == 0
+            or lacks_listed_pin(job, record, step)
+            or step + 1 not in keys
         ]
 
     def _request_digest(self, name: str, key: StateKey, chunks: ChunkRanges) -> str | None:
@@ -111,10 +116,12 @@ class UnlistedSteps:
         writer = self._context.writer
         stored = locate_checkpoint(writer, checkpoint)
         self._pinned_steps.add(stored.step)
+        is_listed = lacks_listed_pin(job, writer.desired, stored.step)
+        pins = keep_listed_step(writer.desired.pins, stored) if is_listed else writer.desired.pins
         if stored.step % get_kept_interval(job) == 0:
-            pins = keep_checkpoint(job, writer.desired.pins, stored, has_disk=True)
-        else:
-            pins = (*writer.desired.pins, Pin(f"{RESTORED_PREFIX}{stored.step}", stored))
+            pins = keep_checkpoint(job, pins, stored, has_disk=True)
+        elif not is_listed:
+            pins = (*pins, Pin(f"{RESTORED_PREFIX}{stored.step}", stored))
         writer.update(pins=pins)
 
 
