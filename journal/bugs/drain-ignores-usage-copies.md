@@ -1,4 +1,4 @@
-# A drain does not wait for copies of the usage figures (open)
+# A drain does not wait for copies of the usage figures
 
 **Found by.** Reading, and reproduced by the test.
 
@@ -7,7 +7,9 @@ It does not occur if those writes complete, because `drain` sends the registry w
 
 **Cause.** The drained hosts' own copies can acknowledge the command, and no blocker of a drain counts the registry's copies.
 
-**Not attempted.** Such a blocker must not wait for empty disks, which get no registry while a restore awaits nodes.
+**Fix.** A drain is blocked until two remaining hosts have a registry that lists it, or all that can store one.
+Empty disks get no registry while a restore awaits nodes, and are not waited for then.
 
-**Test.** `test_a_drain_copies_the_usage_to_the_remaining_hosts` in `tests/simulation/test_restore_copies.py`.
-`test_a_drain_waits_for_copies_of_the_usage` in `tests/known_issues/test_restore.py` is expected to fail.
+**Cost.** `drain --wait` lasts until those writes have completed or failed.
+
+**Test.** `test_a_drain_waits_for_copies_of_the_usage` in `tests/simulation/test_restore_copies.py`.

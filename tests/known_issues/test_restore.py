@@ -10,7 +10,6 @@ from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, train_twice
 from tests.simulation.test_prepared_steps import kill_nodes_at_preparation
 from tests.simulation.test_restore import list_pins, restore_metadata
-from tests.simulation.test_restore_copies import drain_usage_holders
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.world import World
@@ -94,12 +93,6 @@ def test_a_step_that_the_only_host_prepared_survives_a_restore_without_that_host
     assert steps == sorted(steps)
 
 
-@mark_open("`drain --wait` does not await the remaining hosts' writes of the registry")
-def test_a_drain_waits_for_copies_of_the_usage():
-    expected_totals, totals = drain_usage_holders(silent_names=["node3", "node4"])
-    assert totals == expected_totals
-
-
 @mark_open("clients may have seen the longer history's step, and a job's step never decreases")
 def test_a_shorter_later_history_keeps_its_pin_if_it_returns_after_the_wait():
     world = repeated.build_world()
@@ -108,26 +101,9 @@ def test_a_shorter_later_history_keeps_its_pin_if_it_returns_after_the_wait():
     assert "new" in list_pins(world, job_id)
 
 
-@mark_open("a log from before the restore is deleted once the record has no `missing_rows`")
-def test_a_returning_drained_holder_keeps_the_only_copy_of_a_row():
+@mark_open("without the job's own row, no digest shows that the other history differs")
+@pytest.mark.parametrize("subject", ["row", "pin"])
+def test_a_diverged_snapshot_is_corrected_although_no_store_has_the_rows(subject):
     world = repeated.build_world()
-    job_id = repeated.train_with_missing_rows(world)
-    set_drained(world.coordinator, HOLDERS, True)
-    world.queue.run_for(20)
-    restart_nodes(world, HOLDERS)
-    world.queue.run_for(60)
-    logs = [agent.store.disk.rows[job_id] for agent in world.agents.values()]
-    stored_steps = set(repeated.read_digests(world, job_id)).union(*logs)
-    assert set(range(1, world.get_status(job_id).step + 1)) - stored_steps == set()
-
-
-@mark_open("a row that only logs from before the restore have is adopted unchecked")
-def test_no_row_of_a_diverged_history_replaces_a_missing_row():
-    world = repeated.build_world()
-    job_id, snapshots = repeated.train_two_histories(world, 18, 22, "fault")
-    expected_digests = repeated.read_digests(world, job_id)
-    for name in repeated.NEW_HOLDERS:
-        world.agents[name].store.disk.rows.clear()
-    repeated.restore_with_known_nodes(world, snapshots[0], repeated.NEW_HOLDERS + HOLDERS)
-    digests = repeated.read_digests(world, job_id)
-    assert [step for step in digests if digests[step] != expected_digests[step]] == []
+    job_id, wrong_steps = repeated.restore_without_own_rows(world, "fault", snapshot_index=1)
+    assert not (wrong_steps if subject == "row" else "old" in list_pins(world, job_id))

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from soapstone.controller import commands
+from soapstone.controller.archive import archiver
 from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
@@ -163,6 +164,65 @@ def test_a_returning_store_supplies_the_missing_rows_of_a_job_that_has_trained_o
     restart_nodes(world, HOLDERS)
     world.queue.run_for(60)
     check_stored_steps(world, job_id)
+
+
+@pytest.mark.parametrize("event", [None, "failover", "archive"])
+def test_a_returning_drained_holder_supplies_the_only_copy_of_a_row(event, monkeypatch):
+    world = build_world()
+    job_id = train_with_missing_rows(world)
+    set_drained(world.coordinator, HOLDERS, True)
+    world.queue.run_for(20)
+    assert world.checker.records[job_id].missing_rows is None
+    if event == "failover":
+        world.controllers[-1].kill()
+        world.queue.run_for(20)
+    elif event == "archive":
+        monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+        resume_job(world, job_id)
+        world.run_until(lambda: job_id not in world.coordinator.jobs, 1000)
+    restart_nodes(world, HOLDERS)
+    world.queue.run_for(60)
+    check_stored_steps(world, job_id)
+    steps = set(range(1, world.checker.records[job_id].step + 1))
+    assert read_digests(world, job_id).keys() == steps
+    for name in NEW_HOLDERS:
+        assert world.agents[name].store.disk.rows[job_id].keys() == steps
+
+
+def test_no_log_is_recorded_as_complete_beyond_a_row_that_may_return(monkeypatch):
+    world = build_world()
+    job_id = train_with_missing_rows(world)
+    first_step, last_step = world.checker.records[job_id].missing_rows
+    store, requests = world.agents["other"].store, []
+    store.disk.rows.clear()
+    store_rows = store.store_rows
+    monkeypatch.setattr(store, "store_rows", lambda item: requests.append(item) or store_rows(item))
+    set_drained(world.coordinator, HOLDERS, True)
+    world.queue.run_for(20)
+    assert max(request.last_step for request in requests) == first_step - 1
+    assert last_step + 1 in store.disk.rows[job_id]
+    assert world.coordinator.jobs[job_id].replicas.rows.is_idle
+
+
+def restore_without_own_rows(world, divergence, snapshot_index=0, lost_step=18):
+    """Return the job, and its steps with a wrong row. Only the lost history's logs remain."""
+    job_id, snapshots = train_two_histories(world, lost_step, 22, divergence)
+    expected_digests = read_digests(world, job_id)
+    for name in NEW_HOLDERS:
+        world.agents[name].store.disk.rows.clear()
+    restore_with_known_nodes(world, snapshots[snapshot_index], NEW_HOLDERS + HOLDERS)
+    digests = read_digests(world, job_id)
+    return job_id, [step for step in digests if digests[step] != expected_digests[step]]
+
+
+@pytest.mark.parametrize(
+    ("divergence", "lost_step", "equal_step"), [("fault", 18, 10), ("skip", 20, 10), (None, 20, 20)]
+)
+def test_no_row_of_a_diverged_history_replaces_a_missing_row(divergence, lost_step, equal_step):
+    world = build_world()
+    job_id, wrong_steps = restore_without_own_rows(world, divergence, lost_step=lost_step)
+    assert wrong_steps == []
+    assert read_digests(world, job_id).keys() >= set(range(1, equal_step + 1))
 
 
 def test_an_adopted_last_step_without_a_manifest_is_kept():

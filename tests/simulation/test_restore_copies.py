@@ -318,6 +318,11 @@ def drain_usage_holders(silent_names=()):
     return expected_totals, get_usage_totals(world)
 
 
+def test_a_drain_waits_for_copies_of_the_usage():
+    expected_totals, totals = drain_usage_holders(silent_names=["node3", "node4"])
+    assert totals == expected_totals
+
+
 def test_a_drain_copies_the_usage_to_the_remaining_hosts():
     expected_totals, totals = drain_usage_holders()
     assert totals == expected_totals

@@ -156,3 +156,40 @@ def test_copied_rows_fill_the_gap_before_the_logged_ones(service):
     assert store_rows(1002, range(1000, 1003)) == store_rows(990) == 1003
     pages = [call_service(service, messages.ReadRows(**JOB, page=page)).rows for page in (0, 1)]
     assert sorted(row.metrics.step for rows in pages for row in rows) == list(range(991, 1004))
+
+
+def test_rows_beyond_a_gap_are_logged_in_their_own_page(service):
+    rows = (build_checkpoint(1002).row,)
+    assert call_service(service, messages.StoreRows(**JOB, last_step=5, rows=rows)).last_step == 5
+    assert call_service(service, messages.ReadRows(**JOB, page=1)).rows == rows
+
+
+def mark_log_unchecked(service):
+    """Log the steps 1 to 3, and return the `Retain` after a restore that deletes them."""
+    for step in (1, 2, 3):
+        service.submit_request(messages.Retain(**JOB, confirmed=build_checkpoint(step)), print)
+    latest = build_checkpoint(4)
+    latest = replace(latest, key=StateKey(4, 9), row=replace(latest.row, generation=9))
+    call_service(
+        service, messages.Fence(job_id="job", generation=9, latest=latest, min_generation=8)
+    )
+    return messages.Retain(job_id="job", generation=9, confirmed=latest)
+
+
+def test_a_log_is_not_counted_before_the_deletion_of_a_superseded_retain(service):
+    retain = mark_log_unchecked(service)
+    is_submitted, answers = threading.Event(), queue.SimpleQueue()
+    service.submit_request(messages.ReadDeletions(), lambda _: is_submitted.wait())
+    count_request = messages.StoreRows(job_id="job", generation=9, last_step=0)
+    for request in (retain, count_request, replace(retain)):
+        service.submit_request(request, answers.put)
+    is_submitted.set()
+    assert answers.get().last_step == 0
+
+
+def test_a_log_is_not_counted_after_its_deletion_has_failed(service, monkeypatch):
+    retain = mark_log_unchecked(service)
+    monkeypatch.setattr(service.store, "apply_retain", lambda *_: False)
+    service.submit_request(retain, print)
+    request = messages.StoreRows(job_id="job", generation=9, last_step=0)
+    assert call_service(service, request).last_step is None

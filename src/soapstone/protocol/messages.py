@@ -388,7 +388,7 @@ class RowsRead(JobMessage, frozen=True, kw_only=True):
 
 
 class StoreRows(JobMessage, frozen=True, kw_only=True):
-    """Log `rows`, which complete the store's history up to `last_step`, and answer."""
+    """Log `rows`, and answer. The log is then complete up to `last_step`. They may exceed it."""
 
     last_step: int
     rows: tuple[HistoryRow, ...] = ()

@@ -143,7 +143,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     `settings_version` is the version at which `get_settings` last changed. `due_version` says what
     has changed before the stores had answered, and has no version yet. The history rows of the
-    inclusive range `missing_rows` have yet to be read from the stores.
+    inclusive range `missing_rows` have yet to be read from the stores. Those that the metadata
+    lacks in the range `abandoned_rows` are on no store, or only on drained nodes.
 
     The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
@@ -216,6 +217,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     state_requested_at: float = 0.0
     unrecorded_backups: tuple[int, int, int] | None = None
     deferred_pins: tuple[Pin, ...] = ()
+    abandoned_rows: tuple[int, int] | None = None
 
     @property
     def owner(self) -> str:

@@ -146,12 +146,13 @@ class ManifestFiles:
         job_id, last_step = request.job_id, request.last_step
         is_logged = self._is_fenced(job_id, request.generation)
         if is_logged and request.rows:
-            path = self._store.get_rows_path(job_id, last_step // ROW_PAGE_STEPS)
+            last_row_step = request.rows[-1].metrics.step
+            path = self._store.get_rows_path(job_id, last_row_step // ROW_PAGE_STEPS)
             with self._store.disk.track_call():
                 keys = {(row.metrics.step, row.generation) for row in read_values(path, HistoryRow)}
             rows = [row for row in request.rows if (row.metrics.step, row.generation) not in keys]
             is_logged = not rows or self._append_values(path, rows)
-            if rows and (last_step + 1) % ROW_PAGE_STEPS == 0:
+            if rows and (last_row_step + 1) % ROW_PAGE_STEPS == 0:
                 with self._store.disk.track_call(), suppress(OSError):
                     compress_log(path)
         complete_step = self._find_complete_step(job_id, last_step) if is_logged else None

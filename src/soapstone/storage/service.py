@@ -30,6 +30,7 @@ from soapstone.protocol.messages import (
     ReadInventories,
     ReadRows,
     Retain,
+    RowsStored,
     StoreBlock,
     StoreDeletions,
     StoreManifest,
@@ -123,6 +124,7 @@ class StoreService:
         self._requests: queue.SimpleQueue[tuple[OrderedRequest, Reply] | None]
         self._requests = queue.SimpleQueue()
         self._latest_retains: dict[str, Retain] = {}
+        self._attempted_retains: dict[str, Retain] = {}
         self._failed_retains: dict[str, Retain] = {}
         self._stuck_job_ids: set[str] = set()
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
@@ -233,10 +235,22 @@ class StoreService:
         replies.send_inventory(self.store, inventory, reply)
 
     def _apply_retain(self, retain: Retain) -> None:
-        is_superseded = retain is not self._latest_retains[retain.job_id]
-        if not (is_superseded or self.store.apply_retain(retain, MAX_DELETION_SECONDS)):
-            self._failed_retains[retain.job_id] = retain
+        if retain is self._latest_retains[retain.job_id]:
+            self._attempted_retains[retain.job_id] = retain
+            if not self.store.apply_retain(retain, MAX_DELETION_SECONDS):
+                self._failed_retains[retain.job_id] = retain
         self.manifests.store_row(retain)
+
+    def _store_rows(self, request: StoreRows, reply: Reply) -> None:
+        """Acknowledge no log whose deletion is pending, after a skipped or failed `Retain`."""
+        job_id = request.job_id
+        job, retain = self.store.jobs.get(job_id), self._latest_retains.get(job_id)
+        if job is None or retain is None or not job.ledger.has_obsolete_rows(retain):
+            reply(self.manifests.store_rows(request))
+        elif retain is self._attempted_retains.get(job_id):
+            reply(RowsStored(job_id=job_id, generation=request.generation, last_step=None))
+        else:
+            self._requests.put((request, reply))
 
     def _check_health(self) -> None:
         self.store.check_health()
@@ -269,7 +283,7 @@ class StoreService:
                 elif isinstance(request, ReadDeletions):
                     reply(self.manifests.read_deletions())
                 elif isinstance(request, StoreRows):
-                    reply(self.manifests.store_rows(request))
+                    self._store_rows(request, reply)
                 elif isinstance(request, ReadRows):
                     reply(self.manifests.read_rows(request))
                 elif isinstance(request, StoreBlock):

@@ -11,6 +11,7 @@ from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import schedule_backup
+from soapstone.controller.restore.lost_history import list_branch_points
 from soapstone.controller.restore.manifests import adopt_deferred_pins
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.ranges import build_ranges
@@ -145,6 +146,9 @@ def build_checkpoint(
         row=row,
         skip_steps=build_ranges(list_skipped_steps(job, step.metrics.step)),
         used_seconds=context.writer.desired.used_seconds + step.seconds,
+        branch_points=list_branch_points(
+            context.writer.desired, run.generation, context.rollback.min_generation
+        ),
     )
     return StoredCheckpoint(checkpoint, context.writer.add_blob(run.encoded_placement))
 

@@ -48,6 +48,8 @@ def reconcile_inventory(
         if machine.record.state == "failed":
             return None
         return Restart("failed", f"node {name} stores a different job under this job's id")
+    if inventory.confirmed is not None:
+        replicas.add_row_source(name)
     restart = adopt_inventory(machine, name, inventory)
     if restart is None:
         replicas.manifests.add_store(name, inventory.manifest_version)

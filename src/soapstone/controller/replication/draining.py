@@ -49,6 +49,8 @@ def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBloc
                 yield _check_shard(membership, name, subject, holders, recorded)
     if _lacks_block_copies(membership, name):
         yield DrainBlocker(f"tokenizer files do not have {COPY_COUNT} copies on other hosts yet")
+    if (mirror := coordinator.restoration.registry_mirror) and mirror.lacks_copies():
+        yield DrainBlocker("the accounts and usage figures are being copied")
 
 
 def _lacks_block_copies(membership: Membership, name: str) -> bool:

@@ -57,6 +57,7 @@ class Replicas:
         self._was_unconfirmed = False
         self.was_verified = False
         self._checked_digests: set[str] = set()
+        self._row_source_names: set[str] = set()
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
         self._on_merge = on_merge
@@ -118,6 +119,12 @@ class Replicas:
         if inventory.manifest_version is not None:
             steps.append(self._context.writer.desired.start_step)
         self.reported_step = max([self.reported_step, *steps])
+
+    def add_row_source(self, name: str) -> None:
+        """Ask node `name` for abandoned rows once in its session, before it may delete its log."""
+        if name in self.survey.fenced and name not in self._row_source_names:
+            self._row_source_names.add(name)
+            self.missing_rows.reopen_abandoned_rows()
 
     def raise_generation(self, floor: int = 0) -> None:
         """Begin a generation above both the current one and `floor`, and forget all inventories."""
@@ -237,10 +244,10 @@ class Replicas:
             confirmed=checkpoint,
             is_recomputing=record.is_recomputing,
             protected_steps=record.protected_steps,
-            has_missing_rows=record.missing_rows is not None,
+            has_missing_rows=bool(record.missing_rows or self._context.writer.desired.missing_rows),
             pinned=tuple(sorted({pin.stored.checkpoint.key for pin in record.pins})),
         )
-        if self._retain and self._retain.has_missing_rows and not retain.has_missing_rows:
+        if self._retain and self._retain.has_missing_rows != retain.has_missing_rows:
             is_repeat = True
         if is_repeat or not _name_same_states(retain, self._retain):
             if self._retain is not None:
@@ -257,6 +264,7 @@ class Replicas:
         self.survey.forget_node(name)
         self.manifests.copies.forget_node(name)
         self.rows.forget_node(name)
+        self._row_source_names.discard(name)
         self.repair.forget_node(name)
         self.trimming.forget_node(name)
         self._informed.discard(name)

@@ -4,9 +4,22 @@ from msgspec.structs import asdict, replace
 
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.restore.manifests import locate_checkpoint
-from soapstone.protocol.checkpoint import Checkpoint
+from soapstone.protocol.checkpoint import BranchPoint, Checkpoint
 from soapstone.protocol.messages import Inventory
 from soapstone.protocol.record import JobRecord
+
+MAX_BRANCH_POINT_COUNT = 4
+
+
+def list_branch_points(
+    record: JobRecord, generation: int, min_generation: int
+) -> tuple[BranchPoint, ...]:
+    """Return the `branch_points` of the step that `generation` commits after that of `record`."""
+    points = record.latest.checkpoint.branch_points if record.latest else ()
+    previous_generation = record.latest.checkpoint.history_generation if record.latest else 0
+    if min_generation and previous_generation <= min_generation < generation:
+        points += (BranchPoint(record.step, previous_generation, generation),)
+    return points[-MAX_BRANCH_POINT_COUNT:]
 
 
 def list_later_checkpoints(inventory: Inventory, record: JobRecord) -> list[Checkpoint]:
@@ -87,6 +100,7 @@ def _schedule_history_check(writer: RecordWriter) -> None:
     record = writer.desired
     writer.update(
         missing_rows=(record.start_step + 1, record.step),
+        abandoned_rows=None,
         has_unchecked_pins=True,
         participation_step=record.start_step,
     )

@@ -1,10 +1,13 @@
 """Returns the history rows that restored metadata lacks, from the stores' logs."""
 
+from itertools import filterfalse
+
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.messages import ROW_PAGE_STEPS, ReadRows, RowsRead
+from soapstone.protocol.record import JobRecord
 
 MAX_ROWS_PER_WRITE = 32
 """They share one transaction with the record, and with the deletions of its unused blobs."""
@@ -15,9 +18,11 @@ class MissingRows:
 
     It asks one store, and all others if that one lacks a row. Rows that none has stay in
     `missing_rows` for another pass, until every node that is not drained has been asked.
+    They then become `abandoned_rows`, for which each further store is still asked.
     While the record `has_unchecked_pins`, the metadata or a store may have a lost history's rows,
     so it asks all stores, and writes the rows that differ from the metadata's.
-    An unchecked row applies only if no store has another one of its step.
+    An unchecked row applies only if no store has another one of its step, and unless it is of
+    another history that no later digest shows to be equal.
     """
 
     def __init__(self, context: JobContext, survey: Survey, digests: CommittedDigests) -> None:
@@ -27,10 +32,12 @@ class MissingRows:
         self._next_step: int | None = None
         self._absent_steps: tuple[int, int] | None = None
         self._asked_names: set[str] | None = None
+        self._pass_names: set[str] = set()  # The stores that were fenced for each page so far.
+        self._is_reopened = False  # The metadata may then have most rows of the range.
         self._written_sequence = 0
         self._page: int | None = None
         self._rows: dict[int, HistoryRow] = {}
-        self._unchecked_rows: dict[int, HistoryRow] = {}
+        self._unchecked_rows: dict[tuple[int, int], HistoryRow] = {}  # By step and generation.
         self._answered_names: set[str] = set()
         self._asked_at: dict[str, float] = {}
 
@@ -47,10 +54,20 @@ class MissingRows:
         """Keep the `answer` of node `name`. The last generation's row of a step applies."""
         if answer.page == self._page:
             self._answered_names.add(name)
-            rows = self._unchecked_rows if answer.has_unchecked_rows else self._rows
             for row in answer.rows:
-                other = rows.get(row.metrics.step, row)
-                rows[row.metrics.step] = max(other, row, key=lambda item: item.generation)
+                if answer.has_unchecked_rows:
+                    self._unchecked_rows[row.metrics.step, row.generation] = row
+                else:
+                    other = self._rows.get(row.metrics.step, row)
+                    self._rows[row.metrics.step] = max(other, row, key=lambda item: item.generation)
+
+    def reopen_abandoned_rows(self) -> None:
+        """Begin a new pass that includes the record's `abandoned_rows`, if it has any."""
+        writer = self._context.writer
+        if writer.desired.abandoned_rows is not None:
+            writer.update(missing_rows=_merge_row_ranges(writer.desired), abandoned_rows=None)
+            self._next_step = self._absent_steps = self._page = self._asked_names = None
+            self._is_reopened = True
 
     def advance(self) -> None:
         """Ask for the first missing page, or write its next rows."""
@@ -59,7 +76,7 @@ class MissingRows:
             return
         if self._asked_names is not None and self._survey.fenced <= self._asked_names:
             if not self._may_node_return():
-                writer.update(missing_rows=None)
+                writer.update(missing_rows=None, abandoned_rows=_merge_row_ranges(writer.desired))
             return
         self._asked_names = None
         first_step, last_step = writer.desired.missing_rows
@@ -68,7 +85,7 @@ class MissingRows:
             self._page, self._rows, self._unchecked_rows = page, {}, {}
             self._answered_names, self._asked_at = set(), {}
         steps = range(first_step, min(last_step + 1, (page + 1) * ROW_PAGE_STEPS))
-        if writer.desired.has_unchecked_pins:
+        if writer.desired.has_unchecked_pins or self._is_reopened:
             if not self._request_page(page) and self._digests.prepare_step(first_step):
                 self._write_rows(steps, last_step)
         elif all(step in self._rows for step in steps) or not self._request_page(page):
@@ -76,7 +93,9 @@ class MissingRows:
 
     def _write_rows(self, steps: range, last_step: int) -> None:
         writer = self._context.writer
-        rows = self._unchecked_rows | self._rows
+        fenced = self._survey.fenced
+        self._pass_names = set(fenced) if self._next_step is None else self._pass_names & fenced
+        rows = self._select_unchecked_rows() | self._rows
         found_rows = (rows[step] for step in steps if step in rows)
         new_steps = [row.metrics.step for row in found_rows if not self._digests.contains_row(row)]
         self._digests.discard_page()
@@ -91,9 +110,28 @@ class MissingRows:
             writer.update(missing_rows=remaining)
         else:
             writer.update(missing_rows=self._absent_steps)
-            self._asked_names = set(self._survey.fenced)
+            self._asked_names = self._pass_names
             self._next_step = self._absent_steps = self._page = None
         self._written_sequence = writer.desired.sequence
+
+    def _select_unchecked_rows(self) -> dict[int, HistoryRow]:
+        """Another history's row applies if its generation has the job's digest then or later."""
+        record = self._context.writer.desired
+
+        def is_excluded(row: HistoryRow) -> bool:
+            return record.latest is not None and record.latest.checkpoint.excludes_row(row)
+
+        stored_rows = (stored.checkpoint.row for stored in record.list_checkpoints())
+        own_rows = (*self._rows.values(), *filterfalse(is_excluded, stored_rows))
+        digests = {row.metrics.step: row.digest for row in own_rows}
+        equal_generations = set()
+        rows: dict[int, HistoryRow] = {}
+        for (step, generation), row in sorted(self._unchecked_rows.items(), reverse=True):
+            if digests.get(step) == row.digest:
+                equal_generations.add(generation)
+            if generation in equal_generations or not is_excluded(row):
+                rows.setdefault(step, row)
+        return rows
 
     def _may_node_return(self) -> bool:
         membership = self._context.membership
@@ -123,3 +161,8 @@ class MissingRows:
             request = ReadRows(job_id=context.job_id, generation=generation, page=page)
             context.environment.send(due_names, request)
         return bool(names)
+
+
+def _merge_row_ranges(record: JobRecord) -> tuple[int, int]:
+    steps = (*(record.missing_rows or ()), *(record.abandoned_rows or ()))
+    return min(steps), max(steps)

@@ -28,6 +28,7 @@ class RegistryMirror:
     """The copy is signed with the `operator_token`, which nodes lack, so no node can add a user.
 
     A change of the usage figures alone is sent to `USAGE_COPY_COUNT` hosts, and is not awaited.
+    A drain sends them to all nodes, and waits for two of the remaining hosts.
     """
 
     def __init__(self, coordinator: Coordinator, operator_token: str) -> None:
@@ -44,6 +45,16 @@ class RegistryMirror:
         self._copies = StoredCopies(
             coordinator.environment, coordinator.membership, coordinator.timeouts
         )
+        coordinator.restoration.registry_mirror = self
+
+    def lacks_copies(self) -> bool:
+        """Return whether a drain should wait for another host to store the registry."""
+        if self._settings.registry.drained_nodes != self._coordinator.queue.registry.drained_nodes:
+            return True
+        target_names = (
+            self._intact_names if self._coordinator.restoration.is_awaiting_nodes else None
+        )
+        return self._copies.lacks_copies(self._signed_sequence, target_names)
 
     def is_stored(self, sequence: int, needs_two_hosts: bool = False) -> bool:
         """Return whether the changes up to `sequence` would survive a restore of the metadata.

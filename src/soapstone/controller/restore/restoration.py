@@ -15,6 +15,7 @@ from soapstone.protocol.record import JobRecord
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
+    from soapstone.controller.restore.registry_mirror import RegistryMirror
 
 PROBE_GENERATION = 0
 
@@ -33,6 +34,7 @@ class Restoration:
         self.reports = NodeReports(coordinator, self.evidence.reported_hosts)
         self.deletions = Deletions(coordinator)
         self.deletion_publisher = DeletionPublisher(coordinator)
+        self.registry_mirror: RegistryMirror | None = None
         self.abandoned_nodes: set[str] = set()
         self._coordinator = coordinator
         self._wait_deadline = inf

@@ -15,6 +15,7 @@ class RowPublisher:
     """Completes the logs of `HISTORY_COPY_COUNT` hosts a page at a time, during one `survey`.
 
     A store whose log is complete gets each further row in a `Retain`.
+    No store is told that its log is complete beyond a row that may still return.
     """
 
     def __init__(self, context: JobContext, survey: Survey) -> None:
@@ -26,6 +27,7 @@ class RowPublisher:
         self._failed_names: set[str] = set()
         self._recounted_names: set[str] = set()
         self._required_steps: dict[str, int] = {}
+        self._sent_steps: dict[str, int] = {}
         self._retry_times: dict[str, float] = {}
         self._requests: dict[str, HistoryRequest] = {}
 
@@ -39,6 +41,8 @@ class RowPublisher:
         record = self._context.writer.confirmed
         if record is None or record.latest is None or record.missing_rows is not None:
             self._selection_key, self._target_names = None, set()
+            for name in list(self._required_steps):
+                self.forget_node(name)
             return
         self._select_targets()
         now = self._context.environment.get_time()
@@ -55,7 +59,7 @@ class RowPublisher:
             self._failed_names.add(name)
             return
         self._failed_names.discard(name)
-        first_step = answer.last_step + 1
+        first_step = max(answer.last_step, self._sent_steps[name]) + 1
         page_stop = (first_step // ROW_PAGE_STEPS + 1) * ROW_PAGE_STEPS
         if not (steps := range(first_step, min(page_stop, self._required_steps[name] + 1))):
             self._complete_names.add(name)
@@ -80,7 +84,7 @@ class RowPublisher:
         self._recounted_names.discard(name)
         self._complete_names.discard(name)
         self._failed_names.discard(name)
-        for table in (self._required_steps, self._retry_times, self._requests):
+        for table in (self._required_steps, self._sent_steps, self._retry_times, self._requests):
             table.pop(name, None)
 
     def _select_targets(self) -> None:
@@ -102,6 +106,10 @@ class RowPublisher:
     def _send_rows(self, name: str, last_step: int, rows: Sequence[HistoryRow]) -> None:
         context = self._context
         self._retry_times[name] = context.environment.get_time() + context.timeouts.stall_seconds
+        self._sent_steps[name] = last_step
+        record = context.writer.desired
+        for first_absent_step, _ in filter(None, (record.missing_rows, record.abandoned_rows)):
+            last_step = min(last_step, first_absent_step - 1)
         message = StoreRows(
             job_id=context.job_id,
             generation=self._survey.generation,

@@ -1,6 +1,6 @@
 """Counts the hosts that have acknowledged a value which a restore of the metadata needs."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from soapstone.controller.environment import Environment
 from soapstone.controller.membership import Member, Membership
@@ -70,11 +70,17 @@ class StoredCopies:
         """Return the members that have `version` or a later one."""
         return sorted(name for name, stored in self._versions.items() if stored >= version)
 
-    def lacks_copies(self, version: int) -> bool:
-        """Return whether `version` should be copied before drained nodes are switched off."""
+    def lacks_copies(self, version: int, target_names: Container[str] | None = None) -> bool:
+        """Return whether `version` should be copied before drained nodes are switched off.
+
+        With `target_names`, no other member can get a copy.
+        """
         members = self._membership.members
         holders = [members[name] for name in self.list_holders(version) if name in members]
-        return can_add_copy(holders, self.list_candidates)
+        names = members if target_names is None else target_names
+        return can_add_copy(
+            holders, lambda: [item for item in self.list_candidates() if item.node.name in names]
+        )
 
     def is_stored(self, version: int | None, needs_two_hosts: bool = False) -> bool:
         """Return whether two hosts have `version` or a later one, or else all that can store it.
