@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import Address, HistoryRow
@@ -32,7 +33,7 @@ from soapstone.protocol.request_order import (
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
-from soapstone.spec.job import Ancestor, Job
+from soapstone.spec.job import Ancestor, Job, Optimizer
 from soapstone.spec.plan import Plan, StrategyName
 
 T = TypeVar("T")
@@ -76,28 +77,50 @@ class _Result(NamedTuple):
 
 
 class _EtagCache:
-    """The last ETag that each thread has received for each path."""
+    """For each thread and path, the ETag of its last read and those of its writes since then."""
 
     def __init__(self) -> None:
-        self._etags: dict[tuple[int, str], str] = {}
+        self._etags: dict[tuple[int, str], list[str]] = {}
         self._reader_ids: dict[str, set[int]] = {}
+        self._optimizers: dict[str, dict[str, Optimizer]] = {}
 
     def record_etag(self, method: str, path: str, etag: str) -> None:
         """Record the `etag` of the response to this thread's request."""
         thread_id = threading.get_native_id()
-        self._etags[thread_id, path] = etag
+        etags = self._etags.setdefault((thread_id, path), [etag])
+        if etag != etags[-1]:
+            self._etags[thread_id, path] = [etag] if method == "GET" else [*etags, etag]
         if method == "GET":
             self._reader_ids.setdefault(path, set()).add(thread_id)
+
+    def tag_specification(self, path: str, specification: api.Specification) -> api.Specification:
+        """Return an equal specification that identifies this thread's last read of `path`.
+
+        Each ETag has one `optimizer` object. No update may change it, so `replace` preserves it.
+        """
+        job = specification.job
+        if (etags := self._etags.get((threading.get_native_id(), path))) is None:
+            return specification
+        optimizers = self._optimizers.setdefault(path, {})
+        optimizer = optimizers.setdefault(etags[-1], copy.copy(job.optimizer))
+        return replace(specification, job=replace(job, optimizer=optimizer))
+
+    def select_source(self, path: str, specification: api.Specification) -> None:
+        """Make the read that `specification` derives from, if any, this thread's last one."""
+        key = threading.get_native_id(), path
+        for etag, optimizer in self._optimizers.get(path, {}).copy().items():
+            if optimizer is specification.job.optimizer and etag not in self._etags.get(key, ()):
+                self._etags[key] = [etag]
 
     def get_precondition(self, path: str) -> str | None:
         """Return this thread's ETag of `path`, or else the common one of all threads that read it.
 
         A thread without an ETag may write what any of those has read, so all must be current.
         """
-        if (etag := self._etags.get((threading.get_native_id(), path))) is not None:
-            return etag
+        if own_etags := self._etags.get((threading.get_native_id(), path)):
+            return own_etags[-1]
         reader_ids = self._reader_ids.get(path, set()).copy()
-        etags = {self._etags[thread_id, path] for thread_id in reader_ids}
+        etags = {self._etags[thread_id, path][-1] for thread_id in reader_ids}
         if len(etags) > 1:
             raise UpdateConflictError(
                 f"other threads have read different versions of {path}; read it again in the "
@@ -269,7 +292,8 @@ class Client:
 
     def get_specification(self, job_id: str) -> api.Specification:
         """Return the job and its planning options."""
-        return self._call("GET", _get_job_path(job_id, "specification"), api.Specification)
+        path = _get_job_path(job_id, "specification")
+        return self._etags.tag_specification(path, self._call("GET", path, api.Specification))
 
     def get_job(self, job_id: str) -> Job:
         """Return the resolved job."""
@@ -279,17 +303,23 @@ class Client:
         """Change the job's name, resources, checkpoint settings or planning options.
 
         Raises `UpdateConflictError`, instead of undoing an update that another caller has made
-        since this thread last read or wrote the specification. If it has done neither, that
-        applies to every thread that has read the specification through this client.
+        since this client read `specification`. For one that it has not read, that applies to this
+        thread's last read or write, or else to that of every thread that has read the job.
         """
+        return self._write_specification(job_id, specification, specification)
+
+    def _write_specification(
+        self, job_id: str, specification: api.Specification, source: api.Specification
+    ) -> api.JobStatus:
+        """Write `specification`, unless another caller has updated the job since `source`."""
         job = specification.job
         is_stored = self._store_attachments(job)
         # Blocks that the cluster has already lost must not prevent other changes.
         if not (is_stored or self._has_same_attachments(job, job_id)):
             raise _build_tokenizer_error(job)
-        status = self._call(
-            "PUT", _get_job_path(job_id, "specification"), api.JobStatus, specification
-        )
+        path = _get_job_path(job_id, "specification")
+        self._etags.select_source(path, source)
+        status = self._call("PUT", path, api.JobStatus, specification)
         if is_stored:
             self._upload_lost_attachments(job)
         return status
@@ -300,7 +330,8 @@ class Client:
         """Apply `change` to the job's specification atomically. It may be called several times."""
         while True:
             with suppress(UpdateConflictError):
-                return self.update_job(job_id, change(self.get_specification(job_id)))
+                source = self.get_specification(job_id)
+                return self._write_specification(job_id, change(source), source)
 
     def read_attachment_block(self, block_id: str) -> bytes | None:
         """Return a compressed block of a job's `model.attachments`, or None if it is not stored."""

@@ -76,6 +76,42 @@ def test_an_update_from_a_current_read_of_another_thread_applies(tmp_path):
             assert call_in_new_thread(client.update_job, job_id, renamed).name == name
 
 
+@pytest.mark.parametrize("read_method", ["get_job", "get_specification"])
+def test_a_later_read_does_not_validate_a_stale_specification(tmp_path, read_method):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        Client(controller.address, TOKEN).modify_job(job_id, lambda old: rename_job(old, "first"))
+        getattr(client, read_method)(job_id)
+        with pytest.raises(UpdateConflictError):
+            client.update_job(job_id, rename_job(stale, "second"))
+        assert client.get_status(job_id).name == "first"
+        assert client.modify_job(job_id, lambda _: rename_job(stale, "third")).name == "third"
+
+
+def test_a_stale_specification_does_not_get_the_etag_of_another_threads_update(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        client.modify_job(job_id, lambda old: rename_job(old, "first"))
+        with pytest.raises(UpdateConflictError):
+            call_in_new_thread(client.update_job, job_id, rename_job(stale, "second"))
+        assert client.get_status(job_id).name == "first"
+
+
+def test_a_thread_can_undo_its_own_updates(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        original = client.get_specification(job_id)
+        client.update_job(job_id, rename_job(original, "first"))
+        client.modify_job(job_id, lambda old: rename_job(old, "second"))
+        client.update_job(job_id, original)
+        assert client.get_specification(job_id) == original
+
+
 def test_a_repeated_train_renames_a_finished_job(tmp_path):
     stored = Specification(build_tiny_job(tmp_path), Planning())
     directory = OutputDirectory(tmp_path)
