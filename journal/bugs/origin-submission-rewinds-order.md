@@ -7,6 +7,6 @@
   position. The error and api.md name the call that continues the order.
 - **Incomplete at first:** Another tester resolved a job with a new seed for an earlier step, and then raised `start_step`. Such an order
   is now compared with the origin's by its token count.
-- **Limit:** A job with `initial_state` is not compared, because the controller does not read that backup's job at submission.
+- **Backups:** A job with `initial_state` has [its own entry](initial-state-rewinds-order.md).
 - **Cost:** A program can no longer rewind the order on purpose. `starts_new_epoch` repeats files.
 - **Test:** `tests/controller/test_resume_admission.py`.

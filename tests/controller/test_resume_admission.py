@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller import backup_reader
 from soapstone.data.roots import iterate_job_urls
+from soapstone.jobs.backup import read_backup
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.rewinds import rewinds_order
 from soapstone.models.config import read_model
@@ -11,7 +13,7 @@ from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.jobs.test_repeated_samples import Corpus
-from tests.support.checkpoints import write_constant_model
+from tests.support.checkpoints import write_constant_backup, write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import build_tiny_job
 from tests.support.threaded_controller import ThreadedController
@@ -23,6 +25,54 @@ def test_a_submission_that_only_sets_start_step_is_refused(tmp_path):
         origin = Origin(controller.client.submit_job(job), 1)
         with pytest.raises(InputError, match="start_position = 0 would repeat the samples"):
             controller.client.submit_job(replace(job, start_step=1), origin=origin)
+
+
+@pytest.mark.parametrize("gradient_version", [1, 2])
+def test_a_job_with_initial_state_must_continue_the_sample_order(tmp_path, gradient_version):
+    path = write_job_file(tmp_path, steps=8)
+    origin = replace(resolve_job(path), gradient_version=gradient_version)
+    state = read_backup(write_constant_backup(origin, tmp_path / "backup")).state
+    with ThreadedController(tmp_path, data_roots=(str(tmp_path),)) as controller:
+        for job in (origin, resolve_job(path, ["seed=3"])):
+            with pytest.raises(InputError, match="start_position = 0 would repeat the samples"):
+                controller.client.submit_job(replace(job, start_step=1, initial_state=state))
+        for overrides in ([], ["seed=3"], ["data.sequence_length=16"]):
+            job = resolve_job(path, overrides, origin=(origin, 1))
+            controller.client.submit_job(replace(job, initial_state=state))
+        assert len(controller.client.list_jobs()) == 3
+
+
+def test_only_a_first_release_job_reads_changed_data_from_position_0(tmp_path):
+    path = write_job_file(tmp_path, steps=8)
+    state = read_backup(write_constant_backup(resolve_job(path), tmp_path / "backup")).state
+    job = replace(resolve_job(path, ["data.sequence_length=16"]), start_step=1, initial_state=state)
+    with ThreadedController(tmp_path) as controller:
+        with pytest.raises(InputError, match="would repeat the samples"):
+            controller.client.submit_job(job)
+        job = replace(job, gradient_version=1)
+        assert controller.client.get_job(controller.client.submit_job(job)) == job
+
+
+@pytest.mark.parametrize("fault", ["missing_manifest", "crash", "timeout"])
+def test_an_unreadable_backup_prevents_no_submission_or_later_update(tmp_path, monkeypatch, fault):
+    backup = read_backup(write_constant_backup(build_tiny_job(tmp_path), tmp_path / "backup"))
+    job = replace(backup.job, start_step=backup.step, initial_state=backup.state)
+    manifest_path = tmp_path / "backup/state.json"
+    manifest = manifest_path.read_bytes()
+    with ThreadedController(tmp_path) as controller:
+        with monkeypatch.context() as patch:
+            if fault == "missing_manifest":
+                manifest_path.unlink()
+            elif fault == "crash":
+                patch.setattr(backup_reader, "COMMAND", ("false",))
+            else:
+                patch.setattr(backup_reader, "COMMAND", ("sleep", "600"))
+                patch.setattr(backup_reader, "PATH_TIMEOUT_SECONDS", 0.5)
+            job_id = controller.client.submit_job(job)
+        manifest_path.write_bytes(manifest)
+        renamed = replace(job, name="renamed")
+        status = controller.client.modify_job(job_id, lambda old: replace(old, job=renamed))
+        assert status.name == "renamed"
 
 
 @pytest.mark.parametrize("files", [{"": "a"}, {"": "ab"}, {"web": "a", "code": "b"}])

@@ -45,8 +45,10 @@ def test_only_blocks_that_exist_and_are_new_to_the_job_are_awaited(controller, t
     status, body = send_request("POST", "/jobs", api.Submission(api.Specification(job), "key"))
     assert status == 200
     path = f"/jobs/{msgspec.json.decode(body)['job_id']}/specification"
-    for content in (b"first", b"second"):
-        send_request("PUT", f"/attachments/{hash_block(content)}", zlib.compress(content))
+    for content, expected_status in ((b"first", 200), (b"second", 503)):
+        block_id, compressed = hash_block(content), zlib.compress(content)
+        assert send_request("PUT", f"/attachments/{block_id}", compressed)[0] == expected_status
+        assert send_request("POST", "/attachments/missing", [block_id])[0] == expected_status
     assert send_request("PUT", path, api.Specification(replace(job, name="renamed")))[0] == 200
     client, specification = Client(controller.address, TOKEN, 20), api.Specification(job)
     assert client.update_job(msgspec.json.decode(body)["job_id"], specification).name == job.name

@@ -1,4 +1,4 @@
-"""A job that a program has built from a backup is not compared with that backup's job."""
+"""A job that a program has built from a backup is not checked if that backup is unreadable."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,10 +10,11 @@ from tests.support.jobs import build_tiny_job
 from tests.support.threaded_controller import ThreadedController
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only `origin` is compared")
-def test_a_job_with_initial_state_that_rewinds_the_sample_order_is_refused(tmp_path):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the backup's job is unknown")
+def test_a_job_that_rewinds_the_order_of_an_unreadable_backup_is_refused(tmp_path):
     backup = read_backup(write_constant_backup(build_tiny_job(tmp_path), tmp_path / "backup"))
     job = replace(backup.job, start_step=backup.step, initial_state=backup.state)
+    (tmp_path / "backup/state.json").unlink()
     with (
         ThreadedController(tmp_path) as controller,
         pytest.raises(InputError, match="start_position = 0 would repeat the samples"),

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from bisect import bisect_left
 from email.utils import formatdate
 from pathlib import Path
 
@@ -147,3 +148,43 @@ def test_a_renamed_corpus_directory_does_not_exclude_the_tokenizer(tmp_path, old
     data_directory.rename(tmp_path / old_name)
     (tmp_path / "corpus").rename(data_directory)
     assert collect_tokenizer(job, submitted_at=submitted_at) == FILES
+
+
+def run_replacement(directory, replaces_project):
+    """Replace the project or only its corpus. Return the exported files and the resulting tree.
+
+    Each time in the tree is given as the index of the operation that set it.
+    """
+    root = directory / "root"
+    job, project = build_project_job(root), root / "project"
+    corpus_path = Path(job.data.files[0].file.url)
+    (root / "other/data").mkdir(parents=True)
+    (root / "other/data").chmod(0o700 if replaces_project else 0o750)
+    (root / "other/data" / corpus_path.name).write_bytes(corpus_path.read_bytes()[::-1])
+    prepare_projects(root)
+    if not replaces_project:
+        (project / "tokenizer/tokenizer.model").write_bytes(b"other")
+    times = [wait_for_next_file_time(directory / "clock")]
+    name = "" if replaces_project else "data"
+    (project / name).rename(root / "old")
+    (root / "other" / name).rename(project / name)
+    if replaces_project:
+        (project / "data").chmod(0o750)
+    else:
+        shutil.rmtree(root / "other")
+    times.append(wait_for_next_file_time(directory / "clock"))
+    (project / "log.txt").touch()
+    shutil.rmtree(root / "old")
+    tree = {}
+    for path in (root, *root.rglob("*")):
+        status = path.stat()
+        indices = [bisect_left(times, item) for item in (status.st_mtime, status.st_ctime)]
+        content = path.is_file() and path.read_bytes()
+        tree[path.relative_to(root)] = status.st_mode, status.st_nlink, indices, content
+    return collect_tokenizer(job, submitted_at=times[0]), tree
+
+
+def test_a_replaced_and_deleted_corpus_excludes_no_tokenizer_although_it_is_ambiguous(tmp_path):
+    files, tree = run_replacement(tmp_path / "corpus", replaces_project=False)
+    assert files == {"tokenizer.model": b"other"}
+    assert tree == run_replacement(tmp_path / "project", replaces_project=True)[1]

@@ -6,7 +6,6 @@ from contextlib import contextmanager
 from msgspec.msgpack import decode
 
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.restore.lost_history import is_later_branch
 from soapstone.protocol.record import JobRecord
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require
@@ -23,6 +22,7 @@ class Checker:
         self._world = world
         self._fsynced_hosts = defaultdict(set)
         self._seen_steps = defaultdict(int)
+        self._commit_indices = {}
 
     def note_fsync(self, host, job_id, key, values):
         """A gradient counts only on a host that has also fsynced the previous state."""
@@ -110,13 +110,22 @@ class Checker:
                     return False
         return True
 
+    def _index_commit(self, record):
+        """Number the last commit of `record` in order of first appearance, across restores."""
+        if record.latest is None:
+            return -1
+        row = record.latest.checkpoint.row
+        key = record.job_id, record.step, row.generation, row.digest
+        return self._commit_indices.setdefault(key, len(self._commit_indices))
+
     def _check_record(self, record):
+        commit_index = self._index_commit(record)
         previous = self.records.get(record.job_id)
         self.records[record.job_id] = record
         if record.is_deleted or previous is None:
             return
         # A restored record may yield to a shorter history that was trained later.
-        is_rewound = record.latest and is_later_branch(record.latest.checkpoint, previous)
+        is_rewound = commit_index > self._index_commit(previous)
         is_rewound = is_rewound and record.job_id in self.branched_job_ids
         require(
             record.step >= previous.step or is_rewound,

@@ -14,6 +14,7 @@ from soapstone.controller.root_checker import PATH_TIMEOUT_SECONDS
 from soapstone.controller.shared_calls import ResumableCalls, start_shared_task
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
 
 T = TypeVar("T")
 
@@ -40,16 +41,25 @@ class BackupReader:
         """Return, compressed, those of `block_ids` that the tokenizer at `url` contains."""
         return await self._read_result(url, block_ids, user, dict[str, bytes]) if block_ids else {}
 
+    async def rewinds_order(self, url: str, job: Job, user: str) -> bool:
+        """Return whether `job` repeats the samples of the backup at `url`, or raise InputError."""
+        return await self._read_result(url, job, user, bool, PATH_TIMEOUT_SECONDS)
+
     async def _read_result(
-        self, url: str, block_ids: Sequence[str], user: str, result_type: type[T]
+        self,
+        url: str,
+        query: Sequence[str] | Job,
+        user: str,
+        result_type: type[T],
+        timeout_seconds: float = TIMEOUT_SECONDS,
     ) -> T:
-        request = msgspec.json.encode((self._roots, url, block_ids))
+        request = msgspec.json.encode((self._roots, url, query))
         try:
-            async with asyncio.timeout(TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 output = await self._run_process(request, self._slots[user])
         except TimeoutError:
             raise InputError(
-                f"the controller could not read {url!r} within {TIMEOUT_SECONDS:g} s"
+                f"the controller could not read {url!r} within {timeout_seconds:g} s"
             ) from None
         result: T | str = msgspec.json.decode(output, type=result_type | str)
         if isinstance(result, str):

@@ -2,6 +2,7 @@
 
 Standard input is a JSON array of data roots, a URL and block ids. The output is those blocks of the
 backup's tokenizer, or without any ids a `BackupDescription`, or an error message.
+With a job instead of block ids, the output is whether it rewinds the backup's sample order.
 """
 
 import sys
@@ -12,9 +13,11 @@ import msgspec
 from soapstone.data.roots import check_access, restrict_process
 from soapstone.data.tokenizer_files import read_tokenizer_files
 from soapstone.jobs.backup import read_backup, read_manifest
+from soapstone.jobs.rewinds import rewinds_backup_order
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.attachments import split_files
 from soapstone.spec.errors import SoapstoneError
+from soapstone.spec.job import Job
 
 
 def _describe_backup(url: str) -> BackupDescription:
@@ -30,19 +33,29 @@ def _read_blocks(url: str, block_ids: set[str]) -> dict[str, bytes]:
     return {key: zlib.compress(block) for key, block in blocks.items() if key in block_ids}
 
 
+def _rewinds_order(url: str, job: Job) -> bool:
+    """Workers refuse a backup with another step or digest."""
+    manifest = read_manifest(url)
+    digest = job.initial_state.digest if job.initial_state else None
+    is_same_state = (manifest.step, manifest.digest) == (job.start_step, digest)
+    return is_same_state and rewinds_backup_order(job, manifest.job)
+
+
 def _serve_request(
-    roots: tuple[str, ...], url: str, block_ids: set[str]
-) -> BackupDescription | dict[str, bytes] | str:
+    roots: tuple[str, ...], url: str, query: set[str] | Job
+) -> BackupDescription | dict[str, bytes] | bool | str:
     restrict_process(roots)
     try:
         check_access(url)
-        return _read_blocks(url, block_ids) if block_ids else _describe_backup(url)
+        if isinstance(query, Job):
+            return _rewinds_order(url, query)
+        return _read_blocks(url, query) if query else _describe_backup(url)
     except (SoapstoneError, OSError) as error:
         return str(error)
 
 
 if __name__ == "__main__":
     request = msgspec.json.decode(
-        sys.stdin.buffer.read(), type=tuple[tuple[str, ...], str, set[str]]
+        sys.stdin.buffer.read(), type=tuple[tuple[str, ...], str, set[str] | Job]
     )
     sys.stdout.buffer.write(msgspec.json.encode(_serve_request(*request)))

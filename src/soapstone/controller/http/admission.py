@@ -1,6 +1,7 @@
 """The checks of a submitted or updated job that need files, metadata or the planner."""
 
 import asyncio
+import logging
 from collections.abc import Set
 
 import msgspec
@@ -11,6 +12,7 @@ from soapstone.controller.environment import PlanFailure, SizingRequest
 from soapstone.controller.http.backup_access import check_backup_owners, store_backup_tokenizer
 from soapstone.controller.queue import accounts
 from soapstone.controller.shared_calls import compute_for_job
+from soapstone.data.locations import get_parent_url
 from soapstone.data.roots import iterate_job_urls
 from soapstone.protocol.api import Specification
 from soapstone.protocol.identity import hash_bytes
@@ -20,6 +22,8 @@ from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
 from soapstone.spec.size_limits import MAX_CONFIG_BYTES, MAX_SPECIFICATION_BYTES, check_size
+
+logger = logging.getLogger(__name__)
 
 # The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
 MAX_METADATA_FRACTION = 0.8
@@ -98,6 +102,26 @@ async def admit_job(
     )
 
 
+async def _check_backup_order(active: ActiveController, job: Job, user: str) -> None:
+    """Refuse a `job` that would repeat the samples of the backup `job.initial_state`.
+
+    A backup that only the nodes can read must not prevent a resume.
+    """
+    if job.initial_state is None or not job.initial_state.weights:
+        return
+    url = get_parent_url(job.initial_state.weights[0].url)
+    try:
+        is_rewound = await active.backup_reader.rewinds_order(url, job, user)
+    except (InputError, OSError, msgspec.DecodeError) as error:
+        logger.warning("job %r was not compared with its backup's job: %s", job.name, error)
+        return
+    if is_rewound:
+        raise InputError(
+            f"start_position = {job.start_position} would repeat the samples of the backup in "
+            f"initial_state; pass origin=(the backup's job, {job.start_step}) to resolve_job"
+        )
+
+
 async def _check_job(
     active: ActiveController, specification: Specification, user: str, previous_urls: Set[str]
 ) -> Sizing | None:
@@ -110,6 +134,7 @@ async def _check_job(
         await check_backup_owners(active, specification.job, user, previous_urls)
     job = specification.job
     if not previous_urls:
+        await _check_backup_order(active, job, user)
         await store_backup_tokenizer(active, job, user)
     await compute_for_job(job, compute_job_fingerprint, job)  # Fills its cache.
     if membership.known and not is_operator:
