@@ -188,13 +188,15 @@ def test_a_non_finite_activation_gradient_fails_the_refinement_of_final_paramete
     assert trainer.compute_gradients(1, scale._replace(exponent=-120)).failed_refinement_count
 
 
-def test_an_overflow_that_does_not_recur_changes_no_refinement(tmp_path):
+@pytest.mark.parametrize("fault_number", [1, 2])
+def test_an_overflow_that_does_not_recur_changes_no_refinement(tmp_path, fault_number):
     class FaultyTrainer(ReferenceTrainer):
-        fault_count = 0
+        fault_count = refinement_count = 0
 
         def compute_gradients(self, step, scale):
             totals = super().compute_gradients(step, scale)
-            if scale.final_parameters and not self.fault_count:
+            self.refinement_count += bool(scale.final_parameters)
+            if self.refinement_count == fault_number and not self.fault_count:
                 self.fault_count += 1
                 for gradient in self.gradients:
                     gradient.fill(0)
