@@ -17,6 +17,7 @@ from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from tests.simulation.training import build_job
 from tests.support.commands import wait_until
+from tests.support.history import generate_row, store_rows
 from tests.support.threaded_controller import ThreadedController
 
 
@@ -47,6 +48,13 @@ def test_a_deposed_controller_answers_no_read(controller, path):
     metadata = Metadata(controller.store)
     assert metadata.begin_term(metadata.read_leadership(), "other")
     assert controller.send_request("GET", path.replace("ID", job_id))[0] == 503
+
+
+def test_curves_omit_rows_beyond_the_committed_step(controller):
+    job_id = controller.client.submit_job(build_job())
+    store_rows(controller.store, job_id, [generate_row(1)])
+    status, body = controller.send_request("GET", f"/jobs/{job_id}/curves")
+    assert (status, msgspec.json.decode(body)["points"]) == (200, [])
 
 
 def test_a_job_is_shown_until_its_deletion_is_durable(controller, monkeypatch):

@@ -188,8 +188,11 @@ def test_a_non_finite_activation_gradient_fails_the_refinement_of_final_paramete
     assert trainer.compute_gradients(1, scale._replace(exponent=-120)).failed_refinement_count
 
 
+@pytest.mark.parametrize("has_huge_row", [False, True])
 @pytest.mark.parametrize("fault_number", [1, 2])
-def test_an_overflow_that_does_not_recur_changes_no_refinement(tmp_path, fault_number):
+def test_an_overflow_that_does_not_recur_changes_no_refinement(
+    tmp_path, fault_number, has_huge_row
+):
     class FaultyTrainer(ReferenceTrainer):
         fault_count = refinement_count = 0
 
@@ -203,7 +206,7 @@ def test_an_overflow_that_does_not_recur_changes_no_refinement(tmp_path, fault_n
                 return totals._replace(failed_refinement_count=1)
             return totals
 
-    job = build_spike_job(tmp_path)
+    job = resolve_huge_row_job(tmp_path, True)[0] if has_huge_row else build_spike_job(tmp_path)
     trainer = FaultyTrainer(job, 1)
     assert trainer.run_step(1) == ReferenceTrainer(job, 1).run_step(1)
     assert trainer.fault_count == 1
