@@ -149,6 +149,31 @@ def test_all_deletions_are_repeated_and_their_keys_stay_used(world, monkeypatch,
             submit_waiting_job(world, key)
 
 
+@pytest.mark.parametrize("max_deletion_count", [2, 256])
+@pytest.mark.parametrize("is_lost", [False, True], ids=["snapshot", "lost"])
+def test_deletions_of_the_first_release_survive_a_restore(
+    world, monkeypatch, is_lost, max_deletion_count
+):
+    monkeypatch.setattr(deletions, "MAX_DELETION_COUNT", max_deletion_count)
+    job_ids = {key: submit_waiting_job(world, key) for key in ("key0", "key1", "key2")}
+    for job_id in job_ids.values():
+        cancel_job(world, job_id)
+    backup = {} if is_lost else dict(world.store.entries)
+    with monkeypatch.context() as patch:  # That release wrote only the tombstone.
+        patch.setattr(deletions.Deletions, "record_tombstone", lambda *_: None)
+        for job_id in job_ids.values():
+            commands.delete_job(world.coordinator, job_id).flush()
+        world.queue.run_for(10)
+    assert not world.coordinator.queue.registry.deleted_jobs
+    fail_over(world)
+    world.queue.run_for(20)
+    restore_with_join_order(world, backup, ["node1", "node2"])
+    assert not world.coordinator.jobs
+    for key in job_ids:
+        with pytest.raises(InputError, match="was deleted"):
+            submit_waiting_job(world, key)
+
+
 def get_usage_totals(world):
     return {user: usage.total for user, usage in world.coordinator.queue.scheduler.usages.items()}
 

@@ -43,6 +43,31 @@ def test_the_progress_of_a_verification_is_not_charged():
     assert world.coordinator.jobs[job_id].record.recomputation.matched_step == 10
 
 
+def start_verification_of_cancelled_job(world):
+    checkpoint = Checkpoint(keep_every=100, keep_latest=10)
+    job_id = submit_job(world, "a", last_step=10_000, checkpoint=checkpoint, sizing=SIZING)
+    world.wait_for_status(job_id, "running", 20)
+    world.run_command(commands.cancel_job, job_id)
+    world.wait_for_status(job_id, "cancelled")
+    world.run_command(verify_job, job_id, api.VerifyRequest())
+    assert world.coordinator.jobs[job_id].record.is_recomputing
+    return job_id
+
+
+def test_a_cancelled_job_claims_only_its_stored_steps_during_a_verification():
+    world = build_world(12 * STEP_BYTES)
+    start_verification_of_cancelled_job(world)
+    job_id = submit_job(world, "a", "other", last_step=5, sizing=SIZING)
+    assert world.wait_for_status(job_id, "finished").step == 5
+
+
+def test_the_removal_of_an_account_names_the_verification_that_prevents_it():
+    world = build_world(None)
+    job_id = start_verification_of_cancelled_job(world)
+    with pytest.raises(InputError, match=f"job {job_id} of user a is being recomputed"):
+        accounts.remove_account(world.coordinator, "a")
+
+
 def test_an_update_does_not_change_the_size_of_kept_steps():
     world = build_world(None)
     model = Model({"min_plan_nodes": 1, "log_bytes": 500})

@@ -65,6 +65,11 @@ def remove_account(coordinator: Coordinator, name: str) -> None:
     owner = coordinator.queue.registry.get_owner(name)
     for job_id, machine in coordinator.jobs.items():
         if machine.record.owner == owner and machine.record.state not in FINAL_STATES:
+            if machine.record.visible_state in FINAL_STATES:
+                raise InputError(
+                    f"job {job_id} of user {name} is being recomputed; wait for the end of its "
+                    "`verify` or `rebuild`"
+                )
             raise InputError(f"job {job_id} of user {name} has not ended; cancel it first")
     if is_valid_name(name):  # A restored registry may lack an account that an absent node has.
         _store_account(coordinator, name, None)

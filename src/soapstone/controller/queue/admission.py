@@ -180,7 +180,7 @@ def _get_sizes(machine: JobMachine) -> Sizing | PlanOutline:
 
 
 def _count_claimed_bytes(machine: JobMachine) -> int:
-    if machine.record.state in FINAL_STATES:
+    if machine.record.visible_state in FINAL_STATES:
         return count_stored_bytes(machine)
     peak_bytes = count_peak_bytes(machine.job, _get_sizes(machine), machine.record)
     return max(peak_bytes, count_stored_bytes(machine))

@@ -2,6 +2,8 @@
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from soapstone.controller.restore.deletions import build_deletion
 from soapstone.controller.restore.manifest_publisher import MANIFEST_COPY_COUNT
 from soapstone.controller.restore.stored_copies import StoredCopies
@@ -26,6 +28,7 @@ class DeletionPublisher:
         )
         self._unsent: dict[str, list[Deletion]] = {}
         self._membership_version: int | None = None
+        self._is_registry_checked = False
 
     @property
     def lacks_copies(self) -> bool:
@@ -39,9 +42,11 @@ class DeletionPublisher:
         restoration, membership = coordinator.restoration, coordinator.membership
         for name in self._copies.pop_due_retries():
             self.forget_node(name)
+        if not self._is_registry_checked:
+            self._register_earlier_deletions()
         if self._membership_version == membership.version or not restoration.deletions.is_truncated:
             return
-        if not (coordinator.archive.index.is_complete and restoration.is_complete):
+        if not self._has_all_tombstones():
             return
         self._membership_version = membership.version
         candidates = [item for item in self._copies.list_candidates() if item.is_reliable_holder]
@@ -70,6 +75,23 @@ class DeletionPublisher:
         self._copies.forget_node(name)
         self._unsent.pop(name, None)
         self._membership_version = None
+
+    def _has_all_tombstones(self) -> bool:
+        coordinator = self._coordinator
+        return coordinator.archive.index.is_complete and coordinator.restoration.is_complete
+
+    def _register_earlier_deletions(self) -> None:
+        """Add the tombstones that no registry has had, such as those of the first release."""
+        coordinator = self._coordinator
+        deletions = coordinator.restoration.deletions
+        self._is_registry_checked = self._has_all_tombstones()
+        if self._is_registry_checked and not deletions.is_truncated:
+            now = coordinator.environment.get_unix_time()
+            deletions.adopt_deletions(
+                replace(item, deleted_at=now)
+                for item in self._list_deletions()
+                if not item.deleted_at and item.job_id not in coordinator.deleting
+            )
 
     def _send_page(self, name: str) -> None:
         unsent = self._unsent[name]
