@@ -13,6 +13,16 @@
 **Cause.** A regression of [the fix for a starved large job](backfill-starves-large-job.md). Backfill that no other user could use causes no excess,
 so it is never repaid.
 
-**Fix.** None was attempted, for lack of time. Undoing the earlier fix would starve the large job again.
+**Failed attempts.** Each cell has the mean nodes of a and b, and the fraction of time for which a's job of 8 nodes runs:
+
+| Backfill is charged | First workload | Second | Third |
+|---|---|---|---|
+| As now | 4.9, 3.1, 39% | 5.3, 2.7, 34% | 5.9, 2.0, 35% |
+| While another user has a waiting job | 4.0, 4.0, 20% | 4.0, 4.0, 0% | 5.0, 3.0, 0% |
+| While its user holds fewer nodes than another | 4.0, 4.0, 20% | 5.3, 2.7, 34% | 5.9, 2.0, 35% |
+| Up to three quarters of a waiting user's nodes | 4.0, 4.0, 20% | 4.5, 3.5, 12% | 5.3, 2.7, 12% |
+
+Each takes turns from the large job, and none was kept. No rule for charging can fix the second workload: if the large job runs for a fraction t
+of the time, a has 4 + 4t nodes and b has 4 - 4t. Equal shares need idle nodes, or turns for b's later job at the cost of b's earlier one.
 
 **Test.** `test_users_with_the_same_jobs_get_equal_shares_despite_backfill` in `tests/known_issues/test_queue.py`, expected to fail.

@@ -156,6 +156,20 @@ def test_a_job_above_a_lowered_node_quota_is_sized_again_when_a_node_joins(resul
     assert admission.find_unsized_job() is None
 
 
+def test_a_preempting_job_waits_for_the_node_quota_although_nodes_are_idle():
+    world = World(seed=1, node_count=4)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64, Limits(node_quota=2)))
+    low_id = submit_job(world, "a", "low", resources=Resources(2, 2))
+    world.wait_for_status(low_id, "running", 2)
+    high_id = submit_job(world, "a", "high", resources=Resources(2, 2, 5))
+
+    def has_committed():
+        assert reports.list_usage(world.coordinator)[0].node_count <= 2
+        return world.coordinator.jobs[high_id].record.latest is not None
+
+    world.run_until(has_committed)
+
+
 def test_usage_counts_the_redo_log_until_the_last_step():
     world = World(seed=1, node_count=4)
     job_id = submit_job(

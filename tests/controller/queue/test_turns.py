@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.queue.allocation import Demand, compute_quantum
 from soapstone.controller.queue.scheduler import Scheduler
@@ -251,7 +252,7 @@ def test_a_small_reserved_node_is_contested_if_a_job_can_move_off_the_large_one(
     model = build_model(3, reservations=reservations, usages={"c": Usage(1e4, 1e4, 200)})
     add_job(model, "b", 2, 2)
     add_job(model, "a", 1, 1)
-    assert measure_running_fraction(model, add_large_model(model, "c")) > 0.1
+    assert measure_running_fraction(model, add_large_model(model, "c")) > 0.25
 
 
 def test_users_of_a_reservation_take_turns_on_the_unreserved_node():
@@ -260,3 +261,71 @@ def test_users_of_a_reservation_take_turns_on_the_unreserved_node():
         add_job(model, user, node_count, node_count)
     assert measure_running_fraction(model, model.jobs[-1]) > 0.25
     assert sum(usage.excess for usage in model.scheduler.usages.values()) == pytest.approx(0, abs=1)
+
+
+@pytest.mark.parametrize("shapes", [[(2, 2)], [(1, 1), (1, 1)], [(1, 3)]])
+def test_a_user_stays_within_the_node_quota_during_a_handover(shapes):
+    model = build_model(8, accounts=build_accounts(a=3))
+    add_job(model, "a", 2, 2)
+    run_model(model, 2)
+    jobs = [add_job(model, "a", *shape, priority=5) for shape in shapes]
+    for _ in range(10):
+        assert run_model(model, 1)["a"] <= 3
+    assert [(len(job.nodes), job.start_count) for job in jobs] == [(n, 1) for _, n in shapes]
+
+
+def test_a_job_grows_only_after_its_users_other_job_has_released_the_quota():
+    registry = Registry(accounts=build_accounts(a=2))
+    high = Demand("high", Resources(1, 2, 5), frozenset({"n2"}), True, "a", can_grow=True)
+    low = Demand("low", Resources(1, 1), frozenset({"n1"}), True, "a")
+    scheduler, names = Scheduler(registry), ["n0", "n1", "n2"]
+    assert scheduler.schedule_jobs([high, low], names, registry, 0.0)["high"].available == {"n2"}
+    assert len(scheduler.schedule_jobs([high], names, registry, 1.0)["high"].available) == 2
+
+
+def test_a_waiting_overdue_job_does_not_end_the_quantum_of_a_higher_priority():
+    registry = Registry(blocked_seconds={"low": 25})
+    low, high = Demand("low", Resources(1, 1)), Demand("high", Resources(1, 1, 5))
+    started = replace(high, plan_nodes=frozenset({"n0"}), is_running=True, is_protected=True)
+    scheduler = Scheduler(registry)
+    scheduler.schedule_jobs([low], ["n0"], registry, 0.0)
+    assert scheduler.schedule_jobs([low, started], ["n0"], registry, 1.0)["high"].nodes == {"n0"}
+
+
+def test_a_job_that_stays_urgent_causes_no_restart_loop_of_another_users_job():
+    model = build_model(4, reservations=build_reservations(ab=1), usages={"a": Usage(1e4, 1e4)})
+    for shape in [("a", 1, 4), ("a", 3, 3, 5), ("b", 1, 1)]:
+        run_model(model, 4)
+        add_job(model, *shape)
+    _, high, urgent = model.jobs
+    urgent.count_commits = lambda now: 0
+    run_model(model, 1500)
+    assert high.start_count < 1500 / compute_quantum(1.0, 8 / 3)
+
+
+def test_a_modelled_job_is_new_only_until_its_first_commit():
+    model = build_model(1)
+    job = add_job(model, "a", 1, 1)
+    run_model(model, 8)
+    assert job.build_demand(model.now).is_new
+    run_model(model, 2)
+    assert not job.build_demand(model.now).is_new
+
+
+def test_turns_on_the_large_nodes_of_a_shared_reservation_last_a_quantum():
+    model = build_model(4, reservations=build_reservations(ab=3))
+    add_job(model, "b", 1, 1)
+    jobs = [add_job(model, user, 2, 2, priority=5) for user in "ba"]
+    for job in jobs:
+        job.required_nodes = job.suitable_nodes = frozenset(model.names[:2])
+    run_model(model, 2000)
+    assert 10 < sum(job.start_count for job in jobs) <= 2000 / compute_quantum(1.0, 4.0) + 1
+
+
+def test_a_higher_priority_takes_the_large_node_at_the_next_commit():
+    model = build_model(2)
+    add_large_model(model, "a")
+    run_model(model, 2)
+    high = add_large_model(model, "a", priority=5)
+    run_model(model, 200)
+    assert (high.started_at, high.start_count) == (9.0, 1)

@@ -96,10 +96,16 @@ def select_nodes(
 
     Before all that, jobs take their required nodes. Of several that require one node, the first in
     `ranks` gets it, then a protected job that has it, then the user with the least `excess_nodes`.
+    A protected job passes its turn to its user's job of higher priority.
     """
     granted = [demand for demand in demands if counts[demand.job_id]]
     held = frozenset().union(*(demand.held_nodes for demand in demands))
     avoided = frozenset().union(*(demand.avoided_nodes for demand in granted))
+    protected = [
+        demand
+        for demand in granted
+        if demand.is_protected and frozenset() < demand.required_nodes <= demand.held_nodes
+    ]
     free = dict.fromkeys(sorted(names, key=held.__contains__))
     selected: dict[str, list[str]] = {demand.job_id: [] for demand in demands}
 
@@ -115,7 +121,11 @@ def select_nodes(
 
     def rank_demand(demand: Demand) -> tuple[float, bool, float, int, bool]:
         rank = ranks.get(demand.job_id, inf)
-        keeps_nodes = demand.is_protected and demand.required_nodes <= demand.held_nodes
+        keeps_nodes = any(
+            holder is demand or holder.resources.priority < demand.resources.priority
+            for holder in protected
+            if holder.user == demand.user and demand.required_nodes <= holder.required_nodes
+        )
         excess = excess_nodes.get(demand.user, 0.0)
         return rank, not keeps_nodes, excess, -demand.resources.priority, not demand.is_running
 

@@ -9,6 +9,7 @@ from math import ceil, inf
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 # A running job restarts to grow, so it competes only for at least this fraction of its size.
 MIN_GROWTH_FRACTION = 0.25
@@ -113,6 +114,9 @@ class Division:
                 self._rejected_ids.add(self._preempting_counts.popitem()[0])
             elif (job_id := self._next_preempting_id) is not None:
                 self._preempting_counts[job_id] = self._revocable_counts[job_id].total()
+            elif job_ids := self._find_inverted_overdue_jobs():
+                overdue_ids = set(self._rules.overdue_job_ids) - job_ids
+                self._rules = replace(rules, overdue_job_ids=overdue_ids)
             else:
                 return
 
@@ -160,17 +164,42 @@ class Division:
         )
         turn_passes = (*urgent_passes, partial(self._iterate_protected, rules.reserved_job_counts))
         self._fill_reservations(turn_passes)
-        self.ranks = {
-            claim.job_id: 0
-            for claim in claims
-            if self.reserved_job_counts[claim.job_id] >= claim.min_nodes
-        }
+        self.ranks = {claim.job_id: 0 for claim in claims if self._has_reserved_rank(claim)}
         for rank, job_ids in enumerate(urgent_ids, 1):
             self._fill(urgent_passes[rank - 1], self._claims)
             self.ranks = {key: rank for key in job_ids if self.counts.get(key)} | self.ranks
         self._fill(partial(self._iterate_protected, {}), self._claims)
         self._fill(self._iterate_fair, self._claims)
         self._fill(self._iterate_surplus, self._claims)
+
+    def _find_inverted_overdue_jobs(self) -> set[str]:
+        """Return the overdue jobs that would replace their user's protected, higher priority.
+
+        That job would preempt them as soon as it waits, and then lose its nodes again.
+        """
+        job_ids = set(self._rules.overdue_job_ids).difference(self._rules.starved_job_ids)
+        return {
+            claim.job_id
+            for claims in self._claims.values()
+            for claim in claims
+            if claim.job_id in job_ids and self.counts[claim.job_id] and not claim.held_count
+            for other in claims
+            if other.priority > claim.priority
+            and other.is_protected
+            and other.kept_count
+            and not self.counts[other.job_id]
+            and other.min_nodes <= self.counts[claim.job_id] + self._free_count
+        }
+
+    def _has_reserved_rank(self, claim: Claim) -> bool:
+        """A protected job keeps that rank for as long as it has any reserved node.
+
+        The job that took the others may yet be left out, for lack of its required nodes.
+        """
+        count = self.reserved_job_counts[claim.job_id]
+        if count and claim.is_protected:
+            count = max(count, self._rules.reserved_job_counts.get(claim.job_id, 0))
+        return count >= claim.min_nodes
 
     def _fill_reservations(self, turn_passes: Sequence[_Pass]) -> None:
         """Hand out the reserved nodes. `turn_passes` apply where several users have jobs."""

@@ -60,7 +60,7 @@ class ModelledJob:
             user=self.user,
             is_protected=bool(self.nodes) and now < self.running_at + quantum_seconds,
             can_grow=self.can_grow,
-            is_new=self.is_new,
+            is_new=self.is_new and not (self.nodes and self.count_commits(now)),
             quantum_seconds=quantum_seconds,
             avoided_nodes=self.avoided_nodes,
             required_nodes=self.required_nodes,

@@ -165,11 +165,17 @@ class Scheduler:
         rules: Rules,
         reserved: Counter[str],
     ) -> dict[str, Grant]:
-        """A job starts on the idle part of its nodes if that is at least half of them."""
+        """A job starts on the idle part of its nodes if that is at least half of them.
+
+        Nodes that a user's jobs have yet to release count against that user's node quota.
+        """
         held = frozenset().union(*(demand.plan_nodes for demand in demands if demand.is_running))
         counts: Counter[str] = Counter()
         max_priorities: dict[str, int] = {}
+        unused_quotas = dict(rules.node_quotas)
         for demand in demands:
+            if demand.user in unused_quotas:
+                unused_quotas[demand.user] -= len(demand.held_nodes)
             if selected.get(demand.job_id):
                 priority = demand.resources.priority
                 max_priorities[demand.user] = max(
@@ -189,12 +195,25 @@ class Scheduler:
                 grants[demand.job_id] = empty_grants[key]
                 continue
             available = nodes - held | nodes & demand.held_nodes
+            if demand.user in unused_quotas:
+                available = _limit_growth(demand, available, unused_quotas[demand.user])
             least_count = max(demand.min_nodes, 0 if demand.is_running else len(nodes) / 2)
             if len(available) < least_count or not available >= demand.required_nodes:
                 available = frozenset()
+            if demand.user in unused_quotas:
+                unused_quotas[demand.user] -= max(0, len(available) - len(demand.held_nodes))
             reason = "other jobs release its nodes at their next commit"
             grants[demand.job_id] = Grant(nodes, available, reason)
         return grants
+
+
+def _limit_growth(demand: Demand, nodes: frozenset[str], unused_quota: int) -> frozenset[str]:
+    """Return `nodes`, or only as many as `demand` holds if the increase exceeds `unused_quota`."""
+    held, required = demand.held_nodes, demand.required_nodes
+    if len(nodes) - len(held) <= unused_quota:
+        return nodes
+    ordered = sorted(nodes, key=lambda name: (name not in required, name not in held, name))
+    return frozenset(ordered[: len(held)])
 
 
 def _select_candidates(demands: Sequence[Demand], node_count: int) -> list[Demand]:
