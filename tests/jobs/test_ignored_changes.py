@@ -13,6 +13,7 @@ from soapstone.jobs.update import update_settings
 from soapstone.models.build import build_graph
 from soapstone.spec.errors import InputError, InputWarning
 from tests.jobs.test_repeated_samples import Corpus
+from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.recipes import SOURCES, write_recipe
 
@@ -73,3 +74,29 @@ def test_a_resume_warns_of_a_changed_key_that_a_past_phase_overrides(tmp_path, k
         resolve_job(path, [f"{key}=2"], origin=(origin, 1))
     with pytest.warns(InputWarning, match=rf"{key} = 2.*phase"):
         resolve_job(path, [f"{key}=2"], origin=(origin, 2))
+
+
+@pytest.mark.parametrize("key", ["data.sources.code.weight", "training.global_batch_size"])
+def test_a_key_that_a_phase_of_step_1_replaces_is_reported(tmp_path, key):
+    phases = [{"start_step": 1, "global_batch_size": 4, "weights": {"code": 9}}]
+    path = write_recipe(tmp_path, SOURCES, phases=phases, training={"global_batch_size": 4})
+    with warnings.catch_warnings(action="error", category=InputWarning):
+        resolve_job(path)
+    with pytest.warns(InputWarning, match=rf"{key} = 2.*start_step = 1"):
+        resolve_job(path, [f"{key}=2"])
+
+
+def test_a_resume_warns_of_other_initial_weights(tmp_path):
+    def resolve_fine_tuning(name, **options):
+        return resolve_job(path, ["model.config=", f"model.init_from={name}"], **options)
+
+    path = write_job_file(tmp_path)
+    for name in ("first", "second"):
+        write_constant_model(resolve_job(path), tmp_path / name)
+    origin = resolve_fine_tuning("first"), 2
+    with warnings.catch_warnings(action="error", category=InputWarning):
+        resolve_fine_tuning("second", origin=origin)
+    weights_path = tmp_path / "second/model.safetensors"
+    weights_path.write_bytes(weights_path.read_bytes()[:-4] + np.float32(0.123).tobytes())
+    with pytest.warns(InputWarning, match=r"model\.init_from = .*second.*no step uses"):
+        resolve_fine_tuning("second", origin=origin)

@@ -4,10 +4,12 @@ import re
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.jobs.compare import list_changes
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.update import update_settings
+from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
@@ -133,3 +135,44 @@ def test_a_name_keeps_its_spelling(tmp_path, text):
 def test_refuses_bad_keys(tmp_path, override, message):
     with pytest.raises(InputError, match=re.escape(message)):
         resolve_job(write_job_file(tmp_path), [override])
+
+
+@pytest.mark.parametrize(
+    ("family", "key", "text", "value"),
+    [
+        ("llama", "rope_scaling", "false", False),
+        ("llama", "rope_parameters", "0", 0),
+        ("gemma3_text", "rope_parameters", "{full_attention=false}", {"full_attention": False}),
+        (
+            "gemma3_text",
+            "rope_scaling",
+            '{type="linear", factor=2}',
+            {"type": "linear", "factor": 2},
+        ),
+    ],
+)
+def test_only_a_stored_job_may_have_an_ambiguous_rope_table(tmp_path, family, key, text, value):
+    path = write_job_file(tmp_path, family)
+    overrides = [f"model.overrides.{key}={text}"]
+    with pytest.raises(InputError, match=f"{key} = .* is not supported.*rope_type"):
+        resolve_job(path, overrides)
+    job = resolve_job(path)
+    stored = replace(job, model=override_model(job.model, {key: value}))
+    assert resolve_job(path, overrides, previous=stored) == stored
+
+
+@pytest.mark.parametrize("scaling", ["linear", "default"])
+def test_an_override_states_the_rope_type_of_a_gemma_config(tmp_path, scaling):
+    config = {"rope_scaling": {"type": "linear", "factor": 2}}
+    path = write_job_file(tmp_path, "gemma3_text", config=config)
+    job = resolve_job(path, [f"model.overrides.rope_scaling.rope_type={scaling}"])
+    assert parse_architecture(job.model.config).rotary.scaling == scaling
+
+
+def test_an_empty_nested_value_restores_that_of_the_config(tmp_path):
+    path = write_job_file(tmp_path, config={"rope_parameters": {"rope_type": "yarn", "factor": 8}})
+    overrides = ["model.overrides.rope_scaling.factor="]
+    job = resolve_job(path)
+    assert resolve_job(path, overrides) == resolve_job(path, overrides, previous=job) == job
+    stored = replace(job, model=override_model(job.model, {"rope_scaling": {"factor": None}}))
+    assert resolve_job(path, overrides, previous=stored) == stored

@@ -23,6 +23,8 @@ def export_config(directory, family, config):
     [
         ("llama", {"initializer_range": 1, "rms_norm_eps": 1}),
         ("llama", {"initializer_range": 2.0}),
+        ("llama", {"rope_parameters": False}),
+        ("gemma3_text", {"rope_scaling": False}),
         ("qwen2", {"use_cache": 0}),
         ("gpt2", {"layer_norm_epsilon": 1, "use_cache": None}),
         ("gpt_neox", {"layer_norm_eps": 1}),

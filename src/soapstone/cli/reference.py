@@ -21,6 +21,7 @@ from soapstone.spec.job import Job
 
 if TYPE_CHECKING:
     from soapstone.cli.origin import OriginOptions
+    from soapstone.data.tokenizer_files import Files
     from soapstone.reference import ReferenceTrainer
 
 
@@ -119,7 +120,11 @@ def _list_earlier_results(directory: OutputDirectory) -> list[Path]:
 
 
 def _publish_results(
-    job: Job, trainer: "ReferenceTrainer", directory: OutputDirectory, logs: OutputDirectory
+    job: Job,
+    trainer: "ReferenceTrainer",
+    directory: OutputDirectory,
+    logs: OutputDirectory,
+    tokenizer_files: "Files",
 ) -> None:
     """Write the model, and move the files of `logs` to `directory`.
 
@@ -141,7 +146,7 @@ def _publish_results(
     try:
         with stage_directory(directory.model_path, check_model_target) as staging:
             write_ancestors((job.initial_state or job.model).ancestors, staging)
-            write_small_files(job, staging, None)
+            write_small_files(job, staging, tokenizer_files)
             write_tensors(job, trainer.graph, lambda chunk: states[chunk.number].weights, staging)
             for path in earlier_paths:
                 create_directory(replaced_path)
@@ -178,6 +183,7 @@ def _train_and_export(
     origin_options: "OriginOptions",
 ) -> None:
     from soapstone.atomic_files import write_json
+    from soapstone.models.attachments import collect_tokenizer
     from soapstone.node.memory import read_available_bytes
     from soapstone.outputs.progress import ProgressDisplay
     from soapstone.outputs.protection import check_output_directory
@@ -194,6 +200,7 @@ def _train_and_export(
     if directory.has_steps() and directory.read_job() is None:
         raise InputError(f"--output {output} holds a steps.jsonl of unknown origin; choose another")
     check_output_directory(directory, job, {"JOB": job_path})
+    tokenizer_files = collect_tokenizer(job)  # Its source may change during training.
 
     from soapstone.reference import ReferenceTrainer
 
@@ -219,5 +226,5 @@ def _train_and_export(
                 log.append_rows([row])
                 display.show_rows([row])
         origin_options.check_verdict(job)
-        _publish_results(job, trainer, directory, log_directory)
+        _publish_results(job, trainer, directory, log_directory, tokenizer_files)
     print(f"exported step {job.last_step} to {directory.model_path}")

@@ -27,6 +27,7 @@ from soapstone.data.tokenizer_process import (
     find_template_ids,
     load_with_transformers,
 )
+from soapstone.data.unigram_scores import parse_pipeline
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
 
 BYTES_EOS_TOKEN_ID = 0
@@ -70,7 +71,7 @@ def prepare_export(
     files: Files, config: dict[str, Any], hub_id: str | None = None
 ) -> ExportedTokenizer:
     """Return files that give the ids of `files` beside `config`: the same ones, if they do."""
-    return _prepare_export(tuple(files.items()), encode_class_keys(config), hub_id)
+    return _prepare_export(tuple(files.items()), encode_class_keys(config, files), hub_id)
 
 
 @functools.lru_cache(maxsize=1)  # Resolving a job and then storing its files need the same result.
@@ -156,8 +157,6 @@ def load_encoder(
             (BYTES_EOS_TOKEN_ID,),
             lambda left, right: True,
         )
-    from tokenizers import Tokenizer
-
     files = read_tokenizer_files(directory)
     if not any(name in files for name in _VOCABULARY_FILES):
         raise InputError(f"{directory} has no {PIPELINE_NAME}; save it again with Transformers")
@@ -166,7 +165,7 @@ def load_encoder(
     if loaded.differs_from_file:
         warn_user(f"{directory}: {_OTHER_IDS}; the output has those of Transformers")
     _check_eos_token(directory, files)
-    tokenizer = Tokenizer.from_str(loaded.pipeline)
+    tokenizer = parse_pipeline(loaded.pipeline)
     tokenizer.encode_special_tokens = loaded.splits_special_tokens
 
     def encode_texts(texts: Sequence[str]) -> list[NDArray[np.integer]]:

@@ -24,6 +24,7 @@ PIPELINE_NAME = "tokenizer.json"
 SETTINGS_NAME = "tokenizer_config.json"
 GENERIC_MODULE_NAME = "tokenization_generic.py"
 TEMPLATE_DIRECTORY = "additional_chat_templates"
+REGEX_FIX_KEY = "fix_mistral_regex"
 LEGACY_TOKEN_FILES = ("special_tokens_map.json", "added_tokens.json")
 ADDED_VOCABULARY_FILES = (
     "spiece.model",
@@ -115,13 +116,15 @@ def read_tokenizer_files(directory: str) -> Files:
     config_url = join_url(directory, CONFIG_NAME)
     if names and list_existing_files([config_url], urls[names[0]]):
         with suppress(ValueError, RecursionError, TypeError):  # It may be no model's config.
-            files[CONFIG_NAME] = encode_class_keys(json.loads(read_file(config_url)))
+            files[CONFIG_NAME] = encode_class_keys(json.loads(read_file(config_url)), files)
     return files
 
 
-def encode_class_keys(config: dict[str, object]) -> bytes:
-    """Return a config with only the keys by which AutoTokenizer selects a class."""
-    keys = ("model_type", "tokenizer_class")
+def encode_class_keys(config: dict[str, object], files: Files) -> bytes:
+    """Return a config with only the keys by which AutoTokenizer selects a pipeline for `files`."""
+    keys = ["model_type", "tokenizer_class"]
+    if REGEX_FIX_KEY.encode() in files.get(SETTINGS_NAME, b""):
+        keys.append("transformers_version")  # The setting applies only below version 5.
     return json.dumps({key: config[key] for key in keys if key in config}).encode()
 
 

@@ -6,6 +6,7 @@ a child process, which does not import PyTorch even if that is installed, and ru
 
 import contextlib
 import hashlib
+import inspect
 import itertools
 import json
 import subprocess
@@ -22,10 +23,12 @@ from soapstone.data.tokenizer_files import (
     GENERIC_MODULE_NAME,
     LEGACY_TOKEN_FILES,
     PIPELINE_NAME,
+    REGEX_FIX_KEY,
     SETTINGS_NAME,
     Files,
     write_files,
 )
+from soapstone.data.unigram_scores import encode_exact_scores, is_same_pipeline
 from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
 from soapstone.spec.errors import InputError, SoapstoneError
 
@@ -103,7 +106,8 @@ def _compute_cache_key(request: bytes) -> str:
 
     digest = hashlib.sha256(request)
     digest.update(f"{version('transformers')} {version('tokenizers')}".encode())
-    digest.update(Path(__file__).read_bytes())
+    for path in (__file__, inspect.getfile(encode_exact_scores)):
+        digest.update(Path(path).read_bytes())
     return digest.hexdigest()
 
 
@@ -208,10 +212,19 @@ def _load_for_export(
         described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
     settings |= loaded.special_tokens | {"padding_side": loaded.padding_side}
     settings.pop("added_tokens_decoder", None)
+    settings.pop(REGEX_FIX_KEY, None)  # The pipeline already has the effective pattern.
     replaced_names = (GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
     rewritten = {name: content for name, content in unchanged.items() if name not in replaced_names}
     rewritten |= build_generic_files(loaded.pipeline, settings, family)
-    if load_beside_config(rewritten) != loaded:
+    exported = load_beside_config(rewritten)
+    if exported != loaded:
+        rewritten[PIPELINE_NAME] = encode_exact_scores(loaded.pipeline).encode()
+        exported = load_beside_config(rewritten)
+    if (
+        exported is None
+        or replace(exported, pipeline=loaded.pipeline) != loaded
+        or not is_same_pipeline(exported.pipeline, loaded.pipeline)
+    ):
         raise ValueError(f"it would give other ids beside a config with model_type = {family!r}")
     return replace(described, export_files=rewritten)
 

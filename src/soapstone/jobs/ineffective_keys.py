@@ -3,12 +3,13 @@
 import math
 from collections.abc import Iterator
 
+from soapstone.data.fingerprints import get_content_hash, has_full_fingerprint
 from soapstone.data.sources import get_mixture
 from soapstone.optimizer.resolution import MIN_EPSILON_RATIO, estimate_rounding_error
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT, get_kept_interval
 from soapstone.spec.errors import warn_user
-from soapstone.spec.job import Job
-from soapstone.spec.job_file import JobFile
+from soapstone.spec.job import InputFile, Job
+from soapstone.spec.job_file import DEFAULT_SOURCE_WEIGHT, JobFile
 from soapstone.spec.settings import format_setting
 from soapstone.spec.step_sizes import apply_planned_size
 
@@ -43,6 +44,43 @@ def warn_of_overridden_changes(file: JobFile, origin: Job, step: int) -> None:
                 f"{format_setting(key, value)}: no step uses it, because a phase has set it to "
                 f"{current_value} by step {step + 1}; change that phase, or add one"
             )
+
+
+def warn_of_replaced_settings(file: JobFile) -> None:
+    """Warn of keys to which a phase with `start_step = 1` gives another value."""
+    first = file.list_phases()[0]
+    values: dict[str, tuple[float, float]] = {
+        "training.global_batch_size": (file.training.global_batch_size, first.global_batch_size)
+    }
+    for source in file.data.sources:
+        if source.weight != DEFAULT_SOURCE_WEIGHT:
+            values[f"data.sources.{source.name}.weight"] = source.weight, first.weights[source.name]
+    for key, (value, phase_value) in values.items():
+        if value != phase_value:
+            warn_user(
+                f"{format_setting(key, value)}: no step uses it, because the phase with "
+                f"start_step = 1 sets it to {phase_value}"
+            )
+
+
+def warn_of_unused_weights(job: Job, origin: Job) -> None:
+    """Warn if `job` resumes from `origin`, but names other initial weights."""
+    old, new = origin.model.weights, job.model.weights
+    if new and (len(old) != len(new) or any(map(_has_other_content, old, new))):
+        warn_user(
+            f"{format_setting('model.init_from', job.model.sources.get('init_from'))}: no step "
+            "uses its weights, because --resume-from supplies them; omit that option to start "
+            "from these"
+        )
+
+
+def _has_other_content(old: InputFile, new: InputFile) -> bool:
+    if get_content_hash(old) and get_content_hash(new):
+        return get_content_hash(old) != get_content_hash(new)
+    is_comparable = has_full_fingerprint(old) == has_full_fingerprint(new)
+    return old.size_bytes != new.size_bytes or (
+        is_comparable and old.fingerprint != new.fingerprint
+    )
 
 
 def _check_schedule(job: Job) -> Iterator[_Finding]:

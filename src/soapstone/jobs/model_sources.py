@@ -32,7 +32,7 @@ from soapstone.models.config import (
 )
 from soapstone.models.config_checks import check_new_config, warn_of_unused_window
 from soapstone.models.export import is_exported_alike, is_exported_text
-from soapstone.models.overrides import override_model
+from soapstone.models.overrides import override_model, remove_unset_overrides
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Model
 from soapstone.spec.job_file import JobFile
@@ -58,6 +58,8 @@ def resolve_model(
     With `is_same_job`, a tokenizer that was never stored stays so: only an export knows the time
     of submission, which shows whether its source is still that tokenizer.
     """
+    overrides = remove_unset_overrides(file.model.overrides, pinned)
+    file = replace(file, model=replace(file.model, overrides=overrides))
     model = _read_model(directory, file, pinned, reads_tokenizer, is_same_job)
     checkpoint_config = (model.base_config or model.config) if model.weights else {}
     check_new_config(model.config, pinned.config if pinned else {}, checkpoint_config)

@@ -10,7 +10,12 @@ from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.jobs.continuation import continue_order
 from soapstone.jobs.datasets import resolve_datasets
 from soapstone.jobs.file_versions import check_same_files
-from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys, warn_of_overridden_changes
+from soapstone.jobs.ineffective_keys import (
+    warn_of_ineffective_keys,
+    warn_of_overridden_changes,
+    warn_of_replaced_settings,
+    warn_of_unused_weights,
+)
 from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.length import apply_length
 from soapstone.jobs.model_sources import resolve_model
@@ -63,6 +68,7 @@ def resolve_job(
             if reads_data:
                 check_leading_padding(job)
     warn_of_ineffective_keys(job)
+    warn_of_replaced_settings(file)
     return job
 
 
@@ -118,6 +124,7 @@ def _continue_from(job: Job, file: JobFile, origin: Job, step: int, starts_new_e
     if changes := list_model_changes(origin, job):
         raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
     warn_of_overridden_changes(file, origin, step)
+    warn_of_unused_weights(job, origin)
     return continue_order(job, origin, step, file.list_phases(), starts_new_epoch)
 
 

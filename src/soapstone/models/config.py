@@ -26,6 +26,7 @@ from soapstone.data.tokenizer_files import (
     TOKENIZER_PATTERNS,
     TOKENIZER_SUBSTITUTES,
     Files,
+    encode_class_keys,
     read_tokenizer_files,
     resolve_tokenizer,
 )
@@ -173,6 +174,8 @@ def _check_vocabulary_size(model: Model, exported: ExportedTokenizer) -> None:
 
 def hash_files(files: Files) -> dict[str, str]:
     """Return `Model.tokenizer_hashes` for `files`."""
+    if CONFIG_NAME in files:  # Stored jobs have the hash of a config without transformers_version.
+        files = files | {CONFIG_NAME: encode_class_keys(json.loads(files[CONFIG_NAME]), {})}
     return {name: hash_block(content) for name, content in files.items()}
 
 

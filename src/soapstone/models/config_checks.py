@@ -6,6 +6,7 @@ from typing import Any
 from soapstone.models.config_keys import ConfigKeys, has_loadable_type
 from soapstone.models.llama_like import LlamaLike
 from soapstone.models.registry import parse_architecture
+from soapstone.models.rotary_keys import remove_false_tables
 from soapstone.spec.errors import warn_user
 from soapstone.spec.settings import format_setting
 
@@ -34,8 +35,20 @@ def check_new_config(
         if not value and key in model.list_fixed_features() and key not in checkpoint_config:
             reason = f"cannot disable that feature in model_type = {config['model_type']}"
             keys.refuse(key, f"is not supported: it {reason}; remove the key")
+        if remove_false_tables({key: value}) != {key: value}:
+            keys.refuse(
+                key,
+                "is not supported: RoPE settings must be tables; to disable scaling, set "
+                'model.overrides.rope_scaling = {rope_type = "default"}',
+            )
         if not has_loadable_type(key, value):
             keys.refuse(key, "has a type with which Transformers cannot load the export")
+    if "rope_scaling" in new_values and _has_ignored_rope_type(config):
+        keys.refuse(
+            "rope_scaling",
+            "is not supported: Transformers does not apply its type in model_type = gemma3_text; "
+            'set model.overrides.rope_scaling.rope_type to that type, or to "default"',
+        )
     if stored_config:
         return
     if model.head_size > MAX_HEAD_SIZE:
@@ -47,6 +60,17 @@ def check_new_config(
             "num_key_value_heads",
             f"gives groups of {head_count} query heads; the limit is {MAX_GROUP_HEAD_COUNT}",
         )
+
+
+def _has_ignored_rope_type(config: Mapping[str, Any]) -> bool:
+    """Transformers 5 merges Gemma's `rope_scaling` into a table with `rope_type = "default"`."""
+    table = config["rope_scaling"]
+    return (
+        config["model_type"] == "gemma3_text"
+        and not (config.get("rope_parameters") or {}).get("full_attention")
+        and "rope_type" not in table
+        and table.get("type", "default") != "default"
+    )
 
 
 def warn_of_unused_window(config: Mapping[str, Any], overrides: Mapping[str, Any]) -> None:

@@ -20,6 +20,7 @@ from soapstone.models.export_layout import (
 from soapstone.models.generation_config import update_token_ids
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
+from soapstone.models.rotary_keys import remove_false_tables
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_writer import TensorWriter, WeightReader
 from soapstone.spec.errors import InputError
@@ -97,6 +98,7 @@ def is_exported_text(text: str, config: dict[str, Any]) -> bool:
 
 
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
+    config = remove_false_tables(config)
     kept = {k: value for k, value in config.items() if value is not None or k not in _NON_NULL_KEYS}
     kept = {key: value for key, value in kept.items() if has_loadable_type(key, value)}
     kept = {key: value for key, value in kept.items() if (key, value) not in _BREAKING_SETTINGS}

@@ -3,6 +3,7 @@
 import copy
 import json
 from collections.abc import Mapping
+from contextlib import suppress
 from itertools import cycle, islice
 from typing import Any
 
@@ -66,6 +67,30 @@ def override_model(model: Model, overrides: Mapping[str, Any]) -> Model:
         sorted(key for key in overrides if config.get(key) == base_config.get(key))
     )
     return replace(model, config=config, base_config=base_config, restated_keys=restated_keys)
+
+
+def remove_unset_overrides(overrides: dict[str, Any], pinned: Model | None) -> dict[str, Any]:
+    """Return `overrides` without the nested keys that an empty `--set` value has made None.
+
+    Earlier releases stored those as null. They stay if they give the resumed model `pinned`.
+    """
+    remaining = _remove_nulls(overrides)
+    if pinned is not None and remaining != overrides:
+        with suppress(InputError):
+            if override_model(pinned, overrides).config == pinned.config:
+                return overrides
+    return remaining
+
+
+def _remove_nulls(table: dict[str, Any]) -> dict[str, Any]:
+    """Return `table` without None values, and without the tables that had no other values."""
+    remaining = {}
+    for key, value in table.items():
+        if isinstance(value, dict) and value:
+            value = _remove_nulls(value) or None
+        if value is not None:
+            remaining[key] = value
+    return remaining
 
 
 def _check_json_value(key: str, value: object) -> None:

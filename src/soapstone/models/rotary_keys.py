@@ -8,6 +8,7 @@ from soapstone.graph.operators.rotary import RotarySettings, YarnSettings
 from soapstone.models.config_keys import ConfigKeys
 
 _SCALINGS = {name: name for name in ("default", "linear", "llama3", "yarn")}
+_TABLE_KEYS = {"rope_scaling", "rope_parameters", "full_attention", "sliding_attention"}
 
 
 def find_rotary_table(keys: ConfigKeys, newer: ConfigKeys | None = None) -> ConfigKeys:
@@ -17,6 +18,20 @@ def find_rotary_table(keys: ConfigKeys, newer: ConfigKeys | None = None) -> Conf
     if older.values and newer.values and older.values != newer.values:
         keys.refuse("rope_scaling", "contradicts rope_parameters; keep one of them")
     return older if older.values else newer
+
+
+def remove_false_tables(config: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `config` without the RoPE tables that are false, 0, "" or [].
+
+    Training takes these for absent tables, but Transformers may fail to load them.
+    """
+    kept = dict(config)
+    for key in _TABLE_KEYS & kept.keys():
+        if isinstance(kept[key], dict):
+            kept[key] = remove_false_tables(kept[key])
+        elif kept[key] is not None and not kept[key]:
+            del kept[key]
+    return kept
 
 
 def get_moved_number(

@@ -29,6 +29,8 @@ MAX_VALIDATED_SOURCES = 1000
 
 MAX_PHASE_COUNT = 1000
 
+DEFAULT_SOURCE_WEIGHT = 1.0
+
 
 class ModelTable(msgspec.Struct, frozen=True):
     """The `[model]` table."""
@@ -44,7 +46,7 @@ class SourceTable(msgspec.Struct, frozen=True):
 
     name: JobName
     paths: list[Text]
-    weight: NonNegativeFloat = 1.0
+    weight: NonNegativeFloat = DEFAULT_SOURCE_WEIGHT
     dtype: Text | None = None
     packing: Packing | None = None
     eos_token_id: NonNegativeInt | None = None

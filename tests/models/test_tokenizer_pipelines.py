@@ -1,0 +1,84 @@
+"""`tokenize` and exports have exactly the pattern and the scores that Transformers runs."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from tokenizers import Tokenizer, models, pre_tokenizers
+from transformers import AutoTokenizer
+from typer.testing import CliRunner
+
+from soapstone.cli.main import app
+from soapstone.data.tokenizer import load_encoder
+from soapstone.jobs.resolve import resolve_job
+from soapstone.reference import ReferenceTrainer
+from soapstone.spec.attachments import hash_block
+from tests.support.checkpoints import write_constant_model
+from tests.support.commands import write_job_file
+from tests.support.tokenizers import write_tokenizer
+
+pytestmark = pytest.mark.process
+
+
+@pytest.fixture(autouse=True)
+def use_temporary_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("source").mkdir()
+
+
+def check_token_ids(job, text):
+    expected = AutoTokenizer.from_pretrained("source").encode(text, add_special_tokens=False)
+    assert load_encoder("source").encode_text(text) == expected
+    exported = AutoTokenizer.from_pretrained(write_constant_model(job, Path("model")))
+    assert exported.encode(text, add_special_tokens=False) == expected
+
+
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+@pytest.mark.parametrize(
+    ("source_version", "job_version"), [("5.1.0", "5.1.0"), ("5.1.0", None), ("4.50.0", "5.1.0")]
+)
+def test_the_regex_fix_depends_on_the_version_of_the_source(source_version, job_version):
+    tokens = ["<unk>", "'", "The", "'The", *(f"w{n}" for n in range(100_000))]
+    tokenizer = Tokenizer(models.WordLevel({token: n for n, token in enumerate(tokens)}, "<unk>"))
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence([pre_tokenizers.Whitespace()])
+    tokenizer.save("source/tokenizer.json")
+    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "fix_mistral_regex": True}
+    Path("source/tokenizer_config.json").write_text(json.dumps(settings))
+    config = {"model_type": "mistral", "transformers_version": source_version}
+    Path("source/config.json").write_text(json.dumps(config))
+    config = {"vocab_size": len(tokens), "transformers_version": job_version}
+    path = write_job_file(Path(), "mistral", config=config)
+    job = resolve_job(path, ["model.tokenizer=source"], reads_data=False)
+    check_token_ids(job, "'The")
+    # A resume compares this hash with the one that an earlier release has stored.
+    assert job.model.tokenizer_hashes["config.json"] == hash_block(b'{"model_type": "mistral"}')
+
+
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+@pytest.mark.parametrize("family", ["llama", "qwen2"])
+def test_a_unigram_tokenizer_breaks_ties_like_transformers(family):
+    """A run of one letter has tied segmentations. No digits are parsed as the score of `!`."""
+    letters = "abcdefghijklmnopqrstuvwxyz"
+    tokens = ["<pad>", "</s>", "<unk>", "▁", *(c * n for c in letters for n in (1, 2, 3))]
+    scores = np.random.default_rng(0).uniform(-13, -8, len(tokens)).astype(np.float32).tolist()
+    vocabulary = [*zip(tokens, scores, strict=True), ("!", -15.973526954650879)]
+    Tokenizer(models.Unigram(vocabulary, 2)).save("source/tokenizer.json")
+    settings = {"tokenizer_class": "T5Tokenizer", "extra_ids": 0}
+    Path("source/tokenizer_config.json").write_text(json.dumps(settings))
+    job = resolve_job(write_job_file(Path(), family), ["model.tokenizer=source"])
+    check_token_ids(job, " ".join(letter * n for letter in letters for n in range(1, 30)))
+
+
+def test_reference_exports_a_tokenizer_that_moves_during_training(monkeypatch):
+    def move_source_and_run_step(trainer, step):
+        source.rename("moved")
+        return run_step(trainer, step)
+
+    source = write_tokenizer("source")
+    run_step = ReferenceTrainer.run_step
+    monkeypatch.setattr(ReferenceTrainer, "run_step", move_source_and_run_step)
+    path = write_job_file(Path(), steps=1)
+    options = ["--output=output", "--threads=1", "--set=model.tokenizer=source"]
+    CliRunner().invoke(app, ["reference", str(path), *options], catch_exceptions=False)
+    assert Tokenizer.from_file("output/model/tokenizer.json").encode("red kite").ids == [1, 3, 4]
