@@ -87,3 +87,14 @@ def test_the_repair_of_a_given_plan_has_no_longer_log_than_was_admitted(interval
     repaired = choose_plan(specification, remaining, given)
     assert outline_plan(job, repaired).log_bytes <= size_job(specification, cluster).log_bytes
     assert repaired.snapshot_interval == min(interval, 8)
+
+
+def test_a_given_plan_that_has_trained_is_replaced_without_a_previous_plan():
+    job, cluster = describe_job(256, 3), describe_cluster(3)
+    given = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
+    specification = Specification(job, Planning(plan=given))
+    remaining = cluster.select_nodes(cluster.nodes[:2])
+    with pytest.raises(InputError, match="the plan needs 3 nodes"):
+        choose_plan(specification, remaining, None)
+    plan = choose_plan(specification, remaining, None, has_trained=True)
+    assert plan.nodes and set(plan.nodes) <= {node.name for node in remaining.nodes}

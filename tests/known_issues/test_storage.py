@@ -7,6 +7,7 @@ from soapstone.controller import commands
 from soapstone.protocol import messages
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.test_abandoned_uploads import record_messages, start_hung_backup
+from tests.simulation.test_backup_visibility import audit_local_backups
 from tests.simulation.test_copy_placement import STATE_BYTES
 from tests.simulation.test_full_disk_recovery import LimitedDisk
 from tests.simulation.test_scenarios import get_latest_key, hold_job, start_job
@@ -53,3 +54,8 @@ def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(state_cou
     for name in ("node0", "node1"):
         world.agents.pop(name).kill()
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the only mounted host")
+def test_an_audit_reports_backups_that_are_all_on_a_host_without_the_mount():
+    assert audit_local_backups("node0", [20, 30]) == (10, 20, 30)

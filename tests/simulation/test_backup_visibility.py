@@ -262,6 +262,32 @@ def test_an_audit_reports_no_backup_that_another_host_finds(node_count, unmounte
     assert audit_skipped_backup(World(seed=1, node_count=node_count), names) == (5,)
 
 
+def audit_local_backups(name, local_steps):
+    """Return the missing steps of an ended job whose `local_steps` are only on node `name`."""
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
+    finish_job(world, job_id)
+    skip_backup_as_first_release(world, job_id, 10)
+    urls = [f"/backups/{job_id}/step-{step}" for step in local_steps]
+    world.local_backups = {name: {url: world.backups.pop(url) for url in urls}}
+    world.queue.run_for(300)
+    return world.get_status(job_id).missing_backup_steps
+
+
+@pytest.mark.parametrize("name", ["node0", "node1", "node2"])
+def test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds(name):
+    assert audit_local_backups(name, [20]) == (10, 20)
+
+
+def test_an_audit_reports_a_last_step_that_is_no_multiple_of_the_interval():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=100))
+    finish_job(world, job_id)
+    skip_backup_as_first_release(world, job_id, 30)
+    world.queue.run_for(60)
+    assert world.get_status(job_id).missing_backup_steps == (30,)
+
+
 @pytest.mark.parametrize("silent_name", ["node0", "node1", "node2"])
 def test_an_audit_reports_a_missing_backup_although_one_host_does_not_answer(silent_name):
     assert audit_skipped_backup(World(seed=1, node_count=3), [], [silent_name]) == (5,)

@@ -51,6 +51,24 @@ def test_a_finished_job_stays_finished_if_its_rebuild_cannot_read_the_initial_st
     assert status.state == "finished" and status.recomputation.error
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_finished_job_stays_finished_if_its_rebuild_is_cancelled(world, is_paused):
+    job_id = start_job(world, last_step=10)
+    finish_job(world, job_id)
+    replace_nodes(world, job_id)
+    world.run_command(rebuild_job, job_id)
+    if is_paused:
+        world.run_command(commands.pause_job, job_id)
+    world.run_command(commands.cancel_job, job_id)
+    world.queue.run_for(30)
+    status = world.get_status(job_id)
+    assert status.state == "finished" and status.recomputation.error == "cancelled by a user"
+    world.run_command(rebuild_job, job_id)
+    world.queue.run_for(60)
+    status = wait_for_result(world, job_id)
+    assert (status.state, status.recomputation.matched_step) == ("finished", 10)
+
+
 @pytest.mark.parametrize("purpose", ["rebuild", "verify"])
 def test_progress_is_used_again_when_its_holders_return(world, purpose):
     job_id = start_job(world, last_step=120, checkpoint=Checkpoint(keep_latest=0))

@@ -1,5 +1,7 @@
 """Commands are acknowledged from the stores, and survive a restore, as do rows and deletions."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from soapstone.controller import commands
@@ -14,6 +16,7 @@ from soapstone.protocol.identity import hash_token
 from soapstone.protocol.registry import Account
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
+from tests.simulation import training
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_restore import finish_job, restore_metadata
 from tests.simulation.test_restore_order import cancel_job, restore_with_join_order
@@ -172,6 +175,19 @@ def test_deletions_of_the_first_release_survive_a_restore(
     for key in job_ids:
         with pytest.raises(InputError, match="was deleted"):
             submit_waiting_job(world, key)
+
+
+def test_a_restored_job_without_a_plan_is_planned_as_one_that_has_trained(world, monkeypatch):
+    plan_job = Mock(wraps=training.plan_job)
+    monkeypatch.setattr(training, "plan_job", plan_job)
+    job_id = start_job(world, last_step=10_000)
+    step = world.wait_for_status(job_id, min_step=5).step
+    assert not plan_job.call_args_list[0].args[0].has_trained
+    plan_job.reset_mock()
+    restore_with_join_order(world, {}, list(world.agents))
+    world.wait_for_status(job_id, min_step=step + 20)
+    requests = [call.args[0] for call in plan_job.call_args_list]
+    assert {item.has_trained for item in requests if item.previous is None} == {True}
 
 
 def get_usage_totals(world):

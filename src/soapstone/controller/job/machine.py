@@ -190,6 +190,10 @@ class JobMachine:
             restart = self.recomputer.interrupt(state, reason)
             self.restart(restart.state, restart.reason, floor)
             return
+        if state == "cancelled" and self.recomputer.may_fail_alone:  # No step is left to cancel.
+            self.writer.update(is_held=False)
+            self.apply_restart(self.recomputer.finish(reason))
+            return
         self._pending_commit = None
         if self.run is not None:
             self.run.stop(is_restarting=state == "starting")

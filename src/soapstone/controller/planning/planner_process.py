@@ -42,7 +42,9 @@ from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
 
-def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
+def choose_plan(
+    specification: Specification, cluster: Cluster, previous: Plan | None, has_trained: bool = False
+) -> Plan:
     """Plan as the user asked. A given plan that has lost nodes is repaired like any other.
 
     If nothing fits all nodes, the smaller ones are left out, as they were in the job's sizing.
@@ -53,7 +55,7 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
             plan = try_node_sets(job, cluster, partial(adapt_plan, job, plan=planning.plan))
             return msgspec.structs.replace(plan, may_reassign=planning.plan.may_reassign)
         except InputError:
-            if previous is None:
+            if previous is None and not has_trained:
                 raise
 
     def plan_on_nodes(nodes: Cluster) -> Plan:
@@ -136,7 +138,8 @@ def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanF
                 specification, cluster, decompress_broadcast(request.running, Plan)
             )
         previous = decompress_broadcast(request.previous, Plan) if request.previous else None
-        return outline_plan(specification.job, choose_plan(specification, cluster, previous))
+        plan = choose_plan(specification, cluster, previous, request.has_trained)
+        return outline_plan(specification.job, plan)
     except InputError as error:
         return PlanFailure(str(error), is_input_error=True)
     except Exception as error:

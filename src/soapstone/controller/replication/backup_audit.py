@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
 
 MAX_ATTEMPT_COUNT = 3
+CONFIRMING_HOST_COUNT = 2  # One may be the writer, and find the backup below an empty mount point.
 JOBS_PER_LOAD = 32
 LOAD_INTERVAL_SECONDS = 10.0
 
@@ -27,6 +28,7 @@ LOAD_INTERVAL_SECONDS = 10.0
 class _Attempt(NamedTuple):
     request: WriteBackup
     backup_url: str
+    host: str
     deadline: float
     answer: CopyFinished | None = None  # It waits for a page of the history.
 
@@ -34,7 +36,12 @@ class _Attempt(NamedTuple):
 class _Result(NamedTuple):
     backup_url: str
     checked_steps: tuple[int, ...]
-    found_steps: set[int]  # By any host that has answered.
+    found_steps: dict[str, set[int]]  # By each host that has answered.
+
+    def find_absent_steps(self, min_host_count: int) -> set[int]:
+        """Return the checked steps that fewer than `min_host_count` hosts have found."""
+        counts = Counter(step for steps in self.found_steps.values() for step in steps)
+        return {step for step in self.checked_steps if counts[step] < min_host_count}
 
 
 class BackupAudit:
@@ -42,8 +49,8 @@ class BackupAudit:
 
     A destination that keeps failing is tried again only when its job is next loaded. An entry of
     version 2 does not say which release accepted its job, so each is loaded once, and replaced.
-    A host may lack the mount of a path, so each attempt asks another, until all steps are found or
-    every host has been asked.
+    A host may lack the mount of a path, so each attempt asks another, until two have found each
+    step or every host has been asked.
     """
 
     def __init__(self, coordinator: "Coordinator") -> None:
@@ -96,11 +103,12 @@ class BackupAudit:
                 self._attempt = attempt._replace(answer=answer)
                 return
         steps, previous = attempt.request.checked_steps, self._results.get(answer.job_id)
-        found_steps = set(steps).difference(answer.absent_steps)
+        found_steps = {attempt.host: set(steps).difference(answer.absent_steps)}
         if previous is not None and previous.backup_url == attempt.backup_url:
-            found_steps |= previous.found_steps
-        self._results[answer.job_id] = _Result(attempt.backup_url, steps, found_steps)
-        is_complete = found_steps.issuperset(steps) or not self._needs_other_host(answer.job_id)
+            found_steps = previous.found_steps | found_steps
+        result = self._results[answer.job_id] = _Result(attempt.backup_url, steps, found_steps)
+        absent_steps = result.find_absent_steps(CONFIRMING_HOST_COUNT)
+        is_complete = not absent_steps or not self._needs_other_host(answer.job_id)
         self._end_attempt(answer.job_id, is_complete)
 
     def _load_archived_jobs(self) -> None:
@@ -123,7 +131,7 @@ class BackupAudit:
         context, record = machine.context, machine.record
         if (url := _get_audited_url(machine)) is None:
             return
-        if not (steps := list_uncertain_steps(record, machine.job)):
+        if not (steps := _list_audited_steps(machine)):
             return
         job_id, timeout_seconds = record.job_id, context.timeouts.stall_seconds
         request = WriteBackup(
@@ -147,7 +155,7 @@ class BackupAudit:
         counts[host] += 1
         # The node fails a check that makes no progress. This covers the loss of its answer.
         deadline = context.environment.get_time() + 2 * timeout_seconds + len(steps)
-        self._attempt = _Attempt(request, url, deadline)
+        self._attempt = _Attempt(request, url, host, deadline)
         context.environment.send([target], request)
 
     def _needs_other_host(self, job_id: str) -> bool:
@@ -173,9 +181,20 @@ class BackupAudit:
             return
         with machine.isolate_errors():
             if _get_audited_url(machine) == result.backup_url:
-                steps = result.checked_steps
-                correct_missing_backups(machine.writer, steps, set(steps) - result.found_steps)
+                absent_steps = result.find_absent_steps(CONFIRMING_HOST_COUNT)
+                if absent_steps.issuperset(result.checked_steps):  # One host may have the mount.
+                    absent_steps = result.find_absent_steps(1)
+                correct_missing_backups(machine.writer, result.checked_steps, absent_steps)
         machine.writer.flush()
+
+
+def _list_audited_steps(machine: JobMachine) -> tuple[int, ...]:
+    """The first release accepted a `backup_url` for a finished job, and wrote nothing."""
+    record = machine.record
+    steps = set(list_uncertain_steps(record, machine.job))
+    if record.step == record.last_step and record.unrecorded_backups != (0, 0, 1):
+        steps.add(record.step)
+    return tuple(sorted(steps))
 
 
 def _get_audited_url(machine: JobMachine) -> str | None:

@@ -1,0 +1,13 @@
+# The audit counts a backup below one host's empty mount point (open)
+
+- **Found by:** an independent model tester, core: `audit_counts_local_backups`.
+- **Symptom:** Under the first release, a host without the mount wrote a backup to its own disk. After the upgrade, the job listed
+  no missing backup.
+- **Cause:** `BackupAudit` accepted a step that any one host found.
+- **Fix, in part:** If two hosts find any backup of the job, they share the volume, and a step that only one finds is missing.
+- **Failed attempt:** Always requiring two hosts failed five cases of `test_an_audit_reports_no_backup_that_another_host_finds`.
+  If one host finds all and the others none, it is either the only one with the mount or the only writer without it, and the
+  answers are the same. The tester's script has that case, and still fails.
+- **Cost:** An audit of a path asks at least two hosts.
+- **Test:** `test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds` in `tests/simulation/test_backup_visibility.py`.
+  The remainder is in `tests/known_issues/test_storage.py`.
