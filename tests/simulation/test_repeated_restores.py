@@ -3,16 +3,19 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller import commands, verdicts
 from soapstone.controller.archive import archiver
 from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol.api import PinRequest, VerifyRequest
+from soapstone.protocol.registry import RetainedSteps
 from soapstone.spec.job import Resources
 from tests.simulation import test_descendants as descendants
+from tests.simulation.disk import Disk
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, check_stored_steps
 from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
@@ -300,6 +303,78 @@ def test_a_returned_history_is_suspect_once_a_later_one_replaces_it(is_child, is
     descendants.clear_suspect_steps(world, job_id)
     suspicion = find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
     assert (suspicion is not None) == is_replaced
+
+
+def restore_and_accept_step(world, job_id, snapshot):
+    """Only a node with the registry joins, and the job is cancelled at the step of `snapshot`."""
+    if "other" not in world.agents:
+        world.add_node(build_node("other"))
+    world.queue.run_for(3)
+    kill_nodes(world, list(world.agents))
+    disk = Disk("other-disk")
+    disk.registry = world.agents["other"].store.disk.registry
+    restore_metadata(world, snapshot, is_detected=True)
+    world.restart_node("other", disk)
+    world.queue.run_for(3)
+    set_drained(world.coordinator, HOLDERS, True)
+    world.run_until(lambda: world.coordinator.restoration.is_complete)
+    descendants.accept_restored_step(world, job_id)
+    world.run_command(commands.cancel_job, job_id)
+
+
+def restart_holders(world, job_id, expected_step):
+    restart_nodes(world, HOLDERS)
+    set_drained(world.coordinator, HOLDERS, False)
+    world.queue.run_for(20)
+    assert world.get_status(job_id).step == expected_step
+
+
+@pytest.mark.parametrize("restore_count", [2, 3])
+def test_returned_steps_are_not_suspect_once_their_continuation_returns(restore_count):
+    world = build_world()
+    job_id = start_job(world, min_step=5)
+    snapshot = descendants.pause_and_snapshot(world, job_id)
+    pause_at_step(world, job_id, 18, "old")
+    restore_and_accept_step(world, job_id, snapshot)
+    restart_holders(world, job_id, 18)
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    resume_job(world, job_id)
+    pause_at_step(world, job_id, 22, "new")
+    for _ in range(restore_count - 1):
+        restore_and_accept_step(world, job_id, snapshot)
+        restart_holders(world, job_id, 22)
+    (verdict,) = world.coordinator.verdicts.by_job_id.values()
+    assert len(verdict.retained_steps) == restore_count
+    quarantine_node(world)
+    assert find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+    descendants.clear_suspect_steps(world, job_id)
+    assert not find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+
+
+def test_a_history_that_the_registry_has_missed_retains_no_step_after_its_branch_point():
+    world = build_world()
+    job_id, _ = train_two_histories(world, 18, 22, "fault")
+    record = world.checker.records[job_id]
+    time = record.latest.checkpoint.row.committed_at
+    steps = RetainedSteps(0.0, time - 2, 2, ((time - 1, 18), (time + 1, 2)))
+    assert verdicts._update_retained_steps(steps, record, time + 2).last_step == 5
+
+
+@pytest.mark.parametrize("has_earlier_loss", [False, True])
+def test_steps_of_a_lost_job_stay_suspect_after_a_new_job_adopts_them(has_earlier_loss):
+    world = build_world()
+    job_id = start_job(world, min_step=5, wrong_steps=[14])
+    snapshot = descendants.pause_and_snapshot(world, job_id)
+    pause_at_step(world, job_id, 18, "old")
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    if has_earlier_loss:
+        restore_and_accept_step(world, job_id, snapshot)
+        restart_holders(world, job_id, 18)
+    quarantine_node(world)
+    tracker, record = world.coordinator.verdicts, world.coordinator.jobs[job_id].record
+    unix_time = world.coordinator.environment.get_unix_time()
+    tracker.publish_verdict(replace(record, submitted_at=unix_time, suspect_steps=None))
+    assert find_inherited_suspicion(ancestors, tracker.by_job_id, None).steps == (1, 18)
 
 
 @pytest.mark.parametrize("seed", [*range(30), 101, 566])

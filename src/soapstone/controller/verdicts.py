@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 ENTRIES_PER_ADVANCE = 500
 MAX_LOADING_JOB_COUNT = 64
 MAX_LOSS_COUNT = 4
+MAX_STEP_CHANGE_COUNT = 8
 
 
 class VerdictTracker:
@@ -144,14 +145,12 @@ class VerdictTracker:
         if (known := earlier.lost_steps) is not None:
             first_step, since = min(first_step, known.first_step), min(since, known.since)
         lost_steps = LostSteps(first_step, record.last_step, since)
-        self._store_verdicts({key: self._add_loss(replace(earlier, lost_steps=lost_steps), record)})
+        self._store_verdicts({key: self._add_loss(replace(earlier, lost_steps=lost_steps))})
         self._publish_retained_steps(record)
 
-    def _add_loss(self, verdict: Verdict, record: JobRecord) -> Verdict:
+    def _add_loss(self, verdict: Verdict) -> Verdict:
         lost_at = self._coordinator.environment.get_unix_time()
-        steps = RetainedSteps(verdict.lost_at or 0.0, lost_at)
-        steps = _update_retained_steps(steps, record, lost_at)
-        retained_steps = (*verdict.retained_steps, replace(steps, branch_step=steps.last_step))
+        retained_steps = (*verdict.retained_steps, RetainedSteps(verdict.lost_at or 0.0, lost_at))
         return replace(verdict, lost_at=lost_at, retained_steps=retained_steps[-MAX_LOSS_COUNT:])
 
     def _publish_retained_steps(self, record: JobRecord) -> None:
@@ -171,18 +170,22 @@ class VerdictTracker:
         Backups and exports may still have those steps, and nothing can verify them.
         """
         wrong_step, steps = known.wrong_step, known.suspect_steps
-        if ancestry.is_same_submission(known.submitted_at, record.submitted_at):
+        is_same_submission = ancestry.is_same_submission(known.submitted_at, record.submitted_at)
+        if is_same_submission:
             is_restored = self._coordinator.restoration.evidence.is_strong and not record.is_deleted
             if not (is_restored and steps and steps[1] > record.step):
                 return {}
             wrong_step, steps = None, (max(steps[0], record.step + 1), steps[1])
         key = format_sort_key(known.submitted_at, record.job_id)
         earlier = self._verdicts.get(key, Verdict(known.submitted_at))
+        if steps and not is_same_submission:  # `known` no longer covers the `retained_steps`.
+            cleared_steps = tuple(replace(item, last_step=0) for item in earlier.retained_steps)
+            earlier = replace(earlier, retained_steps=cleared_steps)
         bounds = (*(steps or ()), *(earlier.suspect_steps or ()))
         steps = (min(bounds), max(bounds)) if bounds else None
         wrong_step = wrong_step or earlier.wrong_step
         verdict = replace(earlier, wrong_step=wrong_step, suspect_steps=steps)
-        return {key: self._add_loss(verdict, record)}
+        return {key: self._add_loss(verdict)}
 
     def _suspect_lost_steps(self) -> None:
         for key, verdict in self.by_job_id.items():
@@ -269,12 +272,20 @@ def _update_retained_steps(
 ) -> RetainedSteps:
     """The time of the last commit of `record` shows which history that step belongs to.
 
-    A commit between `lost_at` and `returned_at` does not follow from the returned steps.
+    A commit after `lost_at` follows from the steps that were retained at its time. Its last branch
+    point limits an increase of `last_step`, because a restore may have lost `step_changes`.
     """
-    committed_at = record.latest.checkpoint.row.committed_at if record.latest else 0.0
-    if committed_at > steps.lost_at:
-        max_step = steps.branch_step if committed_at < steps.returned_at else steps.last_step
-        return replace(steps, last_step=min(steps.last_step, record.step, max_step))
-    last_step = record.step if committed_at > steps.since else 0
-    returned_at = unix_time if last_step > steps.last_step else steps.returned_at
-    return replace(steps, last_step=last_step, returned_at=returned_at)
+    latest = record.latest.checkpoint if record.latest else None
+    if latest is None or (committed_at := latest.row.committed_at) <= steps.since:
+        last_step = 0
+    elif committed_at <= steps.lost_at:
+        last_step = record.step
+    else:
+        changes = reversed(steps.step_changes)
+        retained_step = next((step for time, step in changes if time <= committed_at), 0)
+        branch_step = max((point.step for point in latest.branch_points), default=0)
+        last_step = min(retained_step, record.step, max(steps.last_step, branch_step))
+    if last_step == steps.last_step:
+        return steps
+    step_changes = (*steps.step_changes, (unix_time, last_step))[-MAX_STEP_CHANGE_COUNT:]
+    return replace(steps, last_step=last_step, step_changes=step_changes)

@@ -103,15 +103,14 @@ class LostSteps(msgspec.Struct, frozen=True, array_like=True):
 class RetainedSteps(msgspec.Struct, frozen=True, array_like=True):
     """A job had one history after the Unix time `since`, until a restore's loss at `lost_at`.
 
-    Its record has that history up to `last_step`, and had it up to `branch_step` at the loss.
-    `returned_at` is the Unix time at which `last_step` last rose.
+    Its record has that history up to `last_step`. `step_changes` has the Unix time and the new
+    value of the latest changes of `last_step`, oldest first.
     """
 
     since: float
     lost_at: float
     last_step: int = 0
-    branch_step: int = 0
-    returned_at: float = 0.0
+    step_changes: tuple[tuple[float, int], ...] = ()
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
