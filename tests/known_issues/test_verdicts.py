@@ -3,9 +3,13 @@
 import pytest
 
 from soapstone.controller.job import ancestry
+from soapstone.controller.queue.reservations import set_drained
 from soapstone.spec.errors import InputError
 from tests.simulation import test_descendants as descendants
-from tests.simulation.world import World
+from tests.simulation import test_repeated_restores as repeated
+from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
+from tests.simulation.test_restore import restore_metadata
+from tests.simulation.world import World, build_node
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="clusters share no state")
@@ -27,4 +31,40 @@ def test_a_quarantine_reaches_the_backup_of_a_job_that_a_restore_has_lost():
     ancestors = descendants.list_step_ancestors(world, descendants.train_parent(world), 20)
     descendants.restore_without_holders(world, snapshot)
     descendants.quarantine_node(world)
+    assert ancestry.find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a commit adds a branch point")
+def test_a_quarantine_covers_the_steps_after_a_stale_holder_before_the_job_trains():
+    world = World(seed=1, node_count=2, stores_registry=True)
+    job_id, ancestors = repeated.restore_with_stale_holder(world)
+    world.restart_node("node0", is_wiped=True)
+    world.queue.run_for(20)
+    descendants.quarantine_node(world)
+    descendants.clear_suspect_steps(world, job_id)
+    assert ancestry.find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the newer verdict replaces the loss")
+def test_a_quarantine_covers_a_loss_that_a_second_acceptance_has_missed():
+    world = repeated.build_world()
+    job_id = descendants.start_job(world, min_step=5, wrong_steps=[14])
+    world.checker.branched_job_ids.add(job_id)
+    snapshot = descendants.pause_and_snapshot(world, job_id)
+    repeated.pause_at_step(world, job_id, 18, "old")
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    world.miscompute = lambda name, step: 0
+    repeated.rebuild_on_new_holders(world, job_id, snapshot)
+    repeated.pause_at_step(world, job_id, 22, "new")
+    kill_nodes(world, repeated.NEW_HOLDERS)
+    restore_metadata(world, snapshot, is_detected=True)
+    world.add_node(build_node("third"))
+    set_drained(world.coordinator, repeated.HOLDERS, True)
+    world.run_until(lambda: world.coordinator.restoration.is_complete)
+    descendants.accept_restored_step(world, job_id)
+    restart_nodes(world, [*repeated.NEW_HOLDERS, "node0"])
+    world.wait_for_status(job_id, min_step=22)
+    world.queue.run_for(20)
+    descendants.quarantine_node(world)
+    descendants.clear_suspect_steps(world, job_id)
     assert ancestry.find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)

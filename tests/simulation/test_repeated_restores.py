@@ -330,12 +330,15 @@ def restart_holders(world, job_id, expected_step):
 
 
 @pytest.mark.parametrize("restore_count", [2, 3])
-def test_returned_steps_are_not_suspect_once_their_continuation_returns(restore_count):
+@pytest.mark.parametrize("is_stale", [False, True], ids=["current registry", "stale registry"])
+def test_returned_steps_are_not_suspect_once_their_continuation_returns(restore_count, is_stale):
     world = build_world()
     job_id = start_job(world, min_step=5)
     snapshot = descendants.pause_and_snapshot(world, job_id)
     pause_at_step(world, job_id, 18, "old")
     restore_and_accept_step(world, job_id, snapshot)
+    if is_stale:
+        kill_nodes(world, ["other"])
     restart_holders(world, job_id, 18)
     ancestors = descendants.list_step_ancestors(world, job_id, 18)
     resume_job(world, job_id)
@@ -375,6 +378,52 @@ def test_steps_of_a_lost_job_stay_suspect_after_a_new_job_adopts_them(has_earlie
     unix_time = world.coordinator.environment.get_unix_time()
     tracker.publish_verdict(replace(record, submitted_at=unix_time, suspect_steps=None))
     assert find_inherited_suspicion(ancestors, tracker.by_job_id, None).steps == (1, 18)
+
+
+def restore_with_stale_holder(world):
+    """Return the job, and the ancestors of its lost, wrong step 18. No operator accepts step 5."""
+    job_id = start_job(world, min_step=5, wrong_steps=[14])
+    world.checker.branched_job_ids.add(job_id)
+    pause_at_step(world, job_id, 5, "common")
+    world.add_node(build_node("node2"))
+    world.queue.run_for(3)
+    snapshot = dict(world.store.entries)
+    kill_nodes(world, ["node2"])
+    resume_job(world, job_id)
+    pause_at_step(world, job_id, 18, "old")
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    world.miscompute = lambda name, step: 0
+    world.checker.check_status = lambda status: None
+    kill_nodes(world, absent_names := ["node0", "node1"])
+    restore_metadata(world, snapshot, is_detected=True)
+    restart_nodes(world, ["node2"])
+    world.add_node(build_node("other"))
+    world.queue.run_for(3)
+    set_drained(world.coordinator, absent_names, True)
+    world.queue.run_for(20)
+    assert world.get_status(job_id).step == 5
+    return job_id, ancestors
+
+
+@pytest.mark.parametrize("event", [None, "failover", "archive"])
+def test_a_quarantine_covers_the_lost_steps_after_that_of_a_stale_holder(event, monkeypatch):
+    world = World(seed=1, node_count=2, stores_registry=True)
+    job_id, lost_ancestors = restore_with_stale_holder(world)
+    resume_job(world, job_id)
+    world.wait_for_status(job_id, "finished")
+    own_ancestors = [descendants.list_step_ancestors(world, job_id, step) for step in (5, 20)]
+    if event == "failover":
+        world.controllers[-1].kill()
+    elif event == "archive":
+        descendants.archive_jobs(world, monkeypatch)
+    restart_nodes(world, ["node0"])
+    world.queue.run_for(20)
+    quarantine_node(world)
+    world.queue.run_for(120)
+    assert world.get_status(job_id).suspect_steps is None
+    by_job_id = world.coordinator.verdicts.by_job_id
+    assert find_inherited_suspicion(lost_ancestors, by_job_id, None).steps == (6, 18)
+    assert not any(find_inherited_suspicion(item, by_job_id, None) for item in own_ancestors)
 
 
 @pytest.mark.parametrize("seed", [*range(30), 101, 566])

@@ -3,7 +3,7 @@
 Everything here follows from the registry and the records, so a failover or a restore repeats it.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from typing import TYPE_CHECKING
 
@@ -18,6 +18,7 @@ from soapstone.controller.job.recomputation import find_verified_pin
 from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry, format_sort_key
+from soapstone.protocol.checkpoint import BranchPoint
 from soapstone.protocol.record import JobRecord, get_origin_step
 from soapstone.protocol.registry import LostSteps, Registry, RetainedSteps, Verdict, limit_verdicts
 from soapstone.spec.job import Ancestor
@@ -83,6 +84,7 @@ class VerdictTracker:
             ancestry.inherit_verdicts(machine, self.by_job_id)
             ancestry.adopt_own_verdict(machine, self.by_job_id)
         machine.writer.flush()
+        self._suspect_lost_branches(machine.record)
         self.publish_verdict(machine.record)
         self._publish_retained_steps(machine.record)
         return True
@@ -140,18 +142,26 @@ class VerdictTracker:
         """Have quarantines cover the steps after those of `record`, which exports may have."""
         key = format_sort_key(record.submitted_at, record.job_id)
         earlier = self.by_job_id.get(key, Verdict(record.submitted_at))
-        first_step = record.step + 1
-        since = record.latest.checkpoint.row.committed_at if record.latest else record.submitted_at
-        if (known := earlier.lost_steps) is not None:
-            first_step, since = min(first_step, known.first_step), min(since, known.since)
-        lost_steps = LostSteps(first_step, record.last_step, since)
-        self._store_verdicts({key: self._add_loss(replace(earlier, lost_steps=lost_steps))})
+        verdict = _add_lost_steps(earlier, _build_lost_steps(record, record.step))
+        unix_time = self._coordinator.environment.get_unix_time()
+        self._store_verdicts({key: _add_loss(verdict, unix_time, self._registry.min_generation)})
         self._publish_retained_steps(record)
 
-    def _add_loss(self, verdict: Verdict) -> Verdict:
-        lost_at = self._coordinator.environment.get_unix_time()
-        retained_steps = (*verdict.retained_steps, RetainedSteps(verdict.lost_at or 0.0, lost_at))
-        return replace(verdict, lost_at=lost_at, retained_steps=retained_steps[-MAX_LOSS_COUNT:])
+    def _suspect_lost_branches(self, record: JobRecord) -> None:
+        """Apply quarantines to the steps that missing hosts may have had at each branch point.
+
+        No loss is recorded yet if a stale holder, and no operator, has confirmed that step.
+        """
+        for point in record.latest.checkpoint.branch_points if record.latest else ():
+            key = format_sort_key(record.submitted_at, record.job_id)
+            earlier = self.by_job_id.get(key, Verdict(record.submitted_at))
+            lost_at = point.next_generation / 1e3  # `min_generation` is in Unix milliseconds.
+            if lost_at <= (earlier.lost_at or record.submitted_at):
+                continue
+            if self._has_quarantine(lost := _build_lost_steps(record, point.step), lost_at):
+                verdict = _add_lost_steps(earlier, lost)
+                self._store_verdicts({key: _add_loss(verdict, lost_at, point.next_generation - 1)})
+                self._suspect_lost_steps()
 
     def _publish_retained_steps(self, record: JobRecord) -> None:
         """Exempt the steps that `record` has, also returned ones, from the lost steps' verdict."""
@@ -185,18 +195,23 @@ class VerdictTracker:
         steps = (min(bounds), max(bounds)) if bounds else None
         wrong_step = wrong_step or earlier.wrong_step
         verdict = replace(earlier, wrong_step=wrong_step, suspect_steps=steps)
-        return {key: self._add_loss(verdict)}
+        unix_time = self._coordinator.environment.get_unix_time()
+        return {key: _add_loss(verdict, unix_time, self._registry.min_generation)}
 
     def _suspect_lost_steps(self) -> None:
         for key, verdict in self.by_job_id.items():
-            if (lost := verdict.lost_steps) is not None and any(
-                quarantine.is_unchecked(verdict.lost_at or 0.0)
-                for _, quarantine in self._registry.list_quarantines(lost.since)
-                if quarantine.started_at >= lost.since
-            ):
+            lost = verdict.lost_steps
+            if lost is not None and self._has_quarantine(lost, verdict.lost_at or 0.0):
                 bounds = (lost.first_step, lost.last_step, *(verdict.suspect_steps or ()))
                 steps = (min(bounds), max(bounds))
                 self._store_verdicts({key: replace(verdict, suspect_steps=steps, lost_steps=None)})
+
+    def _has_quarantine(self, lost: LostSteps, lost_at: float) -> bool:
+        return any(
+            quarantine.is_unchecked(lost_at)
+            for _, quarantine in self._registry.list_quarantines(lost.since)
+            if quarantine.started_at >= lost.since
+        )
 
     def _store_verdicts(self, changes: dict[str, Verdict]) -> None:
         self._verdicts = {**self.by_job_id, **changes}
@@ -267,13 +282,43 @@ class VerdictTracker:
         return ancestry.find_inherited_suspicion(entry.ancestors, verdicts, known) != known
 
 
+def _build_lost_steps(record: JobRecord, step: int) -> LostSteps:
+    """Return the steps that another history of `record` may have committed after `step`."""
+    rows = (item.checkpoint.row for item in record.list_checkpoints() if item.step <= step)
+    row = max(rows, key=lambda item: item.metrics.step, default=None)
+    return LostSteps(step + 1, record.last_step, row.committed_at if row else record.submitted_at)
+
+
+def _add_lost_steps(verdict: Verdict, lost: LostSteps) -> Verdict:
+    known = verdict.lost_steps or lost
+    first_step, since = min(lost.first_step, known.first_step), min(lost.since, known.since)
+    return replace(verdict, lost_steps=LostSteps(first_step, lost.last_step, since))
+
+
+def _add_loss(verdict: Verdict, lost_at: float, max_generation: int) -> Verdict:
+    previous_generation = max((item.generations[1] for item in verdict.retained_steps), default=0)
+    generations = (previous_generation, max_generation)
+    steps = RetainedSteps(verdict.lost_at or 0.0, lost_at, generations=generations)
+    retained_steps = (*verdict.retained_steps, steps)[-MAX_LOSS_COUNT:]
+    return replace(verdict, lost_at=lost_at, retained_steps=retained_steps)
+
+
+def _find_continued_step(steps: RetainedSteps, points: Sequence[BranchPoint]) -> int:
+    """Return the step from which `points` show that the history of `steps` was continued, or 0."""
+    start, end = steps.generations
+    if steps.since and not any(start < point.next_generation <= end for point in points):
+        return 0
+    matches = (point for point in points if point.history_generation <= end < point.next_generation)
+    return min((point.step for point in matches), default=0)
+
+
 def _update_retained_steps(
     steps: RetainedSteps, record: JobRecord, unix_time: float
 ) -> RetainedSteps:
     """The time of the last commit of `record` shows which history that step belongs to.
 
-    A commit after `lost_at` follows from the steps that were retained at its time. Its last branch
-    point limits an increase of `last_step`, because a restore may have lost `step_changes`.
+    A commit after `lost_at` follows from the steps that were retained at its time. Its branch
+    points bound that from both sides, because a restore may have lost `step_changes`.
     """
     latest = record.latest.checkpoint if record.latest else None
     if latest is None or (committed_at := latest.row.committed_at) <= steps.since:
@@ -285,6 +330,7 @@ def _update_retained_steps(
         retained_step = next((step for time, step in changes if time <= committed_at), 0)
         branch_step = max((point.step for point in latest.branch_points), default=0)
         last_step = min(retained_step, record.step, max(steps.last_step, branch_step))
+        last_step = max(last_step, _find_continued_step(steps, latest.branch_points))
     if last_step == steps.last_step:
         return steps
     step_changes = (*steps.step_changes, (unix_time, last_step))[-MAX_STEP_CHANGE_COUNT:]

@@ -104,13 +104,15 @@ class RetainedSteps(msgspec.Struct, frozen=True, array_like=True):
     """A job had one history after the Unix time `since`, until a restore's loss at `lost_at`.
 
     Its record has that history up to `last_step`. `step_changes` has the Unix time and the new
-    value of the latest changes of `last_step`, oldest first.
+    value of the latest changes of `last_step`, oldest first. Its generations are above the first
+    of `generations`, and at most the second.
     """
 
     since: float
     lost_at: float
     last_step: int = 0
     step_changes: tuple[tuple[float, int], ...] = ()
+    generations: tuple[int, int] = (0, 0)
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
