@@ -75,8 +75,9 @@ def submit_job(
         check_checkpoint_keys(f"job {job.name!r}", job.checkpoint)
         check_limits(coordinator, job_id, job, user, sizing)
         ancestors = _check_ancestors(coordinator, job, submission.origin)
+        origin_digest = None
         if submission.origin is not None:
-            _pin_origin(coordinator, job_id, job, submission.origin)
+            origin_digest = _pin_origin(coordinator, job_id, job, submission.origin)
         elif job.start_step > 0 and job.initial_state is None:
             raise InputError(f"start_step is {job.start_step}, but there is no state to start from")
         blob = compress_specification(submission.specification)
@@ -91,6 +92,7 @@ def submit_job(
             account_id=registry.account_ids.get(user),
             sizing=sizing,
             origin=submission.origin,
+            origin_digest=origin_digest,
             ancestors=ancestors,
             submission_hash=hash_submission(submission),
             reason="waiting for nodes",
@@ -310,7 +312,8 @@ def _check_ancestors(
     return ancestors
 
 
-def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin) -> None:
+def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin) -> str:
+    """Pin the step `origin` for the job `job_id`, and return its digest."""
     parent = find_job(coordinator, origin.job_id)
     if job.start_step != origin.step:
         raise InputError(f"start_step {job.start_step} differs from origin step {origin.step}")
@@ -318,6 +321,9 @@ def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin)
     is_same = (job.model.config, job.feature_block) == (old.model.config, old.feature_block)
     if not is_same and (changes := list_model_changes(old, job)):
         raise InputError(f"the model differs from job {origin.job_id}'s: {format_changes(changes)}")
-    pins = retention.add_pin(parent.record, ORIGIN_PIN_PREFIX + job_id, origin.step, None)
+    child = coordinator.jobs.get(job_id)
+    digest = ancestry.get_origin_digest(child.record if child else None, job, parent)
+    pins = retention.add_pin(parent.record, ORIGIN_PIN_PREFIX + job_id, origin.step, None, digest)
     parent.writer.update(pins=pins)
     parent.writer.record_command("pins")
+    return pins[-1].stored.checkpoint.row.digest

@@ -163,6 +163,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     update under version 3. It is empty once a node has looked for them.
     `deferred_pins` are those of a lost history's steps beyond `step`,
     which a store may yet show to follow from it.
+    `origin_digest` is the digest that `origin` had at the submission; versions 1 and 2 lack it.
     """
 
     job_id: str
@@ -218,6 +219,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     unrecorded_backups: tuple[int, int, int] | None = None
     deferred_pins: tuple[Pin, ...] = ()
     abandoned_rows: tuple[int, int] | None = None
+    origin_digest: str | None = None
 
     @property
     def owner(self) -> str:
@@ -268,6 +270,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         stored = [pin.stored for pin in self.pins] + ([self.latest] if self.latest else [])
         by_key = {item.checkpoint.key: item for item in stored}
         return [by_key[key] for key in sorted(by_key, reverse=True)]
+
+    def find_checkpoint(self, step: int, digest: str | None = None) -> StoredCheckpoint | None:
+        """Return the newest checkpoint of `step` that has `digest`, or any digest if None."""
+        of_step = (item for item in self.list_checkpoints() if item.step == step)
+        return next((s for s in of_step if digest in (None, s.checkpoint.row.digest)), None)
 
     def list_lasting_pins(self) -> list[Pin]:
         """Return the pins that neither expire nor move with every recomputed step."""

@@ -38,6 +38,18 @@ def list_ancestors(record: JobRecord, job: Job) -> tuple[Ancestor, ...]:
     return list_backup_ancestors(job)
 
 
+def get_origin_digest(record: JobRecord | None, job: Job, parent: "JobMachine") -> str | None:
+    """Return the digest of the step of `parent` that `job` starts from, if it is known.
+
+    A new job has no `record`. A copy of the specification of `parent` names that job's origin.
+    """
+    if record is not None and record.origin_digest is not None:
+        return record.origin_digest
+    if job.origin_digest is None or job.origin_digest == parent.job.origin_digest:
+        return None
+    return job.origin_digest
+
+
 def extend_ancestors(record: JobRecord, job: Job, step: int) -> tuple[Ancestor, ...]:
     """Return the ancestors of a job that starts from `step` of the job of `record`."""
     rows = (item.checkpoint.row for item in record.list_checkpoints() if item.step == step)

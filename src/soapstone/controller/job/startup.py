@@ -4,10 +4,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
+from soapstone.controller.job.ancestry import get_origin_digest
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
 from soapstone.controller.job.run import Run
-from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, add_pin
+from soapstone.controller.replication.retention import (
+    ORIGIN_PIN_PREFIX,
+    add_pin,
+    describe_other_digest,
+)
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.errors import InputError
 
@@ -50,9 +55,12 @@ class Startup:
         if record.origin is None:
             return None
         parent = self._get_job(record.origin.job_id)
-        for stored in parent.record.list_checkpoints() if parent else ():
-            if parent is not None and stored.step == record.start_step:
-                return Source(parent.replicas.survey, stored)
+        if parent is not None and parent.record.find_checkpoint(record.start_step):
+            digest = get_origin_digest(record, self._machine.job, parent)
+            if origin := parent.record.find_checkpoint(record.start_step, digest):
+                return Source(parent.replicas.survey, origin)
+            reason = describe_other_digest(record.origin.job_id, record.start_step, digest)
+            return BlockedReason("failed", reason)
         reason = f"step {record.start_step} of job {record.origin.job_id} is no longer stored"
         return BlockedReason("failed", reason)
 
@@ -82,8 +90,10 @@ class Startup:
         parent = self._get_job(record.origin.job_id) if record.origin else None
         name = ORIGIN_PIN_PREFIX + record.job_id
         if parent is not None and all(pin.name != name for pin in parent.record.pins):
+            digest = get_origin_digest(record, self._machine.job, parent)
             with suppress(InputError):  # The step is gone, or the parent has no room for a pin.
-                parent.writer.update(pins=add_pin(parent.record, name, record.start_step, None))
+                pins = add_pin(parent.record, name, record.start_step, None, digest)
+                parent.writer.update(pins=pins)
                 parent.writer.flush()
 
     def start_run(self, source: Source | None) -> Run | BlockedReason | None:

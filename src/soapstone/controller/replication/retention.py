@@ -199,9 +199,13 @@ def has_pin_capacity(pins: Sequence[Pin], name: str) -> bool:
 
 
 def add_pin(
-    record: JobRecord, name: str, step: int | None, lifetime_seconds: float | None
+    record: JobRecord,
+    name: str,
+    step: int | None,
+    lifetime_seconds: float | None,
+    digest: str | None = None,
 ) -> tuple[Pin, ...]:
-    """Return the record's pins with `name` on `step`.
+    """Return the record's pins with `name` on `step`, which must have `digest` if given.
 
     Without a `step`, an existing pin keeps its step and a new one takes the latest.
     """
@@ -212,13 +216,23 @@ def add_pin(
     if step is None:
         step = next((pin.stored.step for pin in record.pins if pin.name == name), record.step)
     checkpoints = record.list_checkpoints()
-    stored = next((item for item in checkpoints if item.step == step), None)
+    stored = record.find_checkpoint(step, digest)
     if not checkpoints:
         raise InputError(f"job {record.job_id} has no committed step")
+    if stored is None and record.find_checkpoint(step):
+        raise InputError(describe_other_digest(record.job_id, step, digest))
     if stored is None:
         steps = sorted({item.step for item in checkpoints})
         raise InputError(f"step {step} of job {record.job_id} is not stored; stored steps: {steps}")
     return (*others, Pin(name, stored, lifetime_seconds))
+
+
+def describe_other_digest(job_id: str, step: int, origin_digest: str | None) -> str:
+    """Return why a job with `origin_digest` cannot start from the stored `step` of `job_id`."""
+    return (
+        f"step {step} of job {job_id} has other weights than the resumed job was submitted with "
+        f"(origin_digest {origin_digest})"
+    )
 
 
 class PinTimers:

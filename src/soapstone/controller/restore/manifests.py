@@ -83,6 +83,8 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     if manifest.specification is not None and has_later_update:
         writer.add_blob(manifest.specification)
         changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}
+    if stored.step > record.step:  # After a restore, `record` may be of a repeated submission.
+        changes["origin_digest"] = stored.origin_digest
     if stored.request_count > record.request_count:
         changes |= {"request_count": stored.request_count, "request_ids": stored.request_ids}
     if stored_version == own_version:

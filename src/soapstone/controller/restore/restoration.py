@@ -339,6 +339,7 @@ def _build_submitted_record(stored: JobRecord) -> JobRecord:
         account_id=stored.account_id,
         sizing=stored.sizing,
         origin=stored.origin,
+        origin_digest=stored.origin_digest,
         submission_hash=stored.submission_hash,
         quarantine_ids=stored.quarantine_ids,
         unrelated_quarantines=stored.unrelated_quarantines,
