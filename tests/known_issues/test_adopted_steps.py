@@ -3,12 +3,11 @@
 import pytest
 
 from tests.known_issues.test_restore import mark_open
+from tests.simulation.test_adopted_missing_backups import check_due_steps, lose_missing_backups
 from tests.simulation.test_adopted_steps import (
-    defer_pins,
     restart_remaining_holders,
-    update_settings,
 )
-from tests.simulation.test_repeated_restores import build_world, train_two_histories
+from tests.simulation.test_repeated_restores import build_world, pause_at_step, train_two_histories
 from tests.simulation.test_restore import finish_job
 from tests.simulation.test_unacknowledged_commands import resume_job, update_job
 
@@ -26,14 +25,10 @@ def test_a_later_update_skips_a_step_although_lost_steps_return(step):
     assert world.coordinator.jobs[job_id].job.skip_steps == (step,)
 
 
-@pytest.mark.parametrize(
-    "is_deferred", [False, pytest.param(True, marks=mark_open("only stored steps are deferred"))]
-)
-def test_a_later_backup_url_reports_the_returning_steps_that_are_not_stored(is_deferred):
+@mark_open("only the next backup checks the merged list")
+def test_a_paused_job_reports_no_returning_step_that_it_has_backed_up():
     world = build_world()
-    job_id, _ = train_two_histories(world, 25, 12)
-    update_settings(world, job_id, backup_url="/backups", backup_every=5)
-    if is_deferred:
-        defer_pins(world, job_id)
+    job_id = lose_missing_backups(world)
+    pause_at_step(world, job_id, 19, "new")
     restart_remaining_holders(world)
-    assert world.get_status(job_id).missing_backup_steps == (15,)
+    check_due_steps(world, job_id)

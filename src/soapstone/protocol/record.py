@@ -61,6 +61,9 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
     log_bytes: int = 0
 
 
+StepRanges = tuple[tuple[int, int, int], ...]
+
+
 class MissingBackups(msgspec.Struct, frozen=True):
     """`count` steps that were due and have no backup. `ranges` lists them, or the newest ones.
 
@@ -68,7 +71,7 @@ class MissingBackups(msgspec.Struct, frozen=True):
     """
 
     count: int = 0
-    ranges: tuple[tuple[int, int, int], ...] = ()
+    ranges: StepRanges = ()
 
 
 class InactiveState(msgspec.Struct, frozen=True):
@@ -162,7 +165,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `unrecorded_backups` is the `range` of the steps that were due for a backup before its first
     update under version 3. It is empty once a node has looked for them.
     `deferred_pins` are those of a lost history's steps beyond `step`,
-    which a store may yet show to follow from it.
+    which a store may yet show to follow from it. The ranges `deferred_missing_backups` are those of
+    its steps that lack a backup, or None if no such history is known.
     `origin_digest` is the digest that `origin` had at the submission; versions 1 and 2 lack it.
     """
 
@@ -220,6 +224,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     deferred_pins: tuple[Pin, ...] = ()
     abandoned_rows: tuple[int, int] | None = None
     origin_digest: str | None = None
+    deferred_missing_backups: StepRanges | None = None
 
     @property
     def owner(self) -> str:

@@ -29,7 +29,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Checkpoint, StateKey
 from soapstone.protocol.lineage import INITIAL_LINEAGE
 from soapstone.protocol.ranges import build_ranges
-from soapstone.protocol.record import Manifest
+from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.protocol.skip_steps import list_skipped_steps
 
 if TYPE_CHECKING:
@@ -104,6 +104,7 @@ def adopt_inventory(
         schedule_adopted_backup(machine.writer, machine.job)
         if inventory.manifest_version is None:
             protect_steps(machine.writer, step + 1, machine.record.step)
+    _check_missing_backups(machine, previous, manifest if is_new else None)
     if machine.record.step > previous.step or machine.record.lineage != previous.lineage:
         machine.context.rollback.reporting_nodes.add(name)
     return _build_restart(machine, source, inventory.store_generation)
@@ -120,6 +121,25 @@ def adopt_remaining_changes(machine: "JobMachine") -> Restart | None:
             reopen_quarantines(machine, previous, manifest)
             restart = _build_restart(machine, "the stores", 0)
     return _adopt_prepared_step(machine) or restart
+
+
+def _check_missing_backups(
+    machine: "JobMachine", previous: JobRecord, manifest: Manifest | None
+) -> None:
+    """Look for missing backups that either of two merged records may have written.
+
+    The check is part of a backup, so a job at its last step repeats that step's.
+    """
+    record = machine.record
+    if manifest is None:
+        is_uncertain = record.missing_backups != previous.missing_backups
+    else:
+        is_uncertain = not previous.is_ancestor_of(manifest.record.lineage)
+        is_uncertain &= manifest.record.missing_backups != previous.missing_backups
+    if is_uncertain and record.missing_backups.count:
+        machine.backups.schedule_check()
+        if record.step == record.last_step:
+            schedule_adopted_backup(machine.writer, machine.job)
 
 
 def _is_adoptable(machine: "JobMachine", manifest: Manifest) -> bool:

@@ -1,11 +1,21 @@
 """Which steps wait for a backup, and which were due and have none."""
 
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable, Set
 
+from msgspec.structs import replace
+
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.replication.retention import BACKUP_PREFIX, list_backup_pins
-from soapstone.protocol.record import FINAL_STATES, JobRecord, MissingBackups, Pin, StoredCheckpoint
+from soapstone.protocol.record import (
+    FINAL_STATES,
+    JobRecord,
+    MissingBackups,
+    Pin,
+    StepRanges,
+    StoredCheckpoint,
+)
 from soapstone.spec.checkpoint_steps import get_backup_interval
 from soapstone.spec.job import Job
 
@@ -71,7 +81,8 @@ def reschedule_backups(
         steps = _list_unrecorded_steps(record, previous)
         writer.update(unrecorded_backups=(steps.start, steps.stop, steps.step))
     if settings.backup_url is None:
-        writer.update(missing_backups=MissingBackups())
+        deferred = record.deferred_missing_backups and ()
+        writer.update(missing_backups=MissingBackups(), deferred_missing_backups=deferred)
     if get_backup_root(job) in (None, get_backup_root(previous)):
         return
     applied_step = applied.step if applied else record.start_step
@@ -84,6 +95,10 @@ def reschedule_backups(
             steps = _list_multiples(interval, applied_step, record.step)
             spans = [*(range(*fields) for fields in missing.ranges), steps]
             missing = _build_missing(missing.count + len(steps), spans)
+            is_applied = applied is not None and applied.deferred_missing_backups is not None
+            if record.deferred_missing_backups is not None and not is_applied:
+                steps = _list_multiples(interval, record.step, record.last_step)
+                writer.update(deferred_missing_backups=_encode_ranges([steps]))
         writer.update(missing_backups=missing)
     for stored in reversed(due):
         _pin_for_backup(writer, stored)
@@ -99,6 +114,61 @@ def record_missing_backup(writer: RecordWriter, step: int) -> None:
     """Add `step` to the record's missing backups."""
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
+    _append_step(spans, step)
+    writer.update(missing_backups=_build_missing(missing.count + 1, spans))
+
+
+def merge_missing_backups(writer: RecordWriter, stored: JobRecord, is_descendant: bool) -> None:
+    """Add the missing backups of the record `stored`, whose pins `writer` has merged.
+
+    Only a descendant proves that a step is no longer missing, and only up to its own step.
+    """
+    record = writer.desired
+    own, other = record.missing_backups, stored.missing_backups
+    if is_descendant:
+        later_ranges = _slice_ranges(own.ranges, stored.step, record.last_step)
+        own = MissingBackups(_count_steps(later_ranges), later_ranges)
+    unlisted_count = max(item.count - _count_steps(item.ranges) for item in (own, other))
+    _set_missing_backups(writer, own.ranges + other.ranges, unlisted_count)
+    deferred = (record.deferred_missing_backups, stored.deferred_missing_backups)
+    if deferred != (None, None):
+        ranges = tuple(sorted({fields for item in deferred for fields in item or ()}))
+        ranges = _slice_ranges(ranges, max(record.step, stored.step), record.last_step)
+        writer.update(deferred_missing_backups=ranges[-MAX_MISSING_RANGE_COUNT:])
+
+
+def defer_missing_backups(stored: JobRecord, step: int) -> JobRecord:
+    """Return `stored` with its missing backups beyond `step` in `deferred_missing_backups`."""
+    missing, last_step = stored.missing_backups, stored.last_step
+    later_ranges = _slice_ranges(missing.ranges, step, last_step)
+    deferred = _slice_ranges(stored.deferred_missing_backups or (), stored.step, last_step)
+    count = missing.count - _count_steps(later_ranges)
+    return replace(
+        stored,
+        missing_backups=MissingBackups(count, _slice_ranges(missing.ranges, 0, step)),
+        deferred_missing_backups=later_ranges + deferred,
+    )
+
+
+def adopt_missing_backups(writer: RecordWriter, previous_step: int) -> None:
+    """Report the deferred missing backups of the steps adopted after `previous_step`."""
+    record = writer.desired
+    if ranges := _slice_ranges(record.deferred_missing_backups or (), previous_step, record.step):
+        own = record.missing_backups
+        _set_missing_backups(writer, own.ranges + ranges, own.count - _count_steps(own.ranges))
+
+
+def _set_missing_backups(writer: RecordWriter, ranges: StepRanges, unlisted_count: int) -> None:
+    """List each step of `ranges` once, unless its backup is pending."""
+    steps = {step for fields in ranges for step in range(*fields)}
+    steps -= {pin.stored.step for pin in list_backup_pins(writer.desired.pins)}
+    spans: list[range] = []
+    for step in sorted(steps):
+        _append_step(spans, step)
+    writer.update(missing_backups=_build_missing(unlisted_count + len(steps), spans))
+
+
+def _append_step(spans: list[range], step: int) -> None:
     last = spans[-1] if spans else range(0)
     if len(last) == 1 and last[0] < step:
         spans[-1] = range(last[0], step + 1, step - last[0])
@@ -106,7 +176,6 @@ def record_missing_backup(writer: RecordWriter, step: int) -> None:
         spans[-1] = range(last.start, step + 1, last.step)
     else:
         spans.append(range(step, step + 1))
-    writer.update(missing_backups=_build_missing(missing.count + 1, spans))
 
 
 def list_uncertain_steps(record: JobRecord, job: Job) -> tuple[int, ...]:
@@ -193,5 +262,20 @@ def _remove_step(spans: Iterable[range], step: int) -> list[range]:
 
 
 def _build_missing(count: int, spans: Iterable[range]) -> MissingBackups:
-    ranges = tuple((span.start, span.stop, span.step) for span in spans if span)
-    return MissingBackups(count, ranges[-MAX_MISSING_RANGE_COUNT:])
+    return MissingBackups(count, _encode_ranges(spans)[-MAX_MISSING_RANGE_COUNT:])
+
+
+def _encode_ranges(spans: Iterable[range]) -> StepRanges:
+    return tuple((span.start, span.stop, span.step) for span in spans if span)
+
+
+def _slice_ranges(ranges: StepRanges, start_step: int, last_step: int) -> StepRanges:
+    """Return the steps of `ranges` after `start_step`, up to and including `last_step`."""
+    spans = (range(*fields) for fields in ranges)
+    return _encode_ranges(
+        span[bisect_right(span, start_step) : bisect_right(span, last_step)] for span in spans
+    )
+
+
+def _count_steps(ranges: StepRanges) -> int:
+    return sum(len(range(*fields)) for fields in ranges)

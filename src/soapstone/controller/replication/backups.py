@@ -117,6 +117,10 @@ class Backups:
             self._result = message
             self.digests.discard_page()
 
+    def schedule_check(self) -> None:
+        """Have the next backup look for the missing ones, also if a check is under way."""
+        self._checked_settings_version = self._attempted_settings_version = None
+
     def forget_node(self, name: str) -> None:
         """Let another node write the backup of node `name`, whose session has ended."""
         if self._active is not None and self._active[1].target == name and self._result is None:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.membership import Member
+from soapstone.controller.replication.backup_schedule import adopt_missing_backups
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
@@ -311,6 +312,7 @@ class Replicas:
         self.is_adopting = True
         self.revoke_verification()
         adopt_deferred_pins(writer)
+        adopt_missing_backups(writer, record.step)
 
     def _is_ahead(self, checkpoint: Checkpoint | None) -> bool:
         latest = self._context.writer.desired.latest

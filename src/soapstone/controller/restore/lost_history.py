@@ -3,6 +3,7 @@
 from msgspec.structs import asdict, replace
 
 from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.replication.backup_schedule import defer_missing_backups
 from soapstone.controller.restore.manifests import locate_checkpoint
 from soapstone.protocol.checkpoint import BranchPoint, Checkpoint
 from soapstone.protocol.messages import Inventory
@@ -116,7 +117,7 @@ def _truncate_record(stored: JobRecord, record: JobRecord) -> JobRecord:
         stored = replace(stored, state="queued", reason=None, recomputation=None)
     later_pins = (pin for pin in stored.list_lasting_pins() if pin.stored.step > record.step)
     return replace(
-        stored,
+        defer_missing_backups(stored, record.step),
         deferred_pins=(*stored.deferred_pins, *later_pins),
         latest=record.latest,
         pins=tuple(pin for pin in stored.pins if pin.stored.step <= record.step),

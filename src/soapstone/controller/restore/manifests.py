@@ -7,6 +7,7 @@ from msgspec import convert
 from msgspec.structs import asdict, replace
 
 from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.replication.backup_schedule import merge_missing_backups
 from soapstone.protocol.api import Specification
 from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
 from soapstone.protocol.encoding import compress_value, decompress_value
@@ -78,7 +79,6 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         changes |= _select_state(record, stored)
         changes["state_requested_at"] = stored.state_requested_at
     if is_later:
-        changes["missing_backups"] = stored.missing_backups
         changes["due_version"] = record.due_version and "pins"
     if manifest.specification is not None and has_later_update:
         writer.add_blob(manifest.specification)
@@ -101,6 +101,7 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         unpinned_names=(*record.unpinned_names, *stored.unpinned_names),
         **changes,
     )
+    merge_missing_backups(writer, stored, is_descendant)
     if record.is_recomputing and not writer.desired.is_recomputing:
         writer.update(pins=tuple(pin for pin in writer.desired.pins if pin.name != PROGRESS_PIN))
     if stored.protected_steps is not None:
