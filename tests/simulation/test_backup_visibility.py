@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
+from soapstone.controller.replication import retention
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
@@ -105,8 +106,11 @@ def test_a_host_that_can_neither_find_nor_write_a_backup_delays_no_later_one():
     assert (status.pending_backup_step, status.backup_error) == (None, None)
 
 
+@pytest.mark.parametrize("has_disk", [True, False])
 @pytest.mark.parametrize("name", ["node0", "node1"])
-def test_unconfirmed_backups_displace_no_later_one(name):
+def test_unconfirmed_backups_displace_no_later_one(name, has_disk, monkeypatch):
+    if not has_disk:
+        monkeypatch.setattr(retention, "has_disk_for_checkpoint", lambda *arguments: False)
     world = World(seed=1, node_count=2)
     world.local_backups, world.read_only_backup_nodes = {name: {}}, {name}
     job_id = start_job(world, 3, 120, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
@@ -291,3 +295,16 @@ def test_an_audit_reports_a_last_step_that_is_no_multiple_of_the_interval():
 @pytest.mark.parametrize("silent_name", ["node0", "node1", "node2"])
 def test_an_audit_reports_a_missing_backup_although_one_host_does_not_answer(silent_name):
     assert audit_skipped_backup(World(seed=1, node_count=3), [], [silent_name]) == (5,)
+
+
+def test_a_host_without_the_mount_does_not_confirm_its_own_missing_backups():
+    world = World(seed=1, node_count=3)
+    world.local_backups, world.read_only_backup_nodes = {"node0": {}}, {"node1", "node2"}
+    job_id = start_job(world, 3, 300, checkpoint=Checkpoint(backup_url="/backups", backup_every=20))
+    world.run_until(lambda: world.get_status(job_id).state == "finished", 300)
+    assert world.get_status(job_id).missing_backup_count
+    world.read_only_backup_nodes = set()
+    world.queue.run_for(600)
+    status = world.get_status(job_id)
+    steps = [*list_backup_steps(world, "/backups"), *status.missing_backup_steps]
+    assert (status.pending_backup_step, sorted(steps)) == (None, list(range(20, 301, 20)))

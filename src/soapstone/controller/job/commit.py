@@ -1,5 +1,6 @@
 """Commits a stored step, and decides whether the run continues after it."""
 
+from collections.abc import Set
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -38,7 +39,9 @@ def handle_stored_step(machine: "JobMachine", run: Run, pending: PendingCommit) 
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
     stored = StoredCheckpoint(checkpoint, machine.writer.add_blob(run.encoded_placement))
     is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
-    commit_step(machine.context, machine.job, stored, is_due and _has_disk(machine.context, run))
+    has_disk = is_due and _has_disk(machine.context, run)
+    written_keys = machine.backups.list_unconfirmed_keys()
+    commit_step(machine.context, machine.job, stored, has_disk, written_keys)
     _record_workers(machine, run, step, checkpoint.row)
     if not step.metrics.is_skipped:
         run.throughput.add_step(step.seconds, step.metrics.target_tokens)
@@ -153,7 +156,13 @@ def build_checkpoint(
     return StoredCheckpoint(checkpoint, context.writer.add_blob(run.encoded_placement))
 
 
-def commit_step(context: JobContext, job: Job, latest: StoredCheckpoint, has_disk: bool) -> None:
+def commit_step(
+    context: JobContext,
+    job: Job,
+    latest: StoredCheckpoint,
+    has_disk: bool,
+    written_keys: Set[StateKey] = frozenset(),
+) -> None:
     """Store `latest` in the record, with its history row, and keep it if it is due."""
     writer = context.writer
     pins = writer.desired.pins
@@ -171,4 +180,4 @@ def commit_step(context: JobContext, job: Job, latest: StoredCheckpoint, has_dis
     writer.update(latest=latest, pins=pins, deferred_pins=deferred, used_seconds=used_seconds)
     adopt_deferred_pins(writer)
     writer.append_row(latest.checkpoint.row)
-    schedule_backup(writer, job, has_disk)
+    schedule_backup(writer, job, has_disk, written_keys)

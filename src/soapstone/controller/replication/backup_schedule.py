@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.replication.retention import BACKUP_PREFIX, list_backup_pins
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import (
     FINAL_STATES,
     JobRecord,
@@ -31,12 +32,14 @@ def get_backup_root(job: Job) -> str | None:
     return job.checkpoint.backup_url and job.checkpoint.backup_url.rstrip("/")
 
 
-def schedule_backup(writer: RecordWriter, job: Job, has_disk: bool) -> None:
+def schedule_backup(
+    writer: RecordWriter, job: Job, has_disk: bool, written_keys: Set[StateKey] = frozenset()
+) -> None:
     """Pin the latest step if it is due for a backup, within the limit on waiting steps."""
     record = writer.desired
     if record.latest is not None and _is_due(job, record.step):
         _pin_for_backup(writer, record.latest)
-        limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1)
+        limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1, written_keys)
 
 
 def schedule_adopted_backup(writer: RecordWriter, job: Job) -> None:
@@ -48,9 +51,18 @@ def schedule_adopted_backup(writer: RecordWriter, job: Job) -> None:
     schedule_backup(writer, job, has_disk=True)
 
 
-def limit_waiting_steps(writer: RecordWriter, max_count: int = MAX_WAITING_STEP_COUNT) -> None:
-    """Give up all but the oldest `max_count` backups whose steps are stored only for them."""
-    abandon_backups(writer, list_waiting_pins(writer.desired)[max_count:])
+def limit_waiting_steps(
+    writer: RecordWriter,
+    max_count: int = MAX_WAITING_STEP_COUNT,
+    written_keys: Set[StateKey] = frozenset(),
+) -> None:
+    """Give up all but the oldest `max_count` backups whose steps are stored only for them.
+
+    Those of `written_keys` lack only a confirmation, and are given up first.
+    """
+    pins = list_waiting_pins(writer.desired)
+    pins.sort(key=lambda pin: pin.stored.checkpoint.key in written_keys)
+    abandon_backups(writer, pins[max_count:])
 
 
 def list_waiting_pins(record: JobRecord) -> list[Pin]:
@@ -206,7 +218,7 @@ def correct_missing_backups(
     listed_spans = [range(*fields) for fields in writer.desired.missing_backups.ranges]
     for step in checked_steps:
         if step not in absent_steps:
-            _remove_missing_backup(writer, step)
+            remove_missing_backup(writer, step)
         elif step not in pending_steps and not any(step in span for span in listed_spans):
             record_missing_backup(writer, step)
 
@@ -242,10 +254,10 @@ def _pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
     name = f"{BACKUP_PREFIX}{stored.step}"
     if all(pin.name != name for pin in writer.desired.pins):
         writer.update(pins=(*writer.desired.pins, Pin(name, stored)))
-    _remove_missing_backup(writer, stored.step)
+    remove_missing_backup(writer, stored.step)
 
 
-def _remove_missing_backup(writer: RecordWriter, step: int) -> None:
+def remove_missing_backup(writer: RecordWriter, step: int) -> None:
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
     if any(step in span for span in spans):

@@ -16,6 +16,7 @@ from soapstone.controller.replication.backup_schedule import (
     list_missing_steps,
     list_uncertain_steps,
     list_waiting_pins,
+    remove_missing_backup,
 )
 from soapstone.controller.replication.backup_visibility import BackupVisibility, list_hosts
 from soapstone.controller.replication.repair import Transfer
@@ -81,9 +82,11 @@ class Backups:
             return
         self._abandon_unconfirmed_backups()
         pins = list_backup_pins(context.writer.desired.pins)
+        keys = [pin.stored.checkpoint.key for pin in pins]
+        if any(item.writer_hosts and key not in keys for key, item in self._visibilities.items()):
+            self.schedule_check()  # A written backup has been given up.
         self._visibilities = {
-            key: self._visibilities.get(key) or BackupVisibility()
-            for key in (pin.stored.checkpoint.key for pin in pins)
+            key: self._visibilities.get(key) or BackupVisibility() for key in keys
         }
         if not pins:
             self.error = None
@@ -116,6 +119,16 @@ class Backups:
         if self._active is not None and message.copy_id == self._active[0]:
             self._result = message
             self.digests.discard_page()
+
+    def list_unconfirmed_keys(self) -> set[StateKey]:
+        """Return the keys of the written backups that other hosts fail to confirm."""
+        record, membership = self._context.writer.desired, self._context.membership
+        is_training = record.state not in FINAL_STATES and not record.is_held
+        return {
+            key
+            for key, item in self._visibilities.items()
+            if item.failure_count or (is_training and item.is_awaiting_host(membership))
+        }
 
     def schedule_check(self) -> None:
         """Have the next backup look for the missing ones, also if a check is under way."""
@@ -180,6 +193,7 @@ class Backups:
             correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
         self._checked_settings_version = self._attempted_settings_version
         self._remove_pin(pin)
+        remove_missing_backup(self._context.writer, pin.stored.step)  # A commit may have listed it.
         self._unfinished_uploads -= {(self._backup_url, pin.stored.step)}
         self.error, self._failure_count = None, 0
 
@@ -191,18 +205,11 @@ class Backups:
 
         They count as missing until the check of a later backup finds them.
         """
-        record, membership = self._context.writer.desired, self._context.membership
-        is_training = record.state not in FINAL_STATES and not record.is_held
-        keys = {
-            key
-            for key, item in self._visibilities.items()
-            if item.failure_count or (is_training and item.is_awaiting_host(membership))
-        }
-        pins = list_waiting_pins(record) if keys else []
+        keys = self.list_unconfirmed_keys()
+        pins = list_waiting_pins(self._context.writer.desired) if keys else []
         if len(pins) >= MAX_WAITING_STEP_COUNT:
             unconfirmed = [pin for pin in pins if pin.stored.checkpoint.key in keys]
             abandon_backups(self._context.writer, unconfirmed)
-            self._checked_settings_version = None
 
     def _free_disk_space(self, survey: Survey) -> None:
         """Give up the failing backups whose steps are on a disk that has become full."""
