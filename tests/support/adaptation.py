@@ -61,7 +61,12 @@ class ClosedLoop:
         self._planning, self._requests = planning or Planning(), []
         writer = SimpleNamespace(
             desired=SimpleNamespace(
-                plan_id=None, specification_id=hash_bytes(b""), step=0, pins=()
+                plan_id=None,
+                specification_id=hash_bytes(b""),
+                step=0,
+                pins=(),
+                latest=None,
+                updated_at=0.0,
             ),
             blobs={hash_bytes(b""): b""},
             add_blob=hash_bytes,
