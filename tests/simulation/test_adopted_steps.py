@@ -3,9 +3,12 @@
 import pytest
 
 from soapstone.controller import commands
+from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.replication import retention
+from soapstone.controller.replication.backups import Backups
 from soapstone.protocol.api import PinRequest
 from soapstone.spec.job import Checkpoint
+from tests.simulation import test_descendants as descendants
 from tests.simulation.test_copies import list_backup_steps
 from tests.simulation.test_late_nodes import restart_nodes
 from tests.simulation.test_lost_history import HOLDERS
@@ -77,7 +80,7 @@ def update_settings(world, job_id, **settings):
 
 
 @pytest.mark.parametrize(
-    "events", ["update defer", "defer update", "update defer failover", "update rewind"]
+    "events", ["update", "update defer", "defer update", "update defer failover", "update rewind"]
 )
 def test_a_later_update_keeps_and_backs_up_deferred_steps(events):
     world = build_world()
@@ -119,3 +122,47 @@ def test_a_reverted_update_pins_no_deferred_step():
     assert sorted(list_pins(world, job_id)) == ["common", "kept-10", "kept-20", "new", "old"]
     assert list_backup_steps(world, "/backups") == [10]
     assert world.get_status(job_id).missing_backup_count == 0
+
+
+@pytest.mark.parametrize("new_step", [12, 24])
+def test_a_later_backup_url_gets_a_returning_pin(new_step):
+    world = build_world()
+    job_id, _ = train_two_histories(world, 18, new_step)
+    update_settings(world, job_id, backup_url="/backups", backup_every=18)
+    restart_remaining_holders(world)
+    assert list_backup_steps(world, "/backups") == [18]
+
+
+@pytest.mark.parametrize("new_step", [12, 24])
+def test_a_verification_ends_the_suspicion_of_an_adopted_pin(new_step):
+    world = build_world()
+    job_id, _ = train_two_histories(world, 18, new_step)
+    restart_remaining_holders(world)
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    descendants.quarantine_node(world)
+    descendants.clear_suspect_steps(world, job_id)
+    assert find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None) is None
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_due_steps_without_a_manifest_are_backed_up_or_reported(monkeypatch, is_pending):
+    world = build_world()
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10, backup_url="/backups"))
+    snapshot = dict(world.store.entries)
+    with monkeypatch.context() as patch:
+        if is_pending:
+            patch.setattr(Backups, "advance", lambda *arguments: None)
+        world.wait_for_status(job_id, min_step=26)
+    restore_without_manifests(world, snapshot)
+    finish_job(world, job_id)
+    missing_steps = world.get_status(job_id).missing_backup_steps
+    assert sorted([*list_backup_steps(world, "/backups"), *missing_steps]) == [10, 20, 30]
+
+
+def test_a_diverged_pin_gets_no_backup_and_stays_missing():
+    world = build_world()
+    job_id, _ = train_two_histories(world, 18, 24, "fault")
+    update_settings(world, job_id, backup_url="/backups", backup_every=18)
+    restart_remaining_holders(world)
+    assert list_backup_steps(world, "/backups") == []
+    assert world.get_status(job_id).missing_backup_steps == (18,)

@@ -12,7 +12,7 @@ class CommittedDigests:
     def __init__(self, context: JobContext) -> None:
         self._context = context
         self._steps = range(0)
-        self._digests: dict[int, str] = {}
+        self._rows: dict[int, HistoryRow] = {}
         self._request: HistoryRequest | None = None
 
     def prepare_step(self, step: int) -> bool:
@@ -29,7 +29,7 @@ class CommittedDigests:
         if request is self._request:
             self._request = None
             self._steps = request.steps
-            self._digests = {row.metrics.step: row.digest for row in rows}
+            self._rows = {row.metrics.step: row for row in rows}
 
     def cancel_request(self) -> None:
         """Ignore the pending answer, and ask again when a digest is needed."""
@@ -37,16 +37,21 @@ class CommittedDigests:
 
     def contains_row(self, row: HistoryRow) -> bool:
         """Return whether the prepared page has the digest of `row`."""
-        return self._digests.get(row.metrics.step) == row.digest
+        committed = self.get_row(row.metrics.step)
+        return committed is not None and committed.digest == row.digest
+
+    def get_row(self, step: int) -> HistoryRow | None:
+        """Return the row of `step`, or None if the prepared page lacks it."""
+        return self._rows.get(step)
 
     def discard_page(self) -> None:
         """Forget the prepared page, whose rows are being replaced."""
-        self._steps, self._digests, self._request = range(0), {}, None
+        self._steps, self._rows, self._request = range(0), {}, None
 
     def get_digest(self, step: int) -> str | None:
         """Return the digest of `step`, or None if restored metadata lacks it."""
-        if step in self._digests:
-            return self._digests[step]
+        if step in self._rows:
+            return self._rows[step].digest
         record = self._context.writer.desired
         committed = [record.latest, *(pin.stored for pin in record.list_lasting_pins())]
         return next((s.checkpoint.row.digest for s in committed if s and s.step == step), None)

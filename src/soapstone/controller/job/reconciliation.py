@@ -8,7 +8,10 @@ from soapstone.controller.job.commit import commit_step
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.suspect_steps import reopen_quarantines
-from soapstone.controller.replication.backup_schedule import schedule_adopted_backup
+from soapstone.controller.replication.backup_schedule import (
+    report_unknown_backups,
+    schedule_adopted_backup,
+)
 from soapstone.controller.replication.retention import pin_adopted_steps
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.lost_history import (
@@ -104,6 +107,7 @@ def adopt_inventory(
         schedule_adopted_backup(machine.writer, machine.job)
         if inventory.manifest_version is None:
             protect_steps(machine.writer, step + 1, machine.record.step)
+            report_unknown_backups(machine.writer, machine.job, step)
     _check_missing_backups(machine, previous, manifest if is_new else None)
     if machine.record.step > previous.step or machine.record.lineage != previous.lineage:
         machine.context.rollback.reporting_nodes.add(name)

@@ -7,8 +7,12 @@ from collections.abc import Iterable, Set
 from msgspec.structs import replace
 
 from soapstone.controller.job.writer import RecordWriter
-from soapstone.controller.replication.retention import BACKUP_PREFIX, list_backup_pins
-from soapstone.protocol.checkpoint import StateKey
+from soapstone.controller.replication.retention import (
+    BACKUP_PREFIX,
+    list_backup_pins,
+    list_known_names,
+)
+from soapstone.protocol.checkpoint import HistoryRow, StateKey
 from soapstone.protocol.record import (
     FINAL_STATES,
     JobRecord,
@@ -49,6 +53,30 @@ def schedule_adopted_backup(writer: RecordWriter, job: Job) -> None:
     if is_final and record.latest and record.latest.checkpoint.row.committed_at < record.updated_at:
         _pin_for_backup(writer, record.latest)
     schedule_backup(writer, job, has_disk=True)
+
+
+def schedule_missing_backup(writer: RecordWriter, row: HistoryRow) -> None:
+    """Back up the step of `row` if it is missing, and has a lasting pin with metrics."""
+    record, step = writer.desired, row.metrics.step
+    is_missing = any(step in range(*fields) for fields in record.missing_backups.ranges)
+    if is_missing and f"{BACKUP_PREFIX}{step}" not in list_known_names(record):
+        for pin in record.list_lasting_pins():
+            own_row = pin.stored.checkpoint.row
+            if (pin.stored.step, own_row.digest) == (step, row.digest) and own_row.node_count:
+                _pin_for_backup(writer, pin.stored)
+
+
+def report_unknown_backups(writer: RecordWriter, job: Job, previous_step: int) -> None:
+    """Count the due steps after `previous_step`, which no manifest describes, as missing.
+
+    `list_uncertain_steps` has them already until a job of the first release is checked or updated.
+    """
+    record, missing = writer.desired, writer.desired.missing_backups
+    is_unrecorded = record.submission_hash is None and record.unrecorded_backups is None
+    if job.checkpoint.backup_url is not None and not is_unrecorded:
+        steps = _list_multiples(get_backup_interval(job), previous_step, record.step)
+        ranges = missing.ranges + _encode_ranges([steps])
+        _set_missing_backups(writer, ranges, missing.count - _count_steps(missing.ranges))
 
 
 def limit_waiting_steps(

@@ -7,7 +7,10 @@ from msgspec.structs import replace
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.membership import Member
-from soapstone.controller.replication.backup_schedule import adopt_missing_backups
+from soapstone.controller.replication.backup_schedule import (
+    adopt_missing_backups,
+    schedule_missing_backup,
+)
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
@@ -20,7 +23,7 @@ from soapstone.controller.restore.manifests import (
 from soapstone.controller.restore.missing_rows import MissingRows
 from soapstone.controller.restore.row_publisher import RowPublisher
 from soapstone.controller.restore.unlisted_steps import UnlistedSteps
-from soapstone.protocol.checkpoint import Checkpoint
+from soapstone.protocol.checkpoint import Checkpoint, HistoryRow
 from soapstone.protocol.messages import (
     ChunksDiscarded,
     ChunksFound,
@@ -184,6 +187,8 @@ class Replicas:
                 return False
             if self.digests.get_digest(step) in (None, digest):
                 self._checked_digests.add(digest)
+                if (row := self.digests.get_row(step)) is not None:
+                    self._confirm_pins(row)
             else:
                 writer.update(pins=tuple(other for other in writer.desired.pins if other != pin))
         if writer.desired.has_unchecked_pins:  # Without a row, two pins may still share a name.
@@ -191,6 +196,22 @@ class Replicas:
             writer.update(pins=tuple(pins.values()), has_unchecked_pins=False)
             self._checked_digests.clear()
         return True
+
+    def _confirm_pins(self, row: HistoryRow) -> None:
+        """Give the pins with the digest of `row` its time, and schedule their missing backup.
+
+        That time exempts their descendants from the verdict on the history that was lost.
+        """
+        writer, pins = self._context.writer, []
+        for pin in writer.desired.pins:
+            own_row, stored = pin.stored.checkpoint.row, pin.stored
+            is_equal = (stored.step, own_row.digest) == (row.metrics.step, row.digest)
+            if is_equal and own_row.committed_at < row.committed_at:
+                own_row = replace(own_row, committed_at=row.committed_at)
+                stored = replace(stored, checkpoint=replace(stored.checkpoint, row=own_row))
+            pins.append(replace(pin, stored=stored))
+        writer.update(pins=tuple(pins))
+        schedule_missing_backup(writer, row)
 
     def _remove_released_pins(self) -> None:
         """Manifests omit pins with a lifetime, so only a missing step shows their release."""
