@@ -5,8 +5,11 @@
 **Symptom.** Two users share 1 reserved node of 4. Each has jobs of two priorities, one of which needs the only large node. Jobs lose their nodes as they start:
 453 starts in 1,500 s, in 1 of 1,200 generated workloads.
 
-**Cause.** The decision after a start takes the nodes back, and the next one grants them again. Why was not established.
+**Cause.** `_divide_nodes` leaves out a job that loses its required node, although the winner may get no node in the repeated division.
+A lower priority of the loser's user then starts, and the loser preempts it in the next decision. Such a loser can also starve.
 
-**Fix.** None was attempted, for lack of time.
+**Failed attempts.** Readmitting the loser and leaving out the winner ends this loop, and several starvations. But of 1,100 generated workloads, one newly
+starved a job, and in five a reservation's user newly waited for over 10% of the time. Readmitting it only if a lower priority of its user gets nodes still starved that job.
 
-**Test.** `test_priorities_in_a_shared_reservation_on_unequal_nodes_cause_no_restart_loop` in `tests/known_issues/test_queue.py`, expected to fail.
+**Test.** `test_priorities_in_a_shared_reservation_on_unequal_nodes_cause_no_restart_loop` in `tests/known_issues/test_queue.py`, and
+`test_a_large_model_gets_turns_beside_a_shared_reservation` there, both expected to fail.

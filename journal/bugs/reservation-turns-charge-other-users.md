@@ -6,6 +6,7 @@
 
 **Cause.** A job that exceeds its user's reservations competes for the unreserved nodes whoever has the turn in the reservation.
 
-**Fix.** None was attempted, for lack of time.
+**Failed attempt.** Counting such a job only while it runs removes b's excess, but its own user then repays less between turns. Of 120 generated workloads
+with a shared reservation, one newly starved a job (a wait of 1,267 s instead of 323), and five newly had shares that differed by over 10% of the cluster.
 
 **Test.** `test_nodes_that_a_job_cannot_use_during_another_turn_in_its_reservation_cause_no_excess` in `tests/known_issues/test_queue.py`, expected to fail.

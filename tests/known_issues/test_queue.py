@@ -4,12 +4,7 @@ import pytest
 
 from soapstone.protocol.usage import Usage
 from tests.controller.queue.test_scheduler import add_job, build_model, run_model
-from tests.controller.queue.test_turns import (
-    add_large_model,
-    build_accounts,
-    build_reservations,
-    measure_running_fraction,
-)
+from tests.controller.queue.test_turns import add_large_model, build_reservations
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="chains are not fully used")
@@ -34,16 +29,6 @@ def test_users_with_the_same_jobs_get_equal_shares_despite_backfill():
     assert shares["a"] == pytest.approx(shares["b"], rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the small job prevents repayment")
-def test_a_job_on_a_small_node_does_not_cost_its_user_the_turns_on_the_large_node():
-    model = build_model(3, accounts=build_accounts(b=1))
-    add_large_model(model, "a")
-    large = add_large_model(model, "b")
-    add_job(model, "b", 1, 1)
-    run_model(model, 1000)
-    assert measure_running_fraction(model, large) > 0.1
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the waiting job counts as competing")
 def test_nodes_that_a_job_cannot_use_during_another_turn_in_its_reservation_cause_no_excess():
     usages = {"c": Usage(excess=1e4)}
@@ -65,3 +50,13 @@ def test_priorities_in_a_shared_reservation_on_unequal_nodes_cause_no_restart_lo
         start_counts = [job.start_count for job in model.jobs]
         run_model(model, 1)
         assert all(j.start_count <= n + 2 for j, n in zip(model.jobs, start_counts, strict=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left out of each division")
+def test_a_large_model_gets_turns_beside_a_shared_reservation():
+    model = build_model(2, reservations=build_reservations(bc=1))
+    add_job(model, "c", 2, 2)
+    large = add_large_model(model, "a")
+    add_large_model(model, "b")
+    run_model(model, 2000)
+    assert large.start_count > 2

@@ -329,3 +329,34 @@ def test_a_higher_priority_takes_the_large_node_at_the_next_commit():
     high = add_large_model(model, "a", priority=5)
     run_model(model, 200)
     assert (high.started_at, high.start_count) == (9.0, 1)
+
+
+def test_a_reserved_job_that_fits_any_node_does_not_starve_a_large_model():
+    model = build_model(2, reservations=build_reservations(b=1))
+    large, small = add_large_model(model, "e"), add_job(model, "a", 1, 1)
+    run_model(model, 100)
+    reserved = add_job(model, "b", 1, 1)
+    run_model(model, 10)
+    assert reserved.nodes == large.required_nodes
+    for job in (large, small):
+        assert measure_running_fraction(model, job) == pytest.approx(0.5, abs=0.1)
+    assert reserved.start_count == 2
+
+
+def test_a_job_on_a_small_node_does_not_cost_its_user_the_turns_on_the_large_node():
+    model = build_model(3, accounts=build_accounts(b=1))
+    add_large_model(model, "a")
+    large = add_large_model(model, "b")
+    add_job(model, "b", 1, 1)
+    run_model(model, 1000)
+    assert measure_running_fraction(model, large) > 0.1
+
+
+def test_backfill_at_the_node_quota_causes_no_excess_for_a_reserved_large_model():
+    model = build_model(4, accounts=build_accounts(a=1), reservations=build_reservations(b=1))
+    for user in "ba":
+        add_large_model(model, user)
+    add_job(model, "a", 1, 1)
+    add_job(model, "b", 1, 1)
+    run_model(model, 1000)
+    assert model.scheduler.usages["b"].excess == pytest.approx(0, abs=1)

@@ -121,11 +121,12 @@ class Scheduler:
             held[claim.user] += claim.held_count
         node_limits = division.compute_node_limits(held)
         limits, unmet = _count_usable_nodes(demands, claims, node_limits)
-        unsuitable = _count_uncontested_nodes(demands, unmet)
+        shared_demands = _relax_displaced_demands(demands, unmet, division)
+        unsuitable = _count_uncontested_nodes(demands, shared_demands)
         free_backfill = Counter(
             {item.claim.user: item.node_count for item in backfills if not item.competing_users}
         )
-        member_demands = _relax_movable_demands(demands, unmet, rules)
+        member_demands = _relax_movable_demands(demands, unmet, rules.reservations)
         exempt = _count_uncontested_nodes(demands, member_demands) | free_backfill
         exempt |= unsuitable & (held - division.reserved_counts)
         missing_counts = limits - held
@@ -136,6 +137,7 @@ class Scheduler:
         if rules.reservations:
             node_limits = _limit_reservation_users(claims, node_limits, division, rules)
             limits, _ = _count_usable_nodes(demands, claims, node_limits)
+        limits |= _count_backfill_limits(demands, backfills, held, division)
         reserved = shared & division.reserved_counts
         shared -= reserved
         shared_limits = {
@@ -253,12 +255,17 @@ def _divide_nodes(
         max_counts |= limits
 
 
+def _map_required_node_holders(demands: Sequence[Demand]) -> dict[str, Demand]:
+    """Return, by node name, the job that both holds and requires the node."""
+    return {name: d for d in demands for name in d.required_nodes & d.held_nodes}
+
+
 def _find_outranked_jobs(demands: Sequence[Demand]) -> set[str]:
     """Return the waiting jobs that lose a required node to a higher priority of their own user.
 
     They wait for that running job, not for backfill.
     """
-    holders = {name: d for d in demands for name in d.required_nodes & d.held_nodes}
+    holders = _map_required_node_holders(demands)
     return {
         demand.job_id
         for demand in demands
@@ -309,6 +316,27 @@ def _limit_reservation_users(
     return limits
 
 
+def _count_backfill_limits(
+    demands: Sequence[Demand], backfills: Sequence[Backfill], held: Counter[str], division: Division
+) -> Counter[str]:
+    """Count, by user, `held` plus the `min_nodes` of a job that awaits a turn on a required node.
+
+    Uncontested backfill yields to that job, so it does not use up the quota that the job needs.
+    A reserved job on that node is not charged for it, and so does not count.
+    """
+    unreserved = [d for d in demands if not division.reserved_job_counts.get(d.job_id)]
+    holders = _map_required_node_holders(unreserved)
+    job_ids = {item.claim.job_id for item in backfills if not item.competing_users}
+    return Counter(
+        {
+            demand.user: held[demand.user] + demand.min_nodes
+            for demand in demands
+            for name in demand.required_nodes
+            if demand.job_id in job_ids and holders.get(name, demand).user != demand.user
+        }
+    )
+
+
 def _measure_reserved_excess(
     held: Counter[str], limits: Counter[str], division: Division, rules: Rules
 ) -> defaultdict[str, float]:
@@ -340,22 +368,40 @@ def _count_uncontested_nodes(demands: Sequence[Demand], unmet: Sequence[Demand])
 
 
 def _relax_movable_demands(
-    demands: Sequence[Demand], unmet: Sequence[Demand], rules: Rules
+    demands: Sequence[Demand],
+    unmet: Sequence[Demand],
+    reservations: Sequence[tuple[Collection[str], int]],
 ) -> list[Demand]:
-    """Return `unmet`, without `suitable_nodes` where a reserved node of any size would do.
+    """Return `unmet`, without `suitable_nodes` where a node of any size would do.
 
-    Other jobs then move, unless a user of the same reservations requires the same node.
+    The job on a required node then moves, unless it requires that node too. For a user of
+    `reservations`, only the jobs of users of the same ones count as immovable.
     """
-    holders = {name: d.user for d in demands for name in d.required_nodes & d.held_nodes}
+    holders = _map_required_node_holders(demands)
     relaxed = []
     for demand in unmet:
-        users = {holders[name] for name in demand.required_nodes if name in holders}
-        for members, _ in rules.reservations if users else ():
+        users = {holders[name].user for name in demand.required_nodes if name in holders}
+        for members, _ in reservations if users else ():
             if demand.user in members:
                 users.intersection_update(members)
         is_movable = demand.suitable_nodes and not users
         relaxed.append(replace(demand, suitable_nodes=frozenset()) if is_movable else demand)
     return relaxed
+
+
+def _relax_displaced_demands(
+    demands: Sequence[Demand], unmet: Sequence[Demand], division: Division
+) -> list[Demand]:
+    """Return `unmet`, relaxed where another user's reserved job could move off a required node.
+
+    That job is not charged for the node, so the nodes to which it could move are contested instead.
+    """
+    reserved = (d for d in demands if division.reserved_job_counts.get(d.job_id))
+    holders = {name: demand.user for demand in reserved for name in demand.held_nodes}
+    return [
+        relaxed if any(holders.get(name, d.user) != d.user for name in d.required_nodes) else d
+        for d, relaxed in zip(unmet, _relax_movable_demands(demands, unmet, ()), strict=True)
+    ]
 
 
 def _count_movable_reserved_nodes(demands: Sequence[Demand], division: Division) -> Counter[str]:
