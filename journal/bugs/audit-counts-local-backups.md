@@ -7,7 +7,9 @@
 - **Fix, in part:** If two hosts find any backup of the job, they share the volume, and a step that only one finds is missing.
 - **Failed attempt:** Always requiring two hosts failed five cases of `test_an_audit_reports_no_backup_that_another_host_finds`.
   If one host finds all and the others none, it is either the only one with the mount or the only writer without it, and the
-  answers are the same. The tester's script has that case, and still fails.
+  answers are the same.
+- **Undone in part:** [Asking every host](backup-audit-trusts-one-host.md) had widened this bug. A backup that is silently absent is worse
+  than a false report, so one host's answer no longer counts against three others.
 - **Cost:** An audit of a path asks at least two hosts.
 - **Test:** `test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds` in `tests/simulation/test_backup_visibility.py`.
   The remainder is in `tests/known_issues/test_storage.py`.

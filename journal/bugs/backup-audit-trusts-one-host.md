@@ -13,4 +13,7 @@
 **Cost and limits.** For each such job with an absent backup, one child process on every host, one at a time in the cluster, at each takeover or load.
 Hosts that are disconnected or cannot store are not asked until the next audit.
 
+**Still open.** The report is false if only one of four or more hosts has the mount: see [the opposite case](audit-counts-local-backups.md).
+`test_an_audit_counts_the_backups_of_the_only_mounted_host` in `tests/known_issues/test_storage.py` is expected to fail.
+
 **Test.** The audit's tests in `tests/simulation/test_backup_visibility.py`.

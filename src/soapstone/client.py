@@ -83,6 +83,7 @@ class _EtagCache:
         self._etags: dict[tuple[int, str], list[str]] = {}
         self._reader_ids: dict[str, set[int]] = {}
         self._optimizers: dict[str, dict[str, Optimizer]] = {}
+        self._plannings: dict[str, dict[str, api.Planning]] = {}
 
     def record_etag(self, method: str, path: str, etag: str) -> None:
         """Record the `etag` of the response to this thread's request."""
@@ -97,20 +98,42 @@ class _EtagCache:
         """Return an equal specification that identifies this thread's last read of `path`.
 
         Each ETag has one `optimizer` object. No update may change it, so `replace` preserves it.
+        Each also has one `planning` object, which a caller may combine with another read's job.
         """
         job = specification.job
         if (etags := self._etags.get((threading.get_native_id(), path))) is None:
             return specification
+        plannings = self._plannings.setdefault(path, {})
+        planning = plannings.setdefault(etags[-1], copy.copy(specification.planning))
         optimizers = self._optimizers.setdefault(path, {})
         optimizer = optimizers.setdefault(etags[-1], copy.copy(job.optimizer))
-        return replace(specification, job=replace(job, optimizer=optimizer))
+        return replace(specification, job=replace(job, optimizer=optimizer), planning=planning)
 
-    def select_source(self, path: str, specification: api.Specification) -> None:
-        """Make the read that `specification` derives from, if any, this thread's last one."""
+    @contextmanager
+    def select_source(self, path: str, specification: api.Specification) -> Iterator[None]:
+        """Make the read that `specification` derives from, if any, this thread's last one.
+
+        If its job is current, that is the read of its planning options, unless those are equal.
+        An exception in the block restores the thread's previous ETags.
+        """
         key = threading.get_native_id(), path
+        previous_etags = self._etags.get(key)
         for etag, optimizer in self._optimizers.get(path, {}).copy().items():
-            if optimizer is specification.job.optimizer and etag not in self._etags.get(key, ()):
-                self._etags[key] = [etag]
+            if optimizer is not specification.job.optimizer:
+                continue
+            etags, plannings = [etag], self._plannings[path].copy()
+            if plannings[etag] != specification.planning:
+                etags += [item for item in plannings if plannings[item] is specification.planning]
+            if stale_etags := [item for item in etags if item not in self._etags.get(key, ())]:
+                self._etags[key] = stale_etags[:1]
+        try:
+            yield
+        except BaseException:
+            if previous_etags is None:
+                self._etags.pop(key, None)
+            else:
+                self._etags[key] = previous_etags
+            raise
 
     def get_precondition(self, path: str) -> str | None:
         """Return this thread's ETag of `path`, or else the common one of all threads that read it.
@@ -318,8 +341,8 @@ class Client:
         if not (is_stored or self._has_same_attachments(job, job_id)):
             raise _build_tokenizer_error(job)
         path = _get_job_path(job_id, "specification")
-        self._etags.select_source(path, source)
-        status = self._call("PUT", path, api.JobStatus, specification)
+        with self._etags.select_source(path, source):
+            status = self._call("PUT", path, api.JobStatus, specification)
         if is_stored:
             self._upload_lost_attachments(job)
         return status

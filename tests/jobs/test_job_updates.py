@@ -1,5 +1,6 @@
 """An update of a stored job applies as a whole, or is refused."""
 
+import copy
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
@@ -99,6 +100,31 @@ def test_a_stale_specification_does_not_get_the_etag_of_another_threads_update(t
         with pytest.raises(UpdateConflictError):
             call_in_new_thread(client.update_job, job_id, rename_job(stale, "second"))
         assert client.get_status(job_id).name == "first"
+
+
+def test_a_current_job_does_not_validate_stale_planning_options(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client, other = controller.client, Client(controller.address, TOKEN)
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        other.modify_job(job_id, lambda old: rename_job(old, "first"))
+        client.update_job(job_id, rename_job(replace(stale, job=client.get_job(job_id)), "second"))
+        other.modify_job(job_id, lambda old: replace(old, planning=Planning(search_seed=7)))
+        with pytest.raises(UpdateConflictError):
+            client.update_job(job_id, replace(stale, job=client.get_job(job_id)))
+        assert client.get_specification(job_id).planning.search_seed == 7
+
+
+def test_a_refused_update_keeps_the_etag_of_the_last_read(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        Client(controller.address, TOKEN).modify_job(job_id, lambda old: rename_job(old, "first"))
+        current = copy.deepcopy(client.get_specification(job_id))
+        with pytest.raises(UpdateConflictError):
+            client.update_job(job_id, stale)
+        assert client.update_job(job_id, rename_job(current, "second")).name == "second"
 
 
 def test_a_thread_can_undo_its_own_updates(tmp_path):

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from soapstone.controller import commands
 from soapstone.protocol import messages
 from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation import test_backup_visibility as visibility
 from tests.simulation.test_abandoned_uploads import record_messages, start_hung_backup
-from tests.simulation.test_backup_visibility import audit_local_backups
 from tests.simulation.test_copy_placement import STATE_BYTES
 from tests.simulation.test_full_disk_recovery import LimitedDisk
 from tests.simulation.test_scenarios import get_latest_key, hold_job, start_job
@@ -58,4 +58,43 @@ def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(state_cou
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the only mounted host")
 def test_an_audit_reports_backups_that_are_all_on_a_host_without_the_mount():
-    assert audit_local_backups("node0", [20, 30]) == (10, 20, 30)
+    assert visibility.audit_local_backups("node0", [20, 30]) == (10, 20, 30)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be a writer without the mount"
+)
+@pytest.mark.parametrize("node_count", [4, 7])
+def test_an_audit_counts_the_backups_of_the_only_mounted_host(node_count):
+    names = [f"node{index}" for index in range(node_count - 1)]
+    assert visibility.audit_skipped_backup(World(seed=1, node_count=node_count), names) == (5,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies name no writer")
+def test_local_copies_of_an_earlier_release_do_not_confirm_each_other():
+    world, job_id = visibility.start_last_backup(3, ["node0", "node1"])
+    world.run_until(lambda: all(world.local_backups.values()))
+    world.controllers[-1].kill()
+    world.backup_writers.clear()
+    world.take_over()
+    visibility.wait_for_backups(world, job_id)
+    assert visibility.list_backup_steps(world, "/backups") == [30]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of the two digests is unknown")
+@pytest.mark.parametrize("fault", ["unreadable_manifest", "lost_row"])
+def test_a_step_stays_missing_if_its_differing_digest_cannot_be_compared(fault):
+    world, url = World(seed=1, node_count=3), "s3://backups"
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
+    visibility.finish_job(world, job_id)
+    world.backups[f"{url}/{job_id}/step-20"] = "digest of a lost history"
+    backups = world.coordinator.jobs[job_id].backups
+    handle_answer, handle_history = backups.handle_copy_finished, backups.digests.handle_history
+    if fault == "lost_row":
+        backups.digests.handle_history = lambda request, _: handle_history(request, [])
+    else:
+        backups.handle_copy_finished = lambda item: handle_answer(replace(item, step_digests=()))
+    visibility.update_checkpoint(world, job_id, backup_url=None, backup_every=None)
+    visibility.update_checkpoint(world, job_id, backup_url=url, backup_every=5)
+    world.queue.run_for(10)
+    assert 20 in world.get_status(job_id).missing_backup_steps

@@ -181,6 +181,20 @@ def test_a_check_finds_no_backup_with_another_digest(store, backup_request):
     assert request_answer(store, replace(check, digest="0" * 32)).absent_steps == (3,)
 
 
+@pytest.mark.parametrize("content", [b"", b"{}", b'{"digest": "\xff"}'])
+def test_a_check_finds_no_backup_with_a_malformed_manifest(backup_request, tmp_path, content):
+    (tmp_path / "backups/step-2").mkdir(parents=True)
+    (tmp_path / "backups/step-2" / MANIFEST_NAME).write_bytes(content)
+    check = replace(backup_request, checked_steps=(2,), is_check_only=True)
+    assert backup_destination.inspect_destination(check, Mock()).absent_steps == (2,)
+
+
+def test_each_checked_step_raises_the_progress_count(store, backup_request):
+    previous_count = store.store.disk.transferred_bytes
+    request_answer(store, replace(backup_request, checked_steps=(1, 2), is_check_only=True))
+    assert store.store.disk.transferred_bytes >= previous_count + 2
+
+
 def test_a_check_reports_the_digests_of_other_steps(store, backup_request, tmp_path):
     run_backup_in_process(store, backup_request)
     url = str(tmp_path / "backups/step-4")

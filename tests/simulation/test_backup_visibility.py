@@ -163,6 +163,34 @@ def test_a_rebooted_host_does_not_confirm_its_own_backup():
     assert list_backup_steps(world, "/backups") == [30]
 
 
+def reboot_writer(unmounted_names, new_name):
+    """Return the world, once node0 has rebooted between its backup and another host's check."""
+    world, job_id = start_last_backup(2, unmounted_names)
+    drop_messages(world.agents["node1"], WriteBackup)
+    world.run_until(lambda: world.local_backups.get("node0", world.backups))
+    world.queue.run_for(1)
+    agent = world.agents.pop("node0")
+    agent.kill()
+    if unmounted_names:
+        world.local_backups[new_name] = world.local_backups["node0"]
+        for url in world.local_backups[new_name]:
+            world.backup_writers[new_name, url] = world.backup_writers["node0", url]
+    world.add_node(replace(agent.node, name=new_name, host="rebooted"), agent.store.disk)
+    world.queue.run_for(90)
+    world.restart_node("node1")
+    wait_for_backups(world, job_id)
+    return world
+
+
+def test_a_renamed_host_does_not_confirm_its_own_backup():
+    assert list_backup_steps(reboot_writer(["node0"], "renamed"), "/backups") == [30]
+
+
+def test_a_reboot_causes_no_warning_of_a_shared_backup(caplog):
+    reboot_writer([], "node0")
+    assert "mount its file system" not in caplog.text
+
+
 @pytest.mark.parametrize("has_writer_nodes", [False, True])
 def test_a_failover_causes_no_warning_of_a_shared_backup(has_writer_nodes, caplog):
     world, job_id = start_last_backup(2, [])
@@ -259,16 +287,16 @@ def audit_skipped_backup(world, unmounted_names, silent_names=()):
 
 @pytest.mark.parametrize(
     ("node_count", "unmounted_indices"),
-    [(2, [0]), (2, [1]), (3, [0, 1]), (4, [0, 2]), (4, [0, 1, 2]), (7, range(6))],
+    [(2, [0]), (2, [1]), (3, [0, 1]), (4, [0, 2]), (5, [0, 1, 2]), (8, range(6))],
 )
 def test_an_audit_reports_no_backup_that_another_host_finds(node_count, unmounted_indices):
     names = [f"node{index}" for index in unmounted_indices]
     assert audit_skipped_backup(World(seed=1, node_count=node_count), names) == (5,)
 
 
-def audit_local_backups(name, local_steps):
+def audit_local_backups(name, local_steps, node_count=3):
     """Return the missing steps of an ended job whose `local_steps` are only on node `name`."""
-    world = World(seed=1, node_count=3)
+    world = World(seed=1, node_count=node_count)
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
     finish_job(world, job_id)
     skip_backup_as_first_release(world, job_id, 10)
@@ -281,6 +309,11 @@ def audit_local_backups(name, local_steps):
 @pytest.mark.parametrize("name", ["node0", "node1", "node2"])
 def test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds(name):
     assert audit_local_backups(name, [20]) == (10, 20)
+
+
+@pytest.mark.parametrize("name", ["node0", "node3"])
+def test_an_audit_reports_backups_that_three_other_hosts_lack(name):
+    assert audit_local_backups(name, [20, 30], node_count=4) == (10, 20, 30)
 
 
 def test_an_audit_reports_a_last_step_that_is_no_multiple_of_the_interval():

@@ -12,6 +12,7 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol.api import PinRequest, VerifyRequest
+from soapstone.protocol.messages import ReadRows
 from soapstone.protocol.registry import RetainedSteps
 from soapstone.spec.job import Resources
 from tests.simulation import test_descendants as descendants
@@ -20,6 +21,7 @@ from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, check_stored_steps
 from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
 from tests.simulation.test_restore_order import restore_with_join_order
+from tests.simulation.test_restore_wait import drop_messages
 from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.simulation.test_unacknowledged_commands import request_state, resume_job, update_job
 from tests.simulation.world import World, build_node
@@ -205,6 +207,90 @@ def test_no_log_is_recorded_as_complete_beyond_a_row_that_may_return(monkeypatch
     assert max(request.last_step for request in requests) == first_step - 1
     assert last_step + 1 in store.disk.rows[job_id]
     assert world.coordinator.jobs[job_id].replicas.rows.is_idle
+
+
+def train_with_abandoned_rows(world):
+    job_id = train_with_missing_rows(world)
+    set_drained(world.coordinator, HOLDERS, True)
+    world.queue.run_for(20)
+    return job_id
+
+
+def check_complete_history(world, job_id):
+    record = world.checker.records[job_id]
+    assert read_digests(world, job_id).keys() == set(range(1, record.step + 1))
+    assert (record.missing_rows, record.abandoned_rows) == (None, None)
+
+
+def check_rows_are_copied(world, job_id):
+    world.agents["other"].store.disk.rows.clear()
+    world.restart_node("other")
+    world.queue.run_for(60)
+    assert (
+        world.agents["other"].store.disk.rows[job_id].keys() == read_digests(world, job_id).keys()
+    )
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_an_absent_node_stops_no_row_copy_of_a_job_with_abandoned_rows(has_failover):
+    world = build_world()
+    job_id = train_with_abandoned_rows(world)
+    world.add_node(build_node("absent"))
+    world.queue.run_for(10)
+    kill_nodes(world, ["absent"])
+    if has_failover:
+        world.restart_node("second")
+        world.run_until(lambda: world.checker.records[job_id].missing_rows)
+        world.controllers[-1].kill()
+    check_rows_are_copied(world, job_id)
+    assert world.checker.records[job_id].missing_rows is None
+
+
+@pytest.mark.parametrize("fault", ["stall", "read_error"])
+def test_a_returning_holder_keeps_a_log_that_it_cannot_read_yet(fault):
+    world = build_world()
+    job_id = train_with_abandoned_rows(world)
+    world.restart_node("node0")
+    agent = world.agents["node0"]
+    receive, read_rows = agent.receive, agent.store.read_rows
+
+    def stall_at_read(session, message):
+        if isinstance(message, ReadRows):
+            agent.store.disk.is_failing = True
+        else:
+            receive(session, message)
+
+    if fault == "stall":
+        agent.receive = stall_at_read
+    else:
+        agent.store.read_rows = lambda item: replace(read_rows(item), rows=(), has_read_error=True)
+    world.queue.run_for(45)
+    check_rows_are_copied(world, job_id)
+    agent.receive, agent.store.disk.is_failing = receive, False
+    if fault == "read_error":
+        world.restart_node("node0")
+    world.queue.run_for(60)
+    check_complete_history(world, job_id)
+
+
+@pytest.mark.parametrize(("lost_step", "new_step"), [(25, 16), (20, 20)])
+def test_a_diverged_holder_supplies_the_rows_before_the_branch_point(lost_step, new_step):
+    world = build_world()
+    job_id, _ = train_two_histories(world, lost_step, new_step, "fault")
+    expected_digests = read_digests(world, job_id)
+    for name in NEW_HOLDERS:
+        del world.agents[name].store.disk.rows[job_id][2]
+    writer = world.coordinator.jobs[job_id].writer
+    writer.update(abandoned_rows=(2, 2))
+    restart_nodes(world, HOLDERS)
+    for name in HOLDERS:  # A `Retain` precedes the read, as for a later page.
+        drop_messages(world.agents[name], ReadRows)
+    world.queue.run_for(10)
+    for name in HOLDERS:
+        del world.agents[name].receive
+    world.queue.run_for(60)
+    check_complete_history(world, job_id)
+    assert summarize_job(world, job_id)[2] == expected_digests
 
 
 def restore_without_own_rows(world, divergence, snapshot_index=0, lost_step=18):

@@ -164,6 +164,13 @@ def test_rows_beyond_a_gap_are_logged_in_their_own_page(service):
     assert call_service(service, messages.ReadRows(**JOB, page=1)).rows == rows
 
 
+def test_an_unreadable_page_differs_from_an_absent_one(service):
+    request = messages.ReadRows(**JOB, page=0)
+    assert not call_service(service, request).has_read_error
+    service.store.get_rows_path("job", 0).mkdir()
+    assert call_service(service, request).has_read_error
+
+
 def mark_log_unchecked(service):
     """Log the steps 1 to 3, and return the `Retain` after a restore that deletes them."""
     for step in (1, 2, 3):

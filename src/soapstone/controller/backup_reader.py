@@ -24,11 +24,15 @@ TIMEOUT_SECONDS = 3 * PATH_TIMEOUT_SECONDS
 
 
 class BackupReader:
-    """A process counts against its user's limit until it has exited."""
+    """A process counts against its user's limit until it has exited.
+
+    The timeout of a read that waits for a slot starts again whenever one of its user's completes.
+    """
 
     def __init__(self, roots: Sequence[str]) -> None:
         self.requests = ResumableCalls[BackupDescription]()
         self._roots = roots
+        self._queued_timeouts = defaultdict[str, dict[asyncio.Timeout, float]](dict)
         self._slots = defaultdict[str, asyncio.Semaphore](
             lambda: asyncio.Semaphore(MAX_PROCESSES_PER_USER)
         )
@@ -55,19 +59,30 @@ class BackupReader:
     ) -> T:
         request = msgspec.json.encode((self._roots, url, query))
         try:
-            async with asyncio.timeout(timeout_seconds):
+            async with asyncio.timeout(timeout_seconds) as timeout:
+                await self._acquire_slot(user, timeout, timeout_seconds)
                 output = await self._run_process(request, self._slots[user])
         except TimeoutError:
             raise InputError(
                 f"the controller could not read {url!r} within {timeout_seconds:g} s"
             ) from None
+        for queued, seconds in self._queued_timeouts[user].items():
+            if not queued.expired():
+                queued.reschedule(asyncio.get_running_loop().time() + seconds)
         result: T | str = msgspec.json.decode(output, type=result_type | str)
         if isinstance(result, str):
             raise InputError(result)
         return result
 
+    async def _acquire_slot(self, user: str, timeout: asyncio.Timeout, seconds: float) -> None:
+        self._queued_timeouts[user][timeout] = seconds
+        try:
+            await self._slots[user].acquire()
+        finally:
+            del self._queued_timeouts[user][timeout]
+
     async def _run_process(self, request: bytes, slots: asyncio.Semaphore) -> bytes:
-        await slots.acquire()
+        """Release the caller's slot of `slots` once the process has exited."""
         try:
             process = await asyncio.create_subprocess_exec(*COMMAND, stdin=PIPE, stdout=PIPE)
         except BaseException:

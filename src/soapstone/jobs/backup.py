@@ -46,7 +46,7 @@ class Manifest(msgspec.Struct, frozen=True):
     The step after `step` starts at `gradient_exponent`. A node's backup names the job's `user`.
     `ancestors` end with this step, so that a later verdict reaches the jobs that resume from it.
     `account_id` tells that user from another account of the same name. `writer_nodes` are the nodes
-    of the host that wrote it. Unlike a host's id, their names outlast a reboot.
+    of the host that wrote it, by name and by disk id. Unlike a host's id, these outlast a reboot.
     """
 
     step: int

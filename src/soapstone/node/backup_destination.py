@@ -32,6 +32,10 @@ class BackupReport(msgspec.Struct, frozen=True):
     step_digests: tuple[tuple[int, str], ...] = ()
 
 
+class _ManifestDigest(msgspec.Struct):
+    digest: str
+
+
 def publish_backup(
     request: WriteBackup,
     staging_directory: Path | None,
@@ -75,8 +79,10 @@ def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> 
             absent_steps.append(step)
         elif not is_compared:
             with suppress(InputError):  # A bucket may be write-only.
-                if other := _find_manifest(url):
-                    step_digests.append((step, other.digest))
+                if digest := _read_digest(url):
+                    step_digests.append((step, digest))
+                else:
+                    absent_steps.append(step)
     writer_nodes = manifest.writer_nodes if manifest else ()
     return BackupReport(tuple(absent_steps), writer_nodes, tuple(step_digests))
 
@@ -92,6 +98,13 @@ def _find_manifest(url: str) -> Manifest | None:
     with suppress(msgspec.DecodeError):
         if exists(manifest_url):
             return msgspec.json.decode(read_file(manifest_url), type=Manifest)
+    return None
+
+
+def _read_digest(url: str) -> str | None:
+    """Return the digest of the backup at `url`, or None if its manifest is malformed."""
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode(read_file(f"{url}/{MANIFEST_NAME}"), type=_ManifestDigest).digest
     return None
 
 

@@ -66,7 +66,7 @@ def back_up_state(
                 return report
             if isinstance(report, str):
                 raise StoreError(report)
-            disk.transferred_bytes += report
+            disk.transferred_bytes += max(report, 1)  # The controller must see a check's progress.
             on_progress()
             child.send(True)
 

@@ -120,11 +120,9 @@ class JobFollower:
             self._display.show_message(f"{status.state}: {status.reason}")
         if status.backup_error not in (None, previous and previous.backup_error):
             self._display.show_message(describe_backup_error(status))
-        has_first_gap = status.missing_backup_count and not (
-            previous and previous.missing_backup_count
-        )
+        has_first_gap = not (previous and _describe_checked_backups(previous))
         if (has_first_gap or (is_changed and status.is_final)) and (
-            message := describe_missing_backups(status)
+            message := _describe_checked_backups(status)
         ):
             self._display.show_message(message)
         note = describe_quarantines(status)
@@ -214,9 +212,20 @@ class JobFollower:
         write_json(self._directory.summary_path, summary)
 
 
+def _is_backing_up(status: JobStatus) -> bool:
+    return status.pending_backup_step is not None and status.backup_error is None
+
+
 def _has_remaining_work(status: JobStatus) -> bool:
-    is_backing_up = status.pending_backup_step is not None and status.backup_error is None
-    return status.state == "finished" and (is_backing_up or status.is_awaiting_verification)
+    return status.state == "finished" and (
+        _is_backing_up(status) or status.is_awaiting_verification
+    )
+
+
+def _describe_checked_backups(status: JobStatus) -> str | None:
+    """Name the missing backups, unless a finished job's pending backup may yet find them."""
+    is_checking = status.state == "finished" and _is_backing_up(status)
+    return None if is_checking else describe_missing_backups(status)
 
 
 def describe_backup_error(status: JobStatus) -> str:

@@ -380,11 +380,13 @@ class RowsRead(JobMessage, frozen=True, kw_only=True):
     """The history `rows` of `page` that the store has had in a `Retain`.
 
     If the store `has_unchecked_rows`, they may be of a history that a restore has lost.
+    If it `has_read_error`, its log may have further ones.
     """
 
     page: int
     rows: tuple[HistoryRow, ...]
     has_unchecked_rows: bool = False
+    has_read_error: bool = False
 
 
 class StoreRows(JobMessage, frozen=True, kw_only=True):

@@ -2,7 +2,7 @@
 
 import os
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -33,9 +33,11 @@ def compress_log(path: Path) -> None:
     path.unlink()
 
 
-def read_values(path: Path, value_type: type[T]) -> list[T]:
-    """Return the intact values of `path`, in order."""
-    lines = (line.partition(b" ") for line in _read_content(path).split(b"\n"))
+def read_values(
+    path: Path, value_type: type[T], on_error: Callable[[OSError], None] | None = None
+) -> list[T]:
+    """Return the intact values of `path`, in order. `on_error` gets each failure to read a file."""
+    lines = (line.partition(b" ") for line in _read_content(path, on_error).split(b"\n"))
     return [
         msgspec.json.decode(body, type=value_type)
         for checksum, _, body in lines
@@ -43,13 +45,19 @@ def read_values(path: Path, value_type: type[T]) -> list[T]:
     ]
 
 
-def _read_content(path: Path) -> bytes:
+def _read_content(path: Path, on_error: Callable[[OSError], None] | None = None) -> bytes:
+    def read_file(file_path: Path) -> bytes:
+        try:
+            return file_path.read_bytes()
+        except OSError as error:
+            if on_error and not isinstance(error, FileNotFoundError):
+                on_error(error)
+            return b""
+
     content = b""
-    with suppress(OSError, zlib.error):
-        content += zlib.decompress(_get_compressed_path(path).read_bytes())
-    with suppress(OSError):
-        content += path.read_bytes()
-    return content
+    with suppress(zlib.error):
+        content = zlib.decompress(read_file(_get_compressed_path(path)))
+    return content + read_file(path)
 
 
 def _get_compressed_path(path: Path) -> Path:

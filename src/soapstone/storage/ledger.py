@@ -100,16 +100,17 @@ class Ledger:
         return confirmed == self._superseded or (is_same_step and latest.supersedes(confirmed))
 
     def has_lost_rows(self, fence: Fence) -> bool:
-        """Return whether the job has committed the confirmed step again, with another digest."""
+        """Return whether the log is unmarked, although its last step now has another digest."""
         confirmed, latest = self.record.confirmed, fence.latest
         if confirmed is None or latest is None or confirmed.key.step != latest.key.step:
             return False
-        return latest.supersedes(confirmed)
+        return latest.supersedes(confirmed) and not self.has_unchecked_rows
 
     def has_obsolete_rows(self, retain: Retain) -> bool:
         """Return whether to delete the logged rows before the record for `retain` is written."""
-        is_redundant = self.has_unchecked_rows and not retain.has_missing_rows
-        return is_redundant or self.is_superseded(retain.confirmed)
+        if self.has_unchecked_rows:
+            return not retain.has_missing_rows
+        return self.is_superseded(retain.confirmed)
 
     def is_foreign(self, fence: Fence) -> bool:
         """Return whether the stored job is another one than that of `fence`, with the same id.

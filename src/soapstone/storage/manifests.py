@@ -160,8 +160,9 @@ class ManifestFiles:
 
     def read_rows(self, request: ReadRows) -> RowsRead:
         """Return the answer to `request`."""
+        path, errors = self._store.get_rows_path(request.job_id, request.page), list[OSError]()
         with self._store.disk.track_call():
-            rows = read_values(self._store.get_rows_path(request.job_id, request.page), HistoryRow)
+            rows = read_values(path, HistoryRow, errors.append)
         job = self._store.jobs.get(request.job_id)
         return RowsRead(
             job_id=request.job_id,
@@ -169,6 +170,7 @@ class ManifestFiles:
             page=request.page,
             rows=tuple(rows),
             has_unchecked_rows=job is not None and job.ledger.has_unchecked_rows,
+            has_read_error=bool(errors),
         )
 
     def prefetch_manifest(self, job_id: str) -> None:

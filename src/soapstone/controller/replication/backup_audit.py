@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 MAX_ATTEMPT_COUNT = 3
 CONFIRMING_HOST_COUNT = 2  # One may be the writer, and find the backup below an empty mount point.
+MAX_UNMOUNTED_HOST_COUNT = 2  # If more hosts lack one host's backups, those count as local.
 JOBS_PER_LOAD = 32
 LOAD_INTERVAL_SECONDS = 10.0
 
@@ -182,7 +183,8 @@ class BackupAudit:
         with machine.isolate_errors():
             if _get_audited_url(machine) == result.backup_url:
                 absent_steps = result.find_absent_steps(CONFIRMING_HOST_COUNT)
-                if absent_steps.issuperset(result.checked_steps):  # One host may have the mount.
+                may_have_one_mount = len(result.found_steps) <= MAX_UNMOUNTED_HOST_COUNT + 1
+                if may_have_one_mount and absent_steps.issuperset(result.checked_steps):
                     absent_steps = result.find_absent_steps(1)
                 correct_missing_backups(machine.writer, result.checked_steps, absent_steps)
         machine.writer.flush()

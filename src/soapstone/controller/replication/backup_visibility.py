@@ -17,6 +17,7 @@ class BackupVisibility:
     any host has found `found_steps`, and one of `writer_hosts` lacks each of `absent_steps`.
     `failure_count` attempts of further hosts to write it have failed, and the next is due at
     `retry_at`. `legacy_copy_hosts` have found a copy of an earlier release, which names no writer.
+    `writer_ids` are the `writer_nodes` of the copy that each host has reported.
     """
 
     writer_hosts: list[str] = field(default_factory=list)
@@ -26,6 +27,7 @@ class BackupVisibility:
     failure_count: int = 0
     retry_at: float = 0.0
     legacy_copy_hosts: set[str] = field(default_factory=set)
+    writer_ids: dict[str, Sequence[str]] = field(default_factory=dict)
 
     def record_copy(self, host: str, writer_nodes: Sequence[str], membership: Membership) -> bool:
         """Record that `host` has the copy of `writer_nodes`, and return whether that is shared.
@@ -34,6 +36,11 @@ class BackupVisibility:
         """
         if writer_nodes:
             is_shared = host not in list_hosts(writer_nodes, membership)
+            self.writer_ids[host] = writer_nodes
+            if is_shared:  # Its writer has the mount, under any id that it had before a reboot.
+                self.writer_hosts = [
+                    item for item in self.writer_hosts if self.writer_ids.get(item) != writer_nodes
+                ]
         else:
             self.legacy_copy_hosts.add(host)
             is_shared = len(self.legacy_copy_hosts) > 1
@@ -65,6 +72,14 @@ class BackupVisibility:
         )
 
 
-def list_hosts(node_names: Sequence[str], membership: Membership) -> set[str]:
-    """Return the hosts on which the nodes `node_names` have last joined."""
+def list_node_ids(host: str, membership: Membership) -> tuple[str, ...]:
+    """Return the names and disk ids of the nodes of `host`. A reboot may change either kind."""
+    names = [name for name, node in membership.known.items() if node.host == host]
+    members = membership.members
+    return (*names, *(members[name].join.disk_id for name in names if name in members))
+
+
+def list_hosts(node_ids: Sequence[str], membership: Membership) -> set[str]:
+    """Return the hosts on which the nodes with the names or disk ids `node_ids` last joined."""
+    node_names = (membership.find_disk_user(node_id) or node_id for node_id in node_ids)
     return {membership.known[name].host for name in node_names if name in membership.known}

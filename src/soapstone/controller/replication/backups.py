@@ -18,7 +18,11 @@ from soapstone.controller.replication.backup_schedule import (
     list_waiting_pins,
     remove_missing_backup,
 )
-from soapstone.controller.replication.backup_visibility import BackupVisibility, list_hosts
+from soapstone.controller.replication.backup_visibility import (
+    BackupVisibility,
+    list_hosts,
+    list_node_ids,
+)
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
@@ -298,11 +302,7 @@ class Backups:
             timeout_seconds=timeout_seconds,
             submitted_at=record.submitted_at,
             is_check_only=self._is_check_only,
-            writer_nodes=tuple(
-                name
-                for name, node in context.membership.known.items()
-                if node.host == writer.node.host
-            ),
+            writer_nodes=list_node_ids(writer.node.host, context.membership),
         )
         self._url, self._last_writer, self._last_host = message.url, target, writer.node.host
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.

@@ -18,7 +18,8 @@ class MissingRows:
 
     It asks one store, and all others if that one lacks a row. Rows that none has stay in
     `missing_rows` for another pass, until every node that is not drained has been asked.
-    They then become `abandoned_rows`, for which each further store is still asked.
+    They then become `abandoned_rows`, for which each further store is still asked. The two ranges
+    are equal during that pass, and while a connected store has a log that it could not read.
     While the record `has_unchecked_pins`, the metadata or a store may have a lost history's rows,
     so it asks all stores, and writes the rows that differ from the metadata's.
     An unchecked row applies only if no store has another one of its step, and unless it is of
@@ -33,6 +34,8 @@ class MissingRows:
         self._absent_steps: tuple[int, int] | None = None
         self._asked_names: set[str] | None = None
         self._pass_names: set[str] = set()  # The stores that were fenced for each page so far.
+        self._silent_names: set[str] = set()  # They had a problem, and left a page unanswered.
+        self._read_error_names: set[str] = set()
         self._is_reopened = False  # The metadata may then have most rows of the range.
         self._written_sequence = 0
         self._page: int | None = None
@@ -54,6 +57,8 @@ class MissingRows:
         """Keep the `answer` of node `name`. The last generation's row of a step applies."""
         if answer.page == self._page:
             self._answered_names.add(name)
+            if answer.has_read_error:
+                self._read_error_names.add(name)
             for row in answer.rows:
                 if answer.has_unchecked_rows:
                     self._unchecked_rows[row.metrics.step, row.generation] = row
@@ -65,7 +70,7 @@ class MissingRows:
         """Begin a new pass that includes the record's `abandoned_rows`, if it has any."""
         writer = self._context.writer
         if writer.desired.abandoned_rows is not None:
-            writer.update(missing_rows=_merge_row_ranges(writer.desired), abandoned_rows=None)
+            writer.update(missing_rows=_merge_row_ranges(writer.desired))
             self._next_step = self._absent_steps = self._page = self._asked_names = None
             self._is_reopened = True
 
@@ -74,11 +79,12 @@ class MissingRows:
         writer = self._context.writer
         if writer.desired.missing_rows is None or not writer.is_idle:
             return
-        if self._asked_names is not None and self._survey.fenced <= self._asked_names:
-            if not self._may_node_return():
-                writer.update(missing_rows=None, abandoned_rows=_merge_row_ranges(writer.desired))
+        if not self._is_pass_due():
+            self._abandon_rows()
             return
         self._asked_names = None
+        if self._page is None:
+            self._silent_names, self._read_error_names = set(), set()
         first_step, last_step = writer.desired.missing_rows
         first_step = self._next_step or first_step
         if (page := first_step // ROW_PAGE_STEPS) != self._page:
@@ -90,6 +96,32 @@ class MissingRows:
                 self._write_rows(steps, last_step)
         elif all(step in self._rows for step in steps) or not self._request_page(page):
             self._write_rows(steps, last_step)
+
+    def _is_pass_due(self) -> bool:
+        fenced, membership = self._survey.fenced, self._context.membership
+        has_recovered = any(map(membership.has_working_store, self._silent_names & fenced))
+        return self._asked_names is None or not fenced <= self._asked_names or has_recovered
+
+    def _abandon_rows(self) -> None:
+        """Stop waiting for absent nodes. `missing_rows` keeps an unread log from being deleted."""
+        writer, survey = self._context.writer, self._survey
+        record = writer.desired
+        is_abandoned = record.missing_rows == record.abandoned_rows
+        if not is_abandoned and self._may_node_return():
+            return
+        steps = _merge_row_ranges(record)
+        if not (survey.unanswered or survey.fenced & (self._silent_names | self._read_error_names)):
+            writer.update(missing_rows=None, abandoned_rows=steps)
+        elif not is_abandoned:
+            writer.update(missing_rows=steps, abandoned_rows=steps)
+
+    def _set_missing_rows(self, steps: tuple[int, int] | None) -> None:
+        """Also remove the returned rows from `abandoned_rows`, if this pass covers that range."""
+        writer = self._context.writer
+        abandoned = writer.desired.abandoned_rows
+        if abandoned and writer.desired.missing_rows == _merge_row_ranges(writer.desired):
+            abandoned = _intersect_row_ranges(abandoned, steps) if steps else None
+        writer.update(missing_rows=steps, abandoned_rows=abandoned)
 
     def _write_rows(self, steps: range, last_step: int) -> None:
         writer = self._context.writer
@@ -105,11 +137,13 @@ class MissingRows:
         for step in range(steps.start, stop):
             if step not in rows:
                 self._absent_steps = (self._absent_steps[0] if self._absent_steps else step, step)
+        if self._is_reopened or any(step not in rows for step in steps):
+            self._silent_names |= self._asked_at.keys() - self._answered_names
         if stop <= last_step:
             remaining = (self._absent_steps[0] if self._absent_steps else stop, last_step)
-            writer.update(missing_rows=remaining)
+            self._set_missing_rows(remaining)
         else:
-            writer.update(missing_rows=self._absent_steps)
+            self._set_missing_rows(self._absent_steps)
             self._asked_names = self._pass_names
             self._next_step = self._absent_steps = self._page = None
         self._written_sequence = writer.desired.sequence
@@ -143,12 +177,15 @@ class MissingRows:
         """Ask the stores that have not answered, and return whether there are any."""
         context = self._context
         now = context.environment.get_time()
-        names = [
-            name
-            for name in sorted(self._survey.fenced - self._answered_names)
-            if context.membership.get_problem(name) is None or name not in self._asked_at
-        ]
         deadline = now - context.timeouts.silence_seconds
+
+        def is_awaited(name: str) -> bool:
+            if context.membership.get_problem(name) is None or name not in self._asked_at:
+                return True
+            may_answer = self._is_reopened and name not in self._silent_names  # As on a full disk.
+            return may_answer and self._asked_at[name] > deadline
+
+        names = list(filter(is_awaited, sorted(self._survey.fenced - self._answered_names)))
         is_first = not self._answered_names and all(at > deadline for at in self._asked_at.values())
         due_names = [
             name
@@ -161,6 +198,11 @@ class MissingRows:
             request = ReadRows(job_id=context.job_id, generation=generation, page=page)
             context.environment.send(due_names, request)
         return bool(names)
+
+
+def _intersect_row_ranges(left: tuple[int, int], right: tuple[int, int]) -> tuple[int, int] | None:
+    first_step, last_step = max(left[0], right[0]), min(left[1], right[1])
+    return (first_step, last_step) if first_step <= last_step else None
 
 
 def _merge_row_ranges(record: JobRecord) -> tuple[int, int]:

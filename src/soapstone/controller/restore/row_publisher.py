@@ -22,6 +22,7 @@ class RowPublisher:
         self._context = context
         self._survey = survey
         self._selection_key: tuple[int, int, int] | None = None
+        self._missing_rows: tuple[int, int] | None = None
         self._target_names: set[str] = set()
         self._complete_names: set[str] = set()
         self._failed_names: set[str] = set()
@@ -39,11 +40,15 @@ class RowPublisher:
     def advance(self) -> None:
         """Ask each selected store for its first missing row, again after a failure or a timeout."""
         record = self._context.writer.confirmed
-        if record is None or record.latest is None or record.missing_rows is not None:
-            self._selection_key, self._target_names = None, set()
-            for name in list(self._required_steps):
-                self.forget_node(name)
+        if not (record and record.latest) or record.missing_rows not in (
+            None,
+            record.abandoned_rows,
+        ):
+            self._reset_targets()
             return
+        if record.missing_rows != self._missing_rows:  # Rows may have returned.
+            self._missing_rows = record.missing_rows
+            self._reset_targets()
         self._select_targets()
         now = self._context.environment.get_time()
         for name in sorted(self._target_names - self._complete_names - self._requests.keys()):
@@ -86,6 +91,11 @@ class RowPublisher:
         self._failed_names.discard(name)
         for table in (self._required_steps, self._sent_steps, self._retry_times, self._requests):
             table.pop(name, None)
+
+    def _reset_targets(self) -> None:
+        self._selection_key, self._target_names = None, set()
+        for name in list(self._required_steps):
+            self.forget_node(name)
 
     def _select_targets(self) -> None:
         membership = self._context.membership
