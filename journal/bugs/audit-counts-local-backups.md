@@ -10,6 +10,8 @@
   answers are the same.
 - **Undone in part:** [Asking every host](backup-audit-trusts-one-host.md) had widened this bug. A backup that is silently absent is worse
   than a false report, so one host's answer no longer counts against three others.
+- **Gap in the first fix:** The next takeover checked only the listed steps, of which two hosts find none, and cleared them
+  (`second_audit_clears_local_backups`, from another independent model tester). One of several hosts no longer clears a listed step.
 - **Cost:** An audit of a path asks at least two hosts.
 - **Test:** `test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds` in `tests/simulation/test_backup_visibility.py`.
   The remainder is in `tests/known_issues/test_storage.py`.

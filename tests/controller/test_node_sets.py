@@ -1,9 +1,11 @@
 """Sizing and planning on nodes of which some are too small."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.planning import sizing
+from soapstone.controller.planning import planner_process, sizing
 from soapstone.controller.planning.planner_process import choose_plan, outline_plan
 from soapstone.controller.planning.sizing import size_job
 from soapstone.planner import planning
@@ -98,3 +100,13 @@ def test_a_given_plan_that_has_trained_is_replaced_without_a_previous_plan():
         choose_plan(specification, remaining, None)
     plan = choose_plan(specification, remaining, None, has_trained=True)
     assert plan.nodes and set(plan.nodes) <= {node.name for node in remaining.nodes}
+
+
+def test_a_given_plan_that_has_trained_is_not_replaced_because_it_is_offered_small_nodes(
+    monkeypatch,
+):
+    job, cluster = describe_job(256, 3), describe_cluster(3)
+    given = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
+    monkeypatch.setattr(planner_process, "adapt_plan", Mock(side_effect=InputError("does not fit")))
+    with pytest.raises(InputError, match="does not fit"):
+        choose_plan(Specification(job, Planning(plan=given)), cluster, None, has_trained=True)

@@ -303,7 +303,12 @@ def audit_local_backups(name, local_steps, node_count=3):
     urls = [f"/backups/{job_id}/step-{step}" for step in local_steps]
     world.local_backups = {name: {url: world.backups.pop(url) for url in urls}}
     world.queue.run_for(300)
-    return world.get_status(job_id).missing_backup_steps
+    missing_steps = world.get_status(job_id).missing_backup_steps
+    world.controllers[-1].kill()
+    world.take_over()
+    world.queue.run_for(300)
+    assert world.get_status(job_id).missing_backup_steps == missing_steps
+    return missing_steps
 
 
 @pytest.mark.parametrize("name", ["node0", "node1", "node2"])

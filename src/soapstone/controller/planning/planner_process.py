@@ -55,7 +55,8 @@ def choose_plan(
             plan = try_node_sets(job, cluster, partial(adapt_plan, job, plan=planning.plan))
             return msgspec.structs.replace(plan, may_reassign=planning.plan.may_reassign)
         except InputError:
-            if previous is None and not has_trained:
+            has_lost_nodes = has_trained and len(cluster.nodes) < len(planning.plan.nodes)
+            if previous is None and not has_lost_nodes:
                 raise
 
     def plan_on_nodes(nodes: Cluster) -> Plan:

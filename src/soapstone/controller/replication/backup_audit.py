@@ -8,6 +8,7 @@ from soapstone.controller.replication.backup_digests import compare_digests
 from soapstone.controller.replication.backup_schedule import (
     correct_missing_backups,
     get_backup_root,
+    list_missing_steps,
     list_uncertain_steps,
 )
 from soapstone.controller.replication.retention import find_backup_pin
@@ -185,7 +186,10 @@ class BackupAudit:
                 absent_steps = result.find_absent_steps(CONFIRMING_HOST_COUNT)
                 may_have_one_mount = len(result.found_steps) <= MAX_UNMOUNTED_HOST_COUNT + 1
                 if may_have_one_mount and absent_steps.issuperset(result.checked_steps):
-                    absent_steps = result.find_absent_steps(1)
+                    # An earlier audit may have listed a step because only that host finds it.
+                    listed_steps = list_missing_steps(machine.record.missing_backups)
+                    absent_steps &= set(listed_steps if len(result.found_steps) > 1 else ())
+                    absent_steps |= result.find_absent_steps(1)
                 correct_missing_backups(machine.writer, result.checked_steps, absent_steps)
         machine.writer.flush()
 
