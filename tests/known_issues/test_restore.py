@@ -6,10 +6,12 @@ from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.restore.restoration import Restoration
 from tests.simulation import test_repeated_restores as repeated
+from tests.simulation.test_copies import update_checkpoint
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_lost_history import HOLDERS, train_twice
 from tests.simulation.test_prepared_steps import kill_nodes_at_preparation
 from tests.simulation.test_restore import list_pins, restore_metadata
+from tests.simulation.test_restore_copies import check_restored_plan_requests
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.world import World
@@ -107,3 +109,13 @@ def test_a_diverged_snapshot_is_corrected_although_no_store_has_the_rows(subject
     world = repeated.build_world()
     job_id, wrong_steps = repeated.restore_without_own_rows(world, "fault", snapshot_index=1)
     assert not (wrong_steps if subject == "row" else "old" in list_pins(world, job_id))
+
+
+@mark_open("any update may have replaced the given plan")
+def test_an_updated_job_is_planned_as_one_that_has_trained_after_a_restore(world, monkeypatch):
+    def pause_and_update(job_id):
+        hold_job(world, job_id)
+        update_checkpoint(world, job_id, keep_latest=2)
+        world.queue.run_for(5)
+
+    check_restored_plan_requests(world, monkeypatch, pause_and_update)

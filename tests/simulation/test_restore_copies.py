@@ -177,17 +177,24 @@ def test_deletions_of_the_first_release_survive_a_restore(
             submit_waiting_job(world, key)
 
 
-def test_a_restored_job_without_a_plan_is_planned_as_one_that_has_trained(world, monkeypatch):
+def check_restored_plan_requests(world, monkeypatch, change_job=lambda job_id: None):
     plan_job = Mock(wraps=training.plan_job)
     monkeypatch.setattr(training, "plan_job", plan_job)
     job_id = start_job(world, last_step=10_000)
     step = world.wait_for_status(job_id, min_step=5).step
     assert not plan_job.call_args_list[0].args[0].has_trained
+    change_job(job_id)
     plan_job.reset_mock()
     restore_with_join_order(world, {}, list(world.agents))
+    if world.coordinator.jobs[job_id].record.is_held:
+        world.run_command(commands.resume_job, job_id)
     world.wait_for_status(job_id, min_step=step + 20)
     requests = [call.args[0] for call in plan_job.call_args_list]
     assert {item.has_trained for item in requests if item.previous is None} == {True}
+
+
+def test_a_restored_job_without_a_plan_is_planned_as_one_that_has_trained(world, monkeypatch):
+    check_restored_plan_requests(world, monkeypatch)
 
 
 def get_usage_totals(world):

@@ -96,3 +96,13 @@ def test_a_late_transaction_neither_undoes_packing_nor_restores_a_deleted_job(st
     store.apply(Transaction(deleted_prefixes=("history/job/",)))
     assert not store.apply(delaying.delayed[0]).is_applied
     assert list_keys(store) == []
+
+
+def test_rows_that_return_during_the_packing_of_their_block_stay(store):
+    rows = list(map(generate_row, range(100, 200)))
+    store_rows(store, "job", rows[:50] + rows[51:])
+    delaying = InterleavedStore(store, is_delaying=True)
+    pack_block(delaying, "job", 199)
+    store_rows(store, "job", rows[50:51])
+    assert store.apply(*delaying.delayed).is_applied
+    assert read_rows(store, "job", 0, 1000) == rows

@@ -57,7 +57,7 @@ def pack_block(
 
     If the job `has_ended`, the rows of its last, incomplete block are packed too.
 
-    Rows are immutable, and none is added at or before a committed step. So the call needs no
+    Rows are immutable, and only those that are in the block are deleted. So the call needs no
     term, and may be repeated, applied late, or run by two controllers at once. The condition on
     a row keeps it from restoring the history of a deleted job.
     """
@@ -76,17 +76,27 @@ def pack_block(
         store.apply(Transaction(conditions, {packed_key: str(next_block).encode()}))
         return True
     if next_block * BLOCK_STEPS - 1 <= committed_step:
-        block = _encode_block([entry for entry in entries if entry[0].startswith(prefix)])
-        puts = {packed_key: str(next_block).encode(), prefix + BLOCK_SUFFIX: block}
-        store.apply(Transaction(conditions, puts, tuple(prefix + digit for digit in digits)))
+        entries = [entry for entry in entries if entry[0].startswith(prefix)]
+        puts = {packed_key: str(next_block).encode(), prefix + BLOCK_SUFFIX: _encode_block(entries)}
+        if len(_decode_entries(entries)) == BLOCK_STEPS:
+            store.apply(Transaction(conditions, puts, tuple(prefix + digit for digit in digits)))
+        else:
+            store.apply(_build_replacement(conditions, entries, puts))
         return True
     last_key = get_row_key(job_id, committed_step)
     entries = [entry for entry in entries if entry[0] <= last_key + BLOCK_SUFFIX]
     if has_ended and len(entries) > 1:
         puts = {last_key + BLOCK_SUFFIX: _encode_block(entries)}
-        deleted_keys = tuple(key for key, _ in entries if key not in puts)
-        store.apply(Transaction(conditions, puts, deleted_keys=deleted_keys))
+        store.apply(_build_replacement(conditions, entries, puts))
     return False
+
+
+def _build_replacement(
+    conditions: dict[str, bytes | None], entries: list[tuple[str, bytes]], puts: dict[str, bytes]
+) -> Transaction:
+    """Delete only the `entries` that were read: the absent rows may return from a store."""
+    deleted_keys = tuple(key for key, _ in entries if key not in puts)
+    return Transaction(conditions, puts, deleted_keys=deleted_keys)
 
 
 def _is_complete_block(job_id: str, key: str) -> bool:
