@@ -116,6 +116,7 @@ def test_an_updated_job_is_planned_as_one_that_has_trained_after_a_restore(world
     def pause_and_update(job_id):
         hold_job(world, job_id)
         update_checkpoint(world, job_id, keep_latest=2)
+        world.run_command(lambda machine: machine.writer.record_update(), job_id)
         world.queue.run_for(5)
 
     check_restored_plan_requests(world, monkeypatch, pause_and_update)
