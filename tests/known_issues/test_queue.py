@@ -60,3 +60,14 @@ def test_a_large_model_gets_turns_beside_a_shared_reservation():
     add_large_model(model, "b")
     run_model(model, 2000)
     assert large.start_count > 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="released nodes go by fair share")
+def test_a_priority_ends_a_quantum_on_equal_nodes_only_if_it_starts():
+    model = build_model(2, usages={user: Usage(1e4, 1e4) for user in "ab"})
+    for user, priority in [("a", 0), ("b", 0), ("a", 5)]:
+        add_job(model, user, 2, 2, priority=priority)
+        run_model(model, 2)
+    run_model(model, 20)
+    low, _, high = model.jobs
+    assert low.nodes or high.nodes

@@ -360,3 +360,19 @@ def test_backfill_at_the_node_quota_causes_no_excess_for_a_reserved_large_model(
     add_job(model, "b", 1, 1)
     run_model(model, 1000)
     assert model.scheduler.usages["b"].excess == pytest.approx(0, abs=1)
+
+
+@pytest.mark.parametrize("node_count", [3, 4])
+@pytest.mark.parametrize(("excess", "expected_counts"), [(0, [1, 0, 0]), (500, [0, 0, 1])])
+def test_a_priority_ends_a_quantum_on_the_large_node_only_if_it_starts(
+    node_count, excess, expected_counts
+):
+    model = build_model(node_count, usages={"a": Usage(1e4, 1e4), "b": Usage(1e4, 1e4, excess)})
+    for user, priority in [("a", 0), ("b", 0), ("a", 5)]:
+        add_large_model(model, user, priority=priority)
+        run_model(model, 2)
+    run_model(model, 80)
+    assert [len(job.nodes) for job in model.jobs] == expected_counts
+    low, other, high = model.jobs
+    run_model(model, 2000)
+    assert low.start_count == 1 < min(other.start_count, high.start_count)

@@ -96,7 +96,8 @@ def select_nodes(
 
     Before all that, jobs take their required nodes. Of several that require one node, the first in
     `ranks` gets it, then a protected job that has it, then the user with the least `excess_nodes`.
-    A protected job passes its turn to its user's job of higher priority.
+    A protected job passes its turn to its user's job of higher priority, unless another user's job
+    could take the nodes first once they are released.
     """
     granted = [demand for demand in demands if counts[demand.job_id]]
     held = frozenset().union(*(demand.held_nodes for demand in demands))
@@ -119,15 +120,26 @@ def select_nodes(
         for name in taken:
             del free[name]
 
+    def get_unprotected_order(demand: Demand) -> tuple[float, float]:
+        return ranks.get(demand.job_id, inf), excess_nodes.get(demand.user, 0.0)
+
+    def precedes_other_users(demand: Demand) -> bool:
+        return all(
+            get_unprotected_order(demand) < get_unprotected_order(other)
+            for other in demands
+            if other.user != demand.user and other.required_nodes & demand.required_nodes
+        )
+
     def rank_demand(demand: Demand) -> tuple[float, bool, float, int, bool]:
-        rank = ranks.get(demand.job_id, inf)
+        rank, excess = get_unprotected_order(demand)
+        priority = demand.resources.priority
         keeps_nodes = any(
-            holder is demand or holder.resources.priority < demand.resources.priority
+            holder is demand
+            or (holder.resources.priority < priority and precedes_other_users(demand))
             for holder in protected
             if holder.user == demand.user and demand.required_nodes <= holder.required_nodes
         )
-        excess = excess_nodes.get(demand.user, 0.0)
-        return rank, not keeps_nodes, excess, -demand.resources.priority, not demand.is_running
+        return rank, not keeps_nodes, excess, -priority, not demand.is_running
 
     for demand in sorted((d for d in granted if d.required_nodes), key=rank_demand):
         if free.keys() >= demand.required_nodes:
