@@ -9,6 +9,6 @@
 **Fix.** `tokenize` builds the model from exactly parsed scores. A rewritten export has digits that the parser reads exactly. Both then have all of T5's scores,
 and its ids for every probe. A tolerance alone would have accepted an export with the 78 differences.
 
-**Cost.** For 0.1% of random scores from -30 to -1, no such digits were found. An export accepts the rounding of those, which can break a tie that involves their tokens differently.
+**Cost.** For 0.1% of random scores from -30 to -1, no such digits were found. A rewritten export with one [is refused](rewritten-unigram-score-is-rounded.md).
 
 **Test.** `test_a_unigram_tokenizer_breaks_ties_like_transformers` in `tests/models/test_tokenizer_pipelines.py`.

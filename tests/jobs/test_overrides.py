@@ -176,3 +176,32 @@ def test_an_empty_nested_value_restores_that_of_the_config(tmp_path):
     assert resolve_job(path, overrides) == resolve_job(path, overrides, previous=job) == job
     stored = replace(job, model=override_model(job.model, {"rope_scaling": {"factor": None}}))
     assert resolve_job(path, overrides, previous=stored) == stored
+
+
+def test_a_resume_with_another_override_keeps_a_stored_null(tmp_path):
+    table = {"rope_type": "yarn", "factor": 8, "beta_fast": 16}
+    path = write_job_file(tmp_path, config={"rope_parameters": table})
+    job = resolve_job(path)
+    stored = replace(job, model=override_model(job.model, {"rope_scaling": {"factor": None}}))
+    settings = ["rope_scaling.factor=", "rope_scaling.beta_fast=", "rope_theta=20000"]
+    resumed = resolve_job(path, [f"model.overrides.{s}" for s in settings], origin=(stored, 1))
+    assert resumed.model.config["rope_parameters"] == table | {"factor": None}
+
+
+@pytest.mark.parametrize(
+    ("family", "config"),
+    [
+        ("llama", {"rope_parameters": False}),
+        ("llama", {"rope_scaling": False, "rope_parameters": {"rope_type": "linear", "factor": 2}}),
+        ("gemma3_text", {"rope_parameters": False}),
+        ("gemma3_text", {"rope_parameters": {"full_attention": False}}),
+    ],
+)
+def test_the_named_override_lifts_the_refusal_of_a_false_table(tmp_path, family, config):
+    path = write_job_file(tmp_path, family, config=config)
+    with pytest.raises(InputError, match="must be tables") as error:
+        resolve_job(path)
+    override = str(error.value).rpartition(", set ")[2].replace(" ", "")
+    job = resolve_job(path, [override])
+    assert parse_architecture(job.model.config).rotary.scaling == "default"
+    assert resolve_job(path, [override], previous=job) == job

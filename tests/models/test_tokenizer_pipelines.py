@@ -14,9 +14,11 @@ from soapstone.data.tokenizer import load_encoder
 from soapstone.jobs.resolve import resolve_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.attachments import hash_block
+from soapstone.spec.errors import InputError
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.tokenizers import write_tokenizer
+from tests.support.unigram import UNPARSABLE_SCORE, write_t5_tokenizer
 
 pytestmark = pytest.mark.process
 
@@ -51,6 +53,7 @@ def test_the_regex_fix_depends_on_the_version_of_the_source(source_version, job_
     path = write_job_file(Path(), "mistral", config=config)
     job = resolve_job(path, ["model.tokenizer=source"], reads_data=False)
     check_token_ids(job, "'The")
+    assert "fix_mistral_regex" not in Path("model/tokenizer_config.json").read_text()
     # A resume compares this hash with the one that an earlier release has stored.
     assert job.model.tokenizer_hashes["config.json"] == hash_block(b'{"model_type": "mistral"}')
 
@@ -58,11 +61,11 @@ def test_the_regex_fix_depends_on_the_version_of_the_source(source_version, job_
 @pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 @pytest.mark.parametrize("family", ["llama", "qwen2"])
 def test_a_unigram_tokenizer_breaks_ties_like_transformers(family):
-    """A run of one letter has tied segmentations. No digits are parsed as the score of `!`."""
+    """A run of one letter has tied segmentations."""
     letters = "abcdefghijklmnopqrstuvwxyz"
     tokens = ["<pad>", "</s>", "<unk>", "▁", *(c * n for c in letters for n in (1, 2, 3))]
     scores = np.random.default_rng(0).uniform(-13, -8, len(tokens)).astype(np.float32).tolist()
-    vocabulary = [*zip(tokens, scores, strict=True), ("!", -15.973526954650879)]
+    vocabulary = list(zip(tokens, scores, strict=True))
     Tokenizer(models.Unigram(vocabulary, 2)).save("source/tokenizer.json")
     settings = {"tokenizer_class": "T5Tokenizer", "extra_ids": 0}
     Path("source/tokenizer_config.json").write_text(json.dumps(settings))
@@ -82,3 +85,29 @@ def test_reference_exports_a_tokenizer_that_moves_during_training(monkeypatch):
     options = ["--output=output", "--threads=1", "--set=model.tokenizer=source"]
     CliRunner().invoke(app, ["reference", str(path), *options], catch_exceptions=False)
     assert Tokenizer.from_file("output/model/tokenizer.json").encode("red kite").ids == [1, 3, 4]
+
+
+def test_reference_refuses_a_tokenizer_that_moves_before_training(monkeypatch):
+    source = write_tokenizer("source")
+    target = "soapstone.outputs.protection.check_output_directory"
+    monkeypatch.setattr(target, lambda *_: source.rename("moved"))
+    path = write_job_file(Path(), steps=1)
+    options = ["--output=output", "--threads=1", "--set=model.tokenizer=source"]
+    result = CliRunner().invoke(app, ["reference", str(path), *options])
+    assert "has changed or moved" in f"{result.exception}{result.output}"
+    assert not Path("output/model").exists()
+
+
+def test_a_rewritten_export_without_exact_scores_is_refused():
+    scores = {"▁a": UNPARSABLE_SCORE + 8, "b": -8.0, "▁ab": UNPARSABLE_SCORE}
+    write_t5_tokenizer("source", scores)
+    with pytest.raises(InputError, match=r"other ids.*qwen2.*Unigram scores"):
+        resolve_job(write_job_file(Path(), "qwen2"), ["model.tokenizer=source"])
+    check_token_ids(resolve_job(write_job_file(Path()), ["model.tokenizer=source"]), "ab")
+
+
+def test_the_exported_pipeline_file_has_exact_scores():
+    write_t5_tokenizer("source", {"a": -8.090286254882812, "aa": -10.143021583557129})
+    check_token_ids(resolve_job(write_job_file(Path()), ["model.tokenizer=source"]), "aaaaa")
+    encoding = Tokenizer.from_file("model/tokenizer.json").encode("aaaaa", add_special_tokens=False)
+    assert encoding.ids == load_encoder("source").encode_text("aaaaa")

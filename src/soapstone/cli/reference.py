@@ -200,7 +200,9 @@ def _train_and_export(
     if directory.has_steps() and directory.read_job() is None:
         raise InputError(f"--output {output} holds a steps.jsonl of unknown origin; choose another")
     check_output_directory(directory, job, {"JOB": job_path})
-    tokenizer_files = collect_tokenizer(job)  # Its source may change during training.
+    # The source may change during training. A resumed job may have lost it long ago.
+    is_required = bool(job.model.attachments) and job.initial_state is None
+    tokenizer_files = collect_tokenizer(job, is_required=is_required)
 
     from soapstone.reference import ReferenceTrainer
 

@@ -28,7 +28,7 @@ from soapstone.data.tokenizer_files import (
     Files,
     write_files,
 )
-from soapstone.data.unigram_scores import encode_exact_scores, is_same_pipeline
+from soapstone.data.unigram_scores import encode_exact_scores, has_rounded_scores, is_same_pipeline
 from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
 from soapstone.spec.errors import InputError, SoapstoneError
 
@@ -198,16 +198,23 @@ def _load_for_export(
         or _differs_at_added_tokens(loaded, files)
         or _differs_in_class_of_version_4(loaded, files, portable_settings, family)
     )
+    is_rounded = has_rounded_scores(files.get(PIPELINE_NAME, b""), loaded.pipeline)
     if portable_settings != settings:
         settings = portable_settings
         portable = unchanged | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
-    elif is_portable and export_config == files.get(CONFIG_NAME) and not (tagged or hub_id):
+    elif (
+        is_portable
+        and export_config == files.get(CONFIG_NAME)
+        and not (tagged or hub_id or is_rounded)
+    ):
         return described
     else:
         portable = unchanged
     beside_config = load_beside_config(portable)
-    if is_portable and beside_config == loaded:
-        return replace(described, export_files=None if portable is unchanged else portable)
+    is_portable = is_portable and beside_config == loaded
+    converted = replace(described, export_files=None if portable is unchanged else portable)
+    if is_portable and not is_rounded:
+        return converted
     if described.differs_from_file and CONFIG_NAME not in files and beside_config is not None:
         described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
     settings |= loaded.special_tokens | {"padding_side": loaded.padding_side}
@@ -220,13 +227,20 @@ def _load_for_export(
     if exported != loaded:
         rewritten[PIPELINE_NAME] = encode_exact_scores(loaded.pipeline).encode()
         exported = load_beside_config(rewritten)
+    if exported == loaded:
+        return replace(described, export_files=rewritten)
+    if is_portable:  # Only the original class has the exact scores, and only in Transformers 5.
+        return converted
     if (
         exported is None
         or replace(exported, pipeline=loaded.pipeline) != loaded
         or not is_same_pipeline(exported.pipeline, loaded.pipeline)
     ):
         raise ValueError(f"it would give other ids beside a config with model_type = {family!r}")
-    return replace(described, export_files=rewritten)
+    raise ValueError(
+        f"it would give other ids beside a config with model_type = {family!r}: the export needs "
+        "the generic class, which cannot parse some of its Unigram scores exactly"
+    )
 
 
 def _convert_for_transformers_4(
@@ -236,6 +250,8 @@ def _convert_for_transformers_4(
     converted = dict(settings)
     if GENERIC_MODULE_NAME not in files:  # An export has no custom code.
         converted.pop("auto_map", None)
+    if settings.get(REGEX_FIX_KEY):  # Versions 4 and 5 apply it beside different configs.
+        del converted[REGEX_FIX_KEY]
     pre_tokenizer = json.loads(pipeline)["pre_tokenizer"] or {}
     # Version 4 overrides the pre-tokenizer's value with the setting, whose default is false.
     adds_space = bool(settings.get("add_prefix_space"))

@@ -27,6 +27,19 @@ def parse_pipeline(pipeline: str) -> Any:
     return tokenizer
 
 
+def has_rounded_scores(content: bytes, pipeline: str) -> bool:
+    """Return whether `tokenizers` parses other scores from `content` than `pipeline` has."""
+    from tokenizers import Tokenizer
+
+    if _UNIGRAM_TAG not in pipeline:
+        return False
+    try:
+        model = json.loads(Tokenizer.from_buffer(content).to_str())["model"]
+    except Exception:  # There is no such file, or it cannot run without its class.
+        return False
+    return bool(model["vocab"] != json.loads(pipeline)["model"]["vocab"])
+
+
 def encode_exact_scores(pipeline: str) -> str:
     """Return `pipeline` with each score in digits that `tokenizers` parses exactly, if any do."""
     if _UNIGRAM_TAG not in pipeline:

@@ -62,7 +62,7 @@ def resolve_model(
     file = replace(file, model=replace(file.model, overrides=overrides))
     model = _read_model(directory, file, pinned, reads_tokenizer, is_same_job)
     checkpoint_config = (model.base_config or model.config) if model.weights else {}
-    check_new_config(model.config, pinned.config if pinned else {}, checkpoint_config)
+    check_new_config(model.config, pinned.config if pinned else {}, checkpoint_config, overrides)
     warn_of_unused_window(model.config, file.model.overrides)
     return model
 

@@ -124,11 +124,13 @@ def collect_tokenizer(
     may_convert: bool = True,
     earlier_exports: Sequence[str] = (),
     submitted_at: float = math.inf,
+    is_required: bool = False,
 ) -> Files:
     """Return the tokenizer files of an export. If they are lost, warn and return none.
 
     `earlier_exports` of the job may have the last copy of a tokenizer that was never stored. The
     source of such a tokenizer is not used if it may have changed since `submitted_at` (Unix time).
+    With `is_required`, lost files raise InputError.
     """
     model = job.model
     if model.tokenizer is None:
@@ -145,6 +147,11 @@ def collect_tokenizer(
                 directories.insert(len(directories) * is_url(model.tokenizer), model.tokenizer)
         found = (_read_unrecorded_tokenizer(job, item, may_convert) for item in directories)
         files = next(filter(None, found), {})
+    if not files and is_required:
+        raise InputError(
+            f"model.tokenizer = {model.tokenizer!r} has changed or moved since it was read; "
+            "restore it and repeat the command"
+        )
     if not files:
         warn_user(
             "the export has no tokenizer: the job has no stored copy, and model.tokenizer = "

@@ -23,6 +23,7 @@ def check_new_config(
     config: Mapping[str, Any],
     stored_config: Mapping[str, Any],
     checkpoint_config: Mapping[str, Any],
+    overrides: Mapping[str, Any],
 ) -> None:
     """Refuse settings that cannot take effect, unless the resumed `stored_config` has them too.
 
@@ -35,12 +36,7 @@ def check_new_config(
         if not value and key in model.list_fixed_features() and key not in checkpoint_config:
             reason = f"cannot disable that feature in model_type = {config['model_type']}"
             keys.refuse(key, f"is not supported: it {reason}; remove the key")
-        if remove_false_tables({key: value}) != {key: value}:
-            keys.refuse(
-                key,
-                "is not supported: RoPE settings must be tables; to disable scaling, set "
-                'model.overrides.rope_scaling = {rope_type = "default"}',
-            )
+        _check_rope_table(keys, key, value, overrides)
         if not has_loadable_type(key, value):
             keys.refuse(key, "has a type with which Transformers cannot load the export")
     if "rope_scaling" in new_values and _has_ignored_rope_type(config):
@@ -60,6 +56,25 @@ def check_new_config(
             "num_key_value_heads",
             f"gives groups of {head_count} query heads; the limit is {MAX_GROUP_HEAD_COUNT}",
         )
+
+
+def _check_rope_table(keys: ConfigKeys, key: str, value: Any, overrides: Mapping[str, Any]) -> None:
+    """Refuse a false RoPE table, unless it is the base config's and `overrides` state the type."""
+    kept = remove_false_tables({key: value})
+    if kept == {key: value}:
+        return
+    scaling = overrides.get("rope_scaling")
+    has_stated_type = isinstance(scaling, dict) and "rope_type" in scaling
+    if not kept and has_stated_type and remove_false_tables(overrides) == overrides:
+        return
+    path = "rope_scaling"
+    if kept:
+        path = next(f"{key}.{name}" for name in value if value[name] != kept[key].get(name))
+    keys.refuse(
+        key,
+        "is not supported: RoPE settings must be tables; to disable scaling, set "
+        f'model.overrides.{path} = {{rope_type = "default"}}',
+    )
 
 
 def _has_ignored_rope_type(config: Mapping[str, Any]) -> bool:

@@ -72,9 +72,9 @@ def override_model(model: Model, overrides: Mapping[str, Any]) -> Model:
 def remove_unset_overrides(overrides: dict[str, Any], pinned: Model | None) -> dict[str, Any]:
     """Return `overrides` without the nested keys that an empty `--set` value has made None.
 
-    Earlier releases stored those as null. They stay if they give the resumed model `pinned`.
+    Earlier releases stored those as null. Each stays if the resumed model `pinned` has it.
     """
-    remaining = _remove_nulls(overrides)
+    remaining = _remove_nulls(overrides, pinned)
     if pinned is not None and remaining != overrides:
         with suppress(InputError):
             if override_model(pinned, overrides).config == pinned.config:
@@ -82,15 +82,29 @@ def remove_unset_overrides(overrides: dict[str, Any], pinned: Model | None) -> d
     return remaining
 
 
-def _remove_nulls(table: dict[str, Any]) -> dict[str, Any]:
-    """Return `table` without None values, and without the tables that had no other values."""
+def _remove_nulls(
+    table: dict[str, Any], pinned: Model | None, path: tuple[str, ...] = ()
+) -> dict[str, Any]:
+    """Return `table` without the nulls that `pinned` lacks, and the tables that had only those."""
     remaining = {}
     for key, value in table.items():
         if isinstance(value, dict) and value:
-            value = _remove_nulls(value) or None
-        if value is not None:
+            value = _remove_nulls(value, pinned, (*path, key))
+            if value:
+                remaining[key] = value
+        elif value is not None or (pinned is not None and _has_null(pinned, (*path, key))):
             remaining[key] = value
     return remaining
+
+
+def _has_null(model: Model, path: tuple[str, ...]) -> bool:
+    """Return whether a null override of the keys `path` leaves `model.config` unchanged."""
+    override: Any = None
+    for key in reversed(path):
+        override = {key: override}
+    with suppress(InputError):
+        return override_model(replace(model, base_config=None), override).config == model.config
+    return False
 
 
 def _check_json_value(key: str, value: object) -> None:
