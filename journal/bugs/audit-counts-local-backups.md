@@ -12,6 +12,7 @@
   than a false report, so one host's answer no longer counts against three others.
 - **Gap in the first fix:** The next takeover checked only the listed steps, of which two hosts find none, and cleared them
   (`second_audit_clears_local_backups`, from another independent model tester). One of several hosts no longer clears a listed step.
-- **Cost:** An audit of a path asks at least two hosts.
+- **Cost:** An audit of a path asks at least two hosts. Backups stay listed as missing if the only mounted host was down during one
+  audit (`audit_never_clears_existing_backups`). That regression was kept, because a silently absent backup is worse.
 - **Test:** `test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds` in `tests/simulation/test_backup_visibility.py`.
   The remainder is in `tests/known_issues/test_storage.py`.

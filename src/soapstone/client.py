@@ -84,6 +84,7 @@ class _EtagCache:
         self._reader_ids: dict[str, set[int]] = {}
         self._optimizers: dict[str, dict[str, Optimizer]] = {}
         self._plannings: dict[str, dict[str, api.Planning]] = {}
+        self._written_plannings: dict[tuple[int, str], api.Planning] = {}
 
     def record_etag(self, method: str, path: str, etag: str) -> None:
         """Record the `etag` of the response to this thread's request."""
@@ -110,19 +111,22 @@ class _EtagCache:
         return replace(specification, job=replace(job, optimizer=optimizer), planning=planning)
 
     @contextmanager
-    def select_source(self, path: str, specification: api.Specification) -> Iterator[None]:
+    def select_source(
+        self, path: str, specification: api.Specification, written_planning: api.Planning
+    ) -> Iterator[None]:
         """Make the read that `specification` derives from, if any, this thread's last one.
 
-        If its job is current, that is the read of its planning options, unless those are equal.
-        An exception in the block restores the thread's previous ETags.
+        If its job is current, that is the read of its planning options, unless the current ones
+        are equal or this thread's own. An exception in the block restores its previous ETags.
         """
         key = threading.get_native_id(), path
-        previous_etags = self._etags.get(key)
+        previous_etags, is_planning_changed = self._etags.get(key), False
         for etag, optimizer in self._optimizers.get(path, {}).copy().items():
             if optimizer is not specification.job.optimizer:
                 continue
             etags, plannings = [etag], self._plannings[path].copy()
-            if plannings[etag] != specification.planning:
+            is_planning_changed = plannings[etag] != written_planning
+            if plannings[etag] not in (specification.planning, self._written_plannings.get(key)):
                 etags += [item for item in plannings if plannings[item] is specification.planning]
             if stale_etags := [item for item in etags if item not in self._etags.get(key, ())]:
                 self._etags[key] = stale_etags[:1]
@@ -134,6 +138,8 @@ class _EtagCache:
             else:
                 self._etags[key] = previous_etags
             raise
+        if is_planning_changed:
+            self._written_plannings[key] = written_planning
 
     def get_precondition(self, path: str) -> str | None:
         """Return this thread's ETag of `path`, or else the common one of all threads that read it.
@@ -341,7 +347,7 @@ class Client:
         if not (is_stored or self._has_same_attachments(job, job_id)):
             raise _build_tokenizer_error(job)
         path = _get_job_path(job_id, "specification")
-        with self._etags.select_source(path, source):
+        with self._etags.select_source(path, source, specification.planning):
             status = self._call("PUT", path, api.JobStatus, specification)
         if is_stored:
             self._upload_lost_attachments(job)

@@ -115,6 +115,17 @@ def test_a_current_job_does_not_validate_stale_planning_options(tmp_path):
         assert client.get_specification(job_id).planning.search_seed == 7
 
 
+def test_a_thread_can_undo_its_planning_options_after_another_callers_rename(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client, other = controller.client, Client(controller.address, TOKEN)
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        planning = client.get_specification(job_id).planning
+        client.modify_job(job_id, lambda old: replace(old, planning=Planning(search_seed=7)))
+        other.modify_job(job_id, lambda old: rename_job(old, "first"))
+        client.update_job(job_id, replace(client.get_specification(job_id), planning=planning))
+        assert client.get_specification(job_id).planning == planning
+
+
 def test_a_refused_update_keeps_the_etag_of_the_last_read(tmp_path):
     with ThreadedController(tmp_path) as controller:
         client = controller.client

@@ -98,3 +98,16 @@ def test_a_step_stays_missing_if_its_differing_digest_cannot_be_compared(fault):
     visibility.update_checkpoint(world, job_id, backup_url=url, backup_every=5)
     world.queue.run_for(10)
     assert 20 in world.get_status(job_id).missing_backup_steps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one host clears no listed step")
+def test_a_later_audit_counts_the_backups_of_the_only_mounted_host():
+    world = World(seed=1, node_count=2)
+    visibility.audit_skipped_backup(world, ["node1"], ["node0"])
+    (job_id,) = world.coordinator.jobs
+    world.agents["node0"].kill()
+    world.restart_node("node0")
+    world.controllers[-1].kill()
+    world.take_over()
+    world.queue.run_for(300)
+    assert world.get_status(job_id).missing_backup_steps == (5,)

@@ -3,6 +3,8 @@
 import errno
 import queue
 import threading
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.protocol.registry import Deletion
 from soapstone.spec.metrics import StepMetrics
+from soapstone.storage.append_log import append_values, compress_log, read_values
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
 from tests.support.stores import fail_call
@@ -169,6 +172,24 @@ def test_an_unreadable_page_differs_from_an_absent_one(service):
     assert not call_service(service, request).has_read_error
     service.store.get_rows_path("job", 0).mkdir()
     assert call_service(service, request).has_read_error
+
+
+@pytest.mark.parametrize("unreadable_name", ["log", "log.zlib"])
+def test_a_read_error_during_compression_loses_no_value(tmp_path, monkeypatch, unreadable_name):
+    path, read_bytes = tmp_path / "log", Path.read_bytes
+
+    def read_or_fail(file_path):
+        if file_path.name == unreadable_name:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(file_path)
+
+    append_values(path, [1, 2])
+    compress_log(path)
+    append_values(path, [3])
+    with monkeypatch.context() as patch, suppress(OSError):
+        patch.setattr(Path, "read_bytes", read_or_fail)
+        compress_log(path)
+    assert read_values(path, int) == [1, 2, 3]
 
 
 def mark_log_unchecked(service):

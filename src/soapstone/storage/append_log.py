@@ -29,7 +29,11 @@ def append_values(path: Path, values: Iterable[object]) -> None:
 
 def compress_log(path: Path) -> None:
     """Replace `path` by a compressed file that `read_values` reads too, or raise OSError."""
-    write_atomically(_get_compressed_path(path), zlib.compress(_read_content(path)), mode=0o600)
+    errors: list[OSError] = []
+    content = _read_content(path, errors.append)
+    if errors:
+        raise errors[0]
+    write_atomically(_get_compressed_path(path), zlib.compress(content), mode=0o600)
     path.unlink()
 
 
