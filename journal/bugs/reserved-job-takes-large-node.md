@@ -9,6 +9,7 @@ and a third user's large model gets no turn in 200 s.
 
 **Fix.** While another user's reserved job holds a job's required node without requiring it, nodes of any size are contested. The longest wait is now about 25 s.
 In 1,250 generated workloads of modelled jobs, no job newly starved or restarted in a loop, and no quota or reservation was newly violated.
+The rule was later [limited to jobs that can move](immovable-reserved-job-charges-third-user.md).
 
 **Failed attempt.** Applying the rule to unreserved holders too took all turns from a later job in 4 of 1,100 workloads.
 

@@ -4,7 +4,11 @@ import pytest
 
 from soapstone.protocol.usage import Usage
 from tests.controller.queue.test_scheduler import add_job, build_model, run_model
-from tests.controller.queue.test_turns import add_large_model, build_reservations
+from tests.controller.queue.test_turns import (
+    add_jobs_beside_small_node,
+    add_large_model,
+    build_reservations,
+)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="chains are not fully used")
@@ -71,3 +75,11 @@ def test_a_priority_ends_a_quantum_on_equal_nodes_only_if_it_starts():
     run_model(model, 20)
     low, _, high = model.jobs
     assert low.nodes or high.nodes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="b is charged during e's turns")
+def test_turns_of_a_large_model_that_exceeds_a_shared_reservation_cause_others_no_excess():
+    model = build_model(4, reservations=build_reservations(ae=2))
+    add_jobs_beside_small_node(model)
+    run_model(model, 3000)
+    assert model.scheduler.usages["b"].excess == pytest.approx(0, abs=5)

@@ -376,3 +376,37 @@ def test_a_priority_ends_a_quantum_on_the_large_node_only_if_it_starts(
     low, other, high = model.jobs
     run_model(model, 2000)
     assert low.start_count == 1 < min(other.start_count, high.start_count)
+
+
+def add_jobs_beside_small_node(model):
+    """Give b the last node. e's job requires all the others, and takes turns with a's on 2."""
+    large_names = frozenset(model.names[:-1])
+    large = add_job(model, "e", len(large_names), len(large_names))
+    large.required_nodes = large.suitable_nodes = large_names
+    add_job(model, "b", 1, 1)
+    run_model(model, 10)
+    add_job(model, "a", 2, 2)
+
+
+def test_a_small_node_to_which_a_partly_reserved_job_cannot_move_causes_no_excess():
+    model = build_model(3, reservations=build_reservations(a=1))
+    add_jobs_beside_small_node(model)
+    assert run_model(model, 3000)["e"] > 0.6
+    assert model.scheduler.usages["b"].excess == pytest.approx(0, abs=5)
+
+
+def test_a_reserved_job_that_cannot_run_beside_a_large_model_causes_others_no_excess():
+    model = build_model(4, reservations=build_reservations(ae=2), usages={"e": Usage(excess=1e4)})
+    add_jobs_beside_small_node(model)
+    run_model(model, 200)
+    initial_excess = model.scheduler.usages["b"].excess
+    assert run_model(model, 1000) == pytest.approx({"a": 2, "b": 1, "e": 0})
+    assert model.scheduler.usages["b"].excess == pytest.approx(initial_excess, abs=1)
+
+
+@pytest.mark.parametrize("node_count", [3, 4])
+def test_a_reservation_does_not_reduce_the_turns_of_a_job_that_needs_all_nodes(node_count):
+    model = build_model(node_count, reservations=build_reservations(a=1))
+    add_large_model(model, "b")
+    reserved = add_job(model, "a", node_count, node_count)
+    assert measure_running_fraction(model, reserved) == pytest.approx(0.5, abs=0.05)

@@ -395,11 +395,20 @@ def _relax_displaced_demands(
     """Return `unmet`, relaxed where another user's reserved job could move off a required node.
 
     That job is not charged for the node, so the nodes to which it could move are contested instead.
+    It must be within its user's reservations, and fit the cluster together with the unmet demand.
     """
-    reserved = (d for d in demands if division.reserved_job_counts.get(d.job_id))
-    holders = {name: demand.user for demand in reserved for name in demand.held_nodes}
+    reserved = (d for d in demands if division.reserved_job_counts.get(d.job_id, 0) >= d.min_nodes)
+    holders = {name: demand for demand in reserved for name in demand.held_nodes}
+
+    def has_movable_holder(demand: Demand) -> bool:
+        return any(
+            holder.min_nodes + demand.min_nodes <= division.node_count
+            for name in demand.required_nodes
+            if (holder := holders.get(name)) and holder.user != demand.user
+        )
+
     return [
-        relaxed if any(holders.get(name, d.user) != d.user for name in d.required_nodes) else d
+        relaxed if has_movable_holder(d) else d
         for d, relaxed in zip(unmet, _relax_movable_demands(demands, unmet, ()), strict=True)
     ]
 
