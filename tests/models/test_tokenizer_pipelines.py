@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from tokenizers import Tokenizer, models, pre_tokenizers
 from transformers import AutoTokenizer
 from typer.testing import CliRunner
@@ -14,7 +15,7 @@ from soapstone.data.tokenizer import load_encoder
 from soapstone.jobs.resolve import resolve_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.attachments import hash_block
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, InputWarning
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.tokenizers import write_tokenizer
@@ -59,8 +60,10 @@ def test_the_regex_fix_depends_on_the_version_of_the_source(source_version, job_
 
 
 @pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-@pytest.mark.parametrize("family", ["llama", "qwen2"])
-def test_a_unigram_tokenizer_breaks_ties_like_transformers(family):
+@pytest.mark.parametrize(
+    ("family", "has_unparsable_score"), [("llama", False), ("llama", True), ("qwen2", False)]
+)
+def test_a_unigram_tokenizer_breaks_ties_like_transformers(family, has_unparsable_score):
     """A run of one letter has tied segmentations."""
     letters = "abcdefghijklmnopqrstuvwxyz"
     tokens = ["<pad>", "</s>", "<unk>", "▁", *(c * n for c in letters for n in (1, 2, 3))]
@@ -69,6 +72,8 @@ def test_a_unigram_tokenizer_breaks_ties_like_transformers(family):
     Tokenizer(models.Unigram(vocabulary, 2)).save("source/tokenizer.json")
     settings = {"tokenizer_class": "T5Tokenizer", "extra_ids": 0}
     Path("source/tokenizer_config.json").write_text(json.dumps(settings))
+    if has_unparsable_score:  # A rewrite is refused, so the file needs the pipeline of its class.
+        write_t5_tokenizer("source", dict(vocabulary) | {"!": UNPARSABLE_SCORE})
     job = resolve_job(write_job_file(Path(), family), ["model.tokenizer=source"])
     check_token_ids(job, " ".join(letter * n for letter in letters for n in range(1, 30)))
 
@@ -111,3 +116,31 @@ def test_the_exported_pipeline_file_has_exact_scores():
     check_token_ids(resolve_job(write_job_file(Path()), ["model.tokenizer=source"]), "aaaaa")
     encoding = Tokenizer.from_file("model/tokenizer.json").encode("aaaaa", add_special_tokens=False)
     assert encoding.ids == load_encoder("source").encode_text("aaaaa")
+
+
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_job_of_version_1_converts_a_tokenizer_without_exact_scores(is_resumed):
+    write_t5_tokenizer("source", {"a": -8.125, "aa": -10.125, "!": UNPARSABLE_SCORE})
+    path = write_job_file(Path(), "qwen2")
+    job = resolve_job(path)
+    job = replace(job, model=replace(job.model, tokenizer=str(Path.cwd() / "source"), sources={}))
+    with pytest.warns(InputWarning, match="Unigram scores"):
+        if is_resumed:
+            job = resolve_job(path, ["model.tokenizer=source"], origin=(job, 1))
+            assert job.model.attachments
+        check_token_ids(job, "aa a")
+
+
+@pytest.mark.parametrize("has_extra_ids", [False, True])
+def test_a_rewrite_for_exact_scores_keeps_additional_special_tokens(has_extra_ids):
+    write_t5_tokenizer("source", {"a": -8.090286254882812, "aa": -10.143021583557129})
+    token = "<extra_id_0>" if has_extra_ids else "<user>"
+    if has_extra_ids:
+        settings = {"tokenizer_class": "T5Tokenizer", "extra_ids": 1}
+        Path("source/tokenizer_config.json").write_text(json.dumps(settings))
+    else:
+        settings = {"additional_special_tokens": [token]}
+        Path("source/special_tokens_map.json").write_text(json.dumps(settings))
+    check_token_ids(resolve_job(write_job_file(Path()), ["model.tokenizer=source"]), f"a{token}a")
+    assert token in AutoTokenizer.from_pretrained("model").all_special_tokens

@@ -59,12 +59,14 @@ class ExportedTokenizer(NamedTuple):
     """The `files` for an export. `vocabulary_size` is unknown for a SentencePiece model alone.
 
     The last `trailing_added_count` ids are added tokens. `warning` is for the submitting user.
+    With `is_rounded`, `files` may break ties between Unigram scores differently from the source.
     """
 
     files: Files
     vocabulary_size: int | None
     trailing_added_count: int = 0
     warning: str | None = None
+    is_rounded: bool = False
 
 
 def prepare_export(
@@ -96,6 +98,7 @@ def _prepare_export(
         loaded.vocabulary_size,
         loaded.trailing_added_count,
         f"{_OTHER_IDS}; exports give those of Transformers" if loaded.differs_from_file else None,
+        loaded.is_export_rounded,
     )
 
 

@@ -66,6 +66,7 @@ class LoadedTokenizer(msgspec.Struct, frozen=True):
     `export_files` are set if the original files would give other ids beside the export's config, or
     would not load in Transformers 4. With `differs_from_file`, the pipeline gives other ids than
     `tokenizer.json`. `is_ambiguous` adds that it does so only because the files have no config.
+    With `is_export_rounded`, the parser changes the last bit of a Unigram score of `export_files`.
     """
 
     pipeline: str
@@ -79,6 +80,7 @@ class LoadedTokenizer(msgspec.Struct, frozen=True):
     trailing_added_count: int = 0
     differs_from_file: bool = False
     is_ambiguous: bool = False
+    is_export_rounded: bool = False
 
 
 def load_with_transformers(
@@ -135,7 +137,7 @@ def build_generic_files(pipeline: str, settings: dict[str, Any], family: str) ->
     return files | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
 
 
-def _load_files(files: Files, hub_id: str | None = None) -> LoadedTokenizer:
+def _load_files(files: Files, hub_id: str | None = None) -> Any:
     from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
     # Transformers 5.0 guesses a missing model_type from the path, such as "mpt" from "tmpt4x".
@@ -150,6 +152,10 @@ def _load_files(files: Files, hub_id: str | None = None) -> LoadedTokenizer:
             if b'"auto_map"' not in files.get(SETTINGS_NAME, b""):
                 raise
             tokenizer = PreTrainedTokenizerFast.from_pretrained(str(path), **options)
+    return tokenizer
+
+
+def _describe_tokenizer(tokenizer: Any) -> LoadedTokenizer:
     backend = tokenizer.backend_tokenizer
     backend.no_truncation()
     backend.no_padding()
@@ -174,7 +180,9 @@ def _load_for_export(
         if key.endswith("_token") and isinstance(value, dict) and "__type" not in value
     }
     settings |= tagged
-    loaded = _load_files(files | {SETTINGS_NAME: json.dumps(settings).encode()}, hub_id)
+    source = _load_files(files | {SETTINGS_NAME: json.dumps(settings).encode()}, hub_id)
+    loaded, extra_special_tokens = _describe_tokenizer(source), source.extra_special_tokens
+    del source
     described = replace(
         loaded,
         trailing_added_count=_count_trailing_added_tokens(loaded),
@@ -185,7 +193,7 @@ def _load_for_export(
 
     def load_beside_config(candidate: Files) -> LoadedTokenizer | None:
         try:
-            return _load_files(candidate | {CONFIG_NAME: export_config})
+            return _describe_tokenizer(_load_files(candidate | {CONFIG_NAME: export_config}))
         except Exception:  # The family's class cannot read this kind of tokenizer.
             return None
 
@@ -218,6 +226,8 @@ def _load_for_export(
     if described.differs_from_file and CONFIG_NAME not in files and beside_config is not None:
         described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
     settings |= loaded.special_tokens | {"padding_side": loaded.padding_side}
+    if is_rounded and extra_special_tokens:  # Stored jobs have the hashes of the other rewrites.
+        settings["additional_special_tokens"] = extra_special_tokens
     settings.pop("added_tokens_decoder", None)
     settings.pop(REGEX_FIX_KEY, None)  # The pipeline already has the effective pattern.
     replaced_names = (GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
@@ -237,10 +247,7 @@ def _load_for_export(
         or not is_same_pipeline(exported.pipeline, loaded.pipeline)
     ):
         raise ValueError(f"it would give other ids beside a config with model_type = {family!r}")
-    raise ValueError(
-        f"it would give other ids beside a config with model_type = {family!r}: the export needs "
-        "the generic class, which cannot parse some of its Unigram scores exactly"
-    )
+    return replace(described, export_files=rewritten, is_export_rounded=True)
 
 
 def _convert_for_transformers_4(

@@ -187,7 +187,7 @@ def _read_tokenizer_again(model: Model, pinned: Model, is_same_job: bool) -> Mod
         return attach_tokenizer(model, directory, files)
     if files and not pinned.attachments and not is_same_job:
         with suppress(InputError):  # Metadata version 1 accepted any tokenizer.
-            model = attach_tokenizer(model, directory, files)
+            model = attach_tokenizer(model, directory, files, may_round_scores=True)
             warn_of_unrecorded_tokenizer(str(directory))
             return model
     hashes = hash_files(files)

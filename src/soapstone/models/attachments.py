@@ -63,9 +63,24 @@ def get_tokenizer_source(model: Model) -> str:
     return model.sources.get("tokenizer") or model.sources.get("init_from", "")
 
 
-def prepare_model_tokenizer(model: Model, files: Files) -> ExportedTokenizer:
-    """Return `prepare_export` of the `files` of the model's tokenizer."""
-    return prepare_export(files, model.config, get_repository(get_tokenizer_source(model)))
+def prepare_model_tokenizer(
+    model: Model, files: Files, may_round_scores: bool = False
+) -> ExportedTokenizer:
+    """Return `prepare_export` of the `files` of the model's tokenizer.
+
+    `may_round_scores` is for a tokenizer that is already accepted, as by metadata version 1.
+    """
+    exported = prepare_export(files, model.config, get_repository(get_tokenizer_source(model)))
+    if exported.is_rounded:
+        problem = (
+            "the tokenizer may give other ids for ties beside a config with model_type = "
+            f"{model.config['model_type']!r}: the export needs the generic class, which cannot "
+            "parse some of its Unigram scores exactly"
+        )
+        if not may_round_scores:
+            raise InputError(problem)
+        warn_user(problem)
+    return exported
 
 
 def warn_of_unrecorded_tokenizer(directory: str) -> None:
@@ -115,7 +130,7 @@ def _iterate_sources(job: Job, may_convert: bool) -> Iterator[Files]:
             files = read_tokenizer_files(job.model.tokenizer)
             yield files
             if may_convert:
-                yield prepare_model_tokenizer(job.model, files).files
+                yield prepare_model_tokenizer(job.model, files, may_round_scores=True).files
 
 
 def collect_tokenizer(
@@ -179,7 +194,8 @@ def _read_unrecorded_tokenizer(job: Job, directory: str, may_convert: bool) -> F
     files: Files = {}
     with suppress(SoapstoneError):
         files = read_tokenizer_files(directory)
-        files = prepare_model_tokenizer(job.model, files).files if may_convert else files
+        if may_convert:
+            files = prepare_model_tokenizer(job.model, files, may_round_scores=True).files
     if files:
         warn_of_unrecorded_tokenizer(directory)
     return {name: content for name, content in files.items() if name != CONFIG_NAME}

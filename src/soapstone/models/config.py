@@ -137,13 +137,15 @@ def find_tokenizer(model: Model, may_lack_weights: bool = False) -> tuple[str | 
     return directory if files else None, files
 
 
-def attach_tokenizer(model: Model, directory: str | None, files: Files) -> Model:
+def attach_tokenizer(
+    model: Model, directory: str | None, files: Files, may_round_scores: bool = False
+) -> Model:
     """Return `model` with the result of `find_tokenizer`, which must fit its vocabulary."""
     with prefix_errors(f"model.tokenizer = {directory!r}"):
         if directory == BYTES_TOKENIZER:
             exported = ExportedTokenizer({}, BYTES_VOCABULARY_SIZE)
         else:
-            exported = prepare_model_tokenizer(model, files)
+            exported = prepare_model_tokenizer(model, files, may_round_scores)
         _check_vocabulary_size(model, exported)
     if exported.warning:
         warn_user(f"model.tokenizer = {directory!r}: {exported.warning}")
