@@ -8,6 +8,6 @@
   Only a checkpoint with that digest is loaded or pinned. Jobs of the second release use `origin_digest` of their specification, unless it is
   a copy of the parent's. A submission that names another digest is refused.
 - **Cost:** One digest in the record of a resumed job.
-- **Open:** Jobs of the first release, and those that a program submitted to the second, stored no digest. Comparing the times of the commit
-  and the submission was not tried: it would also refuse a step that was trained again with the same digest.
+- **Open:** Jobs of the first release, and those that a program submitted to the second, stored no digest.
+  [A later fix](origin-digest-of-earlier-releases.md) infers it where possible.
 - **Tests:** `tests/simulation/test_origin_digest.py`, and an expected failure in `tests/known_issues/test_origin_digest.py`.

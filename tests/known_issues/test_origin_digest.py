@@ -5,7 +5,7 @@ from tests.simulation.test_origin_digest import restore_child
 from tests.simulation.test_unacknowledged_commands import resume_job
 
 
-@mark_open("neither the record nor the specification has origin_digest")
+@mark_open("the origin was lost before an upgraded controller could record its digest")
 def test_a_job_without_an_origin_digest_starts_only_from_the_submitted_weights():
     world, job_id = restore_child(is_diverged=True, has_steps=False, digest_location=None)
     resume_job(world, job_id)

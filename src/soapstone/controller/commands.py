@@ -4,6 +4,7 @@ A command changes the desired record. It has taken effect once the returned writ
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.idempotency import check_repetition, hash_submission
@@ -19,6 +20,7 @@ from soapstone.controller.restore.unlisted_steps import RESTORED_PREFIX
 from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
+from soapstone.protocol.lineage import choose_version, merge_lineages
 from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.protocol.specification_blobs import compress_specification
@@ -97,6 +99,11 @@ def submit_job(
             submission_hash=hash_submission(submission),
             reason="waiting for nodes",
         )
+        if origin_digest is not None:
+            # Stores report only unknown versions, and a repetition may have another origin_digest.
+            version = choose_version(0, record.submitted_at)
+            lineage = merge_lineages(record.lineage, ((version, version),))
+            record = replace(record, lineage=lineage, settings_version=0)
         coordinator.add_job(record, {record.specification_id: blob}, is_new=True)
     else:
         machine = coordinator.jobs[job_id]

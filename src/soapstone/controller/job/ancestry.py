@@ -42,12 +42,23 @@ def get_origin_digest(record: JobRecord | None, job: Job, parent: "JobMachine") 
     """Return the digest of the step of `parent` that `job` starts from, if it is known.
 
     A new job has no `record`. A copy of the specification of `parent` names that job's origin.
+    Version 2 accepted any `job.origin_digest`, so a step from before the submission outranks that.
     """
     if record is not None and record.origin_digest is not None:
         return record.origin_digest
+    if record is not None and (digest := infer_origin_digest(record, parent.record)):
+        return digest
     if job.origin_digest is None or job.origin_digest == parent.job.origin_digest:
         return None
     return job.origin_digest
+
+
+def infer_origin_digest(record: JobRecord, parent: JobRecord) -> str | None:
+    """Return the digest of `parent` at `record.start_step`, if committed before the submission."""
+    stored = parent.find_checkpoint(record.start_step)
+    if stored is None or stored.checkpoint.row.committed_at > record.submitted_at:
+        return None
+    return stored.checkpoint.row.digest
 
 
 def extend_ancestors(record: JobRecord, job: Job, step: int) -> tuple[Ancestor, ...]:

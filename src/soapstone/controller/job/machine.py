@@ -127,6 +127,7 @@ class JobMachine:
             self.policy.avoidance.probe_links(self.run.outline.nodes if self.run else ())
         self._maintain_stored_steps()
         if self.replicas.is_verified:
+            self.startup.record_origin_digest()
             if self.record.is_recomputing:
                 self.apply_restart(self.recomputer.advance())
             self.apply_restart(start_due_verification(self))

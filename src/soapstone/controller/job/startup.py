@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from soapstone.controller.job.ancestry import get_origin_digest
+from soapstone.controller.job.ancestry import get_origin_digest, infer_origin_digest
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
 from soapstone.controller.job.run import Run
@@ -95,6 +95,16 @@ class Startup:
                 pins = add_pin(parent.record, name, record.start_step, None, digest)
                 parent.writer.update(pins=pins)
                 parent.writer.flush()
+
+    def record_origin_digest(self) -> None:
+        """Add `origin_digest` to a record of version 1 or 2, and to its manifests."""
+        record = self._machine.record
+        if record.origin is None or record.origin_digest is not None:
+            return
+        parent = self._get_job(record.origin.job_id)
+        if parent is not None and (digest := infer_origin_digest(record, parent.record)):
+            self._machine.writer.update(origin_digest=digest)
+            self._machine.writer.add_version("pins")
 
     def start_run(self, source: Source | None) -> Run | BlockedReason | None:
         """Start workers from `source`. Return None while an answer is awaited."""

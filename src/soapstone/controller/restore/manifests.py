@@ -83,7 +83,9 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     if manifest.specification is not None and has_later_update:
         writer.add_blob(manifest.specification)
         changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}
-    if stored.step > record.step:  # After a restore, `record` may be of a repeated submission.
+    # After a restore, `record` may be of a repeated submission. A manifest lacks later commits.
+    is_repeated = record.latest is None and stored.submitted_at < record.submitted_at
+    if stored.step > record.step or is_repeated:
         changes["origin_digest"] = stored.origin_digest
     if stored.request_count > record.request_count:
         changes |= {"request_count": stored.request_count, "request_ids": stored.request_ids}
