@@ -410,3 +410,14 @@ def test_a_reservation_does_not_reduce_the_turns_of_a_job_that_needs_all_nodes(n
     add_large_model(model, "b")
     reserved = add_job(model, "a", node_count, node_count)
     assert measure_running_fraction(model, reserved) == pytest.approx(0.5, abs=0.05)
+
+
+def test_a_job_beyond_its_node_quota_delays_no_priority_of_another_user():
+    model = build_model(3, accounts=build_accounts(b=1), usages={u: Usage(1e4, 1e4) for u in "ab"})
+    add_large_model(model, "a")
+    add_job(model, "b", 1, 1, priority=5)
+    add_large_model(model, "b")
+    run_model(model, 4)
+    high = add_large_model(model, "a", priority=5)
+    run_model(model, 40)
+    assert high.nodes

@@ -126,7 +126,7 @@ def select_nodes(
     def precedes_other_users(demand: Demand) -> bool:
         return all(
             get_unprotected_order(demand) < get_unprotected_order(other)
-            for other in demands
+            for other in granted
             if other.user != demand.user and other.required_nodes & demand.required_nodes
         )
 
