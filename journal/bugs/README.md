@@ -3,17 +3,22 @@
 Each entry says who found the bug, how it showed, its cause, its fix and its test. `AREA/NAME` is a tester's script, and a
 K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is part of this repository.
 
+- [Written backups stayed on the list of missing ones](abandoned-backups-not-checked.md)
 - [The progress of a long rebuild was deleted at once when copies returned](abandoned-progress-expires-early.md)
+- [An absent node stopped the copying of history rows](absent-node-stops-row-copies.md)
 - [A job that was submitted after a restore blocked all listings](accepted-steps-not-stored.md)
 - [An acknowledged job's tokenizer had no copy](acknowledged-tokenizer-has-no-copy.md)
 - [A renewal with a further DNS name stopped the cluster](added-dns-name-breaks-renewal.md)
 - [A node with a new address kept advertising the old one](address-change.md)
 - [An adopted last step was not kept](adopted-last-step-is-not-kept.md)
+- [A child of an adopted pin stayed suspect](adopted-pin-suspects-child.md)
 - [A second rollback undid a step that the first had adopted](adopted-step-has-one-record.md)
 - [An older step is shown if every machine that knew the newer one is rolled back (open)](all-witnesses-rolled-back.md)
 - [The API dropped unknown keys of a job](api-ignores-unknown-job-keys.md)
 - [An inconsistent sequence length gave status 500](api-sequence-length-gives-500.md)
 - [Archived jobs whose holders returned on one host were never repaired](archived-holders-on-one-host.md)
+- [The audit counts a backup below one host's empty mount point (open)](audit-counts-local-backups.md)
+- [The audit did not look for the backup of a last step](audit-omits-last-step.md)
 - [The authority of `init` could vouch for any site](authority-without-name-constraints.md)
 - [Backfill kept a user from repaying the turn of her large job](backfill-starves-large-job.md)
 - [A host without the mount reported existing backups as missing](backup-audit-trusts-one-host.md)
@@ -28,7 +33,10 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A backup to the old URL counted for the new one](backup-url-race.md)
 - [A trailing slash made `backup_url` a new destination](backup-url-trailing-slash.md)
 - [The nesting limit skipped `model.base_config`](base-config-nesting.md)
+- [A job beyond its node quota delayed another user's priority](blocked-job-delays-priority.md)
+- [A burst of submissions skipped the check of the sample order](busy-reader-skips-order-check.md)
 - [A `cancel` after a restore dropped an acknowledged `update`](cancel-drops-returning-update.md)
+- [Cancelling a rebuild made a finished job cancelled](cancelled-rebuild-cancels-finished-job.md)
 - [`[^v]` in a glob selected the files that it should exclude](caret-glob-selects-opposite-files.md)
 - [A holder's check of its redo logs counted as a stall](chain-check-counts-as-stall.md)
 - [A user was charged for nodes that nobody else could use](charged-for-unusable-nodes.md)
@@ -56,6 +64,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [One corrupt index kept every earlier step](corrupt-index-blocks-deletion.md)
 - [A corrupt metadata value was taken for an absent one](corrupt-value-read-as-absent.md)
 - [An export credential outlived its token by up to an hour](credential-outlives-token.md)
+- [Decisions alternate in a shared reservation on unequal nodes (open)](decisions-alternate-on-unequal-nodes.md)
 - [A delayed or repeated request undid a later one](delayed-requests.md)
 - [No update worked after the backup that a job resumed from was deleted](deleted-backup-blocks-update.md)
 - [Deleted directories were created again only by a fence](deleted-node-directory.md)
@@ -69,8 +78,9 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`false` did not disable a feature that the family always has](disabling-key-ignored.md)
 - [A discarded chunk excluded its segment from the compaction](discarded-chunk-blocks-compaction.md)
 - [A node stayed out of service after the fault of its disk had ended](disk-faults-outlast-their-cause.md)
+- [A diverged holder deleted the rows before the branch point](diverged-holder-deletes-shared-rows.md)
 - [One diverged etcd member was believed](diverged-member-believed.md)
-- [A diverged history's row replaces a missing one (open)](diverged-row-replaces-missing-row.md)
+- [A diverged history's row replaces a missing one](diverged-row-replaces-missing-row.md)
 - [`doctor` counted standbys that could not reach etcd](doctor-counts-isolated-standby.md)
 - [`doctor` printed nothing while an older controller was active](doctor-fails-on-older-controller.md)
 - [`doctor` called the metadata intact while a member was corrupt](doctor-misses-corrupt-member.md)
@@ -78,12 +88,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [After a restore, `drain --wait` released the last copies of a step](drain-after-restore-releases-last-copy.md)
 - [A `drain` during a restore was undone](drain-during-restore-undone.md)
 - [`drain --wait` never ended if the node's partner had a full disk](drain-hangs-beside-full-disk.md)
-- [A drain does not wait for copies of the usage figures (open)](drain-ignores-usage-copies.md)
+- [A drain does not wait for copies of the usage figures](drain-ignores-usage-copies.md)
 - [`drain --wait` released a node with the only copy](drain-releases-last-copy.md)
 - [A drain released the only copies of a tokenizer](drain-releases-tokenizer-copies.md)
 - [`drain --wait` relied on a deletion that a failover could undo](drain-relies-on-unconfirmed-deletion.md)
 - [A job wrote to a drained node while it avoided a slow disk](drain-waits-for-avoided-disk.md)
-- [A drained holder deletes the only copies of history rows when it returns (open)](drained-holder-deletes-missing-rows.md)
+- [A drained holder deletes the only copies of history rows when it returns](drained-holder-deletes-missing-rows.md)
 - [A duplicate of an old `cancel` accepted an unconfirmed step](duplicate-cancel-accepts-step.md)
 - [An earlier release's plan was reused after it had exceeded the memory](earlier-plan-exceeds-memory-again.md)
 - [A stored job accepted an edited corpus](edited-corpus-accepted.md)
@@ -113,6 +123,8 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Failovers postponed the deletion of unused blocks](failovers-postpone-block-deletion.md)
 - [A job of the first release listed steps that were never due as missing backups](false-missing-backups-after-update.md)
 - [`queue` blamed other jobs for a job whose data was missing](false-reason-for-avoided-nodes.md)
+- [A false or empty RoPE override trains another model](false-rope-override-is-misread.md)
+- [The override that a refusal of a false RoPE table names is refused too](false-rope-table-hint-is-refused.md)
 - [Files trained in another format than they had](files-read-in-wrong-format.md)
 - [A repeated `train` ignored a finished job's new name](finished-train-keeps-name.md)
 - [Four slow plans kept a recovery waiting](first-plans-block-repair.md)
@@ -120,6 +132,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A restored snapshot of the first release was served at once](first-release-snapshot-trusted.md)
 - [A leftover of the first release blocked every backup of its job](first-release-staging-blocks-backups.md)
 - [One flipped bit in an activation, token, rotary table or initial weight was committed](flips-in-resting-memory.md)
+- [The forecast kept a light user's job urgent after its first commit](forecast-keeps-jobs-urgent.md)
 - [Estimated starts were 20 to 30% early behind a job with validation](forecast-uses-last-step.md)
 - [A node renamed another cluster's directory](foreign-directory-changed.md)
 - [A node stayed foreign to its own cluster after another one had refused it](foreign-refusal-outlasts-its-cause.md)
@@ -127,8 +140,11 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A full disk deleted the only copy in its rack](full-disk-loses-second-rack.md)
 - [Tokenizer blocks that a full disk had refused counted as copies](full-disk-loses-tokenizer-copies.md)
 - [A controller on etcd did not start on a full disk](full-disk-stops-controller-start.md)
+- [The override for a false RoPE table is refused for two Gemma configs](gemma-false-table-hint-is-refused.md)
+- [Gemma's `rope_scaling.type` is applied, unlike in Transformers](gemma-rope-type-differs.md)
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
 - [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
+- [A user exceeded the node quota during a handover](handover-exceeds-node-quota.md)
 - [Heads beyond the kernels' limits crashed at step 1](head-limits-not-checked.md)
 - [A restore lost history rows after the disks had been replaced](history-not-copied.md)
 - [`tokenize` refused valid text and accepted maintenance pages](html-page-check-misjudges-responses.md)
@@ -142,11 +158,13 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A sample of millions of tokens kept the planner busy](huge-sample-refused-slowly.md)
 - [One huge time limit removed every estimated start](huge-time-limit-hides-estimates.md)
 - [A disk whose writes hung served no reads](hung-disk-not-served.md)
+- [A third user gains excess for a small node to which a reserved job cannot move](immovable-reserved-job-charges-third-user.md)
+- [An export keeps an inactive `fix_mistral_regex`](inactive-regex-flag-is-exported.md)
 - [A glob silently omitted files, or matched others than on a local disk](incomplete-globs.md)
 - [An `index.html` hid a directory from an HTTP glob](index-page-hides-directory.md)
 - [`Infinity` in a config's metadata blocked every resume](infinite-config-value.md)
 - [`init_from` and `train` continued from a wrong step](init-from-ignores-verdict.md)
-- [A hand-built job with `initial_state` repeats samples (open)](initial-state-rewinds-order.md)
+- [A hand-built job with `initial_state` repeated samples](initial-state-rewinds-order.md)
 - [`init_from` trained on a corrupt safetensors file](invalid-safetensors-accepted.md)
 - [Tokens, rotary tables and kept steps exceeded the planned memory](job-memory-not-planned.md)
 - [A job kept returning to a node that reached none of its peers](job-returns-to-isolated-node.md)
@@ -159,17 +177,22 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The key of a `--new-epoch` job was accepted without that option](key-ignores-new-epoch.md)
 - [A killed export left neither the old model nor the new one](killed-export-destroys-earlier.md)
 - [A controller that had been away served restored metadata](lagging-controller-trusts-rollback.md)
+- [A large model's turns in a shared reservation cause a third user excess (open)](large-model-in-reservation-charges-third-user.md)
 - [A large specification disconnected every node](large-specification-disconnects-nodes.md)
 - [A late copy of a released step stayed on the disk](late-copy-of-released-step-stays.md)
 - [A `pin` that got only status 503 undid a later `unpin` after a restore](late-pin-undoes-unpin.md)
 - [A late repair replaced the plan of running workers](late-repair-replaces-plan.md)
+- [A later `backup_url` missed a returning pin](later-backup-url-misses-returning-pin.md)
 - [A saved layer list hid overrides](layer-list-hides-override.md)
 - [Five nodes with a memory leak failed a healthy job](leaking-nodes-fail-job.md)
 - [A lifted quarantine made the descendants of later jobs suspect](lifted-quarantine-suspects-later-jobs.md)
 - [Two symbolic links to an ancestor made `**` hang](link-cycles-hang-glob.md)
 - [A quarantine that listed a job did not cover the steps that it adopted later](listed-quarantine-skips-adopted-steps.md)
+- [A restore without manifests deleted steps of `keep_steps`](listed-steps-lost-without-manifest.md)
 - [Listings lost jobs during a verification](listing-during-verify.md)
 - [Listings kept an archived job's old copy count](listing-keeps-old-copy-count.md)
+- [Local backups counted while the hosts with the mount were disconnected](local-backups-count-during-outage.md)
+- [A log of history rows was counted as complete just before its deletion](log-counted-before-its-deletion.md)
 - [`tokenize` accepted pages with a token in their URL or an unlisted first tag](login-page-passes-as-signed-download.md)
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
 - [A longer lost history was adopted although it had diverged](longer-diverged-history-is-adopted.md)
@@ -184,6 +207,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A job of low priority took the large node from its user's job of high priority](low-priority-takes-large-node.md)
 - [Above the storage quota, an update that freed space was refused](lowering-keep-latest-refused.md)
 - [A maintenance message in plain text or JSON failed a job](maintenance-message-fails-job.md)
+- [An empty `state.json` took its step off the list of missing backups](malformed-manifest-counts.md)
 - [The first new host got a manifest of every job](manifests-on-first-new-host.md)
 - [An etcd member that had missed a restore stopped the cluster](member-that-missed-a-restore.md)
 - [A resume that merged sources and added a file crashed](merge-with-added-file-crashes.md)
@@ -191,6 +215,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A resume that merged sources of two packings could not train](merged-sources-fail-job.md)
 - [Messages after the handshake were not authenticated](messages-not-authenticated.md)
 - [Admission accepted a `min_nodes` on which the job does not fit](min-nodes-not-checked-at-admission.md)
+- [An update that mixes two reads can undo planning options (open)](mixed-reads-undo-planning-update.md)
 - [The warning of a missing mount named the healthy host](mount-warning-names-healthy-host.md)
 - [A move overwrote a pending discard](move-overwrites-pending-discard.md)
 - [A file that joined an unused source was trained again in epoch 0](move-to-unused-source-repeats.md)
@@ -204,6 +229,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`--new-epoch` was ignored for a directory with steps](new-epoch-option-ignored.md)
 - [A further shard made `train` refuse its own job](new-shard-blocks-resume.md)
 - [A new `backup_url` made a first-release job's backups missing](new-url-makes-old-backups-missing.md)
+- [A restore without manifests dropped pending backups silently](no-manifest-drops-pending-backups.md)
 - [A cached hub model was refused without the hub](offline-hub-model-refused.md)
 - [Replacing every disk lost the deletions before the last 256](old-deletions-lost-with-replaced-disks.md)
 - [The page and the metrics showed old figures as current](old-figures-shown-as-current.md)
@@ -214,16 +240,21 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [One huge element rounded the rest of its parameter](one-scale-per-parameter.md)
 - [Two submissions of one user kept everyone else's waiting](one-user-takes-all-planners.md)
 - [Compression, mirrors and a maintenance page broke HTTP corpora](ordinary-http-servers-refused.md)
+- [A resumed job loaded its parent's step by number](origin-digest-not-compared.md)
+- [Resumed jobs of earlier releases had no origin digest, or another job's](origin-digest-of-earlier-releases.md)
 - [The pin of `--resume-from` expired during a long scan](origin-pin-expires.md)
 - [A submission with `origin` repeated the epoch's samples](origin-submission-rewinds-order.md)
+- [A backup with another digest confirmed a local one](other-digest-confirms-backup.md)
 - [Another history of a job counted as a copy](other-history-counts-as-copy.md)
 - [A short outage of two nodes ended an automatic verification](outage-ends-automatic-verification.md)
 - [With one of two hosts dead, no update of a job with a tokenizer applied](outage-refuses-update-with-tokenizer.md)
 - [Outputs deleted or replaced files that were not theirs](outputs-replace-user-files.md)
+- [An overdue job restarted its user's job of higher priority in a loop](overdue-job-restarts-higher-priority.md)
 - [Jobs that had waited for two quanta preempted each other at every commit](overdue-jobs-preempt-each-other.md)
 - [Overlapping reservations lent nodes that their users needed](overlapping-reservations-lend-needed-nodes.md)
 - [An oversized stream replaced a stored block](oversized-block-replaces-block.md)
 - [One job's value stopped the controller, or every job](oversized-values.md)
+- [Packing deleted rows that returned at the same time](packing-deletes-returning-rows.md)
 - [A deep model with biases failed at a sample that starts with padding](padding-fails-model-with-biases.md)
 - [The page skipped 50 jobs, and mishandled odd input](page-loses-its-state.md)
 - [Second copies stayed in one rack, or on a drained node](partners-never-improve.md)
@@ -234,8 +265,11 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A past phase silently overrode a changed weight](phase-hides-changed-key.md)
 - [Many phases of many sources exceeded the planned memory](phases-exceed-planned-memory.md)
 - [A `--plan` that did not fit was silently changed](plan-file-rewritten.md)
+- [A higher priority ended its user's quantum, and another user got the large node](priority-gives-large-node-to-other-user.md)
+- [On equal nodes, a higher priority ends its user's quantum without starting (open)](priority-gives-quantum-to-other-user.md)
 - [A job that resumed from a private backup exported no tokenizer](private-backup-lost-tokenizer.md)
 - [A backup in a bucket that only the cluster may read could not be resumed](private-url-backup-refused.md)
+- [A quantum kept the large node from the same user's job of higher priority](quantum-keeps-large-node-from-priority.md)
 - [A quarantine missed some deleted jobs, and suspected others wrongly](quarantine-and-deleted-jobs.md)
 - [A quarantine missed the steps of archived and adopted jobs](quarantine-misses-steps.md)
 - [A quarantined host counted as given up](quarantine-weakens-acknowledgement.md)
@@ -244,6 +278,8 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A queued `rebuild` lost the step that it was to start from](queued-rebuild-loses-origin.md)
 - [Large specifications delayed takeovers, or made them fail](queued-specifications-delay-takeover.md)
 - [A storage quota stopped jobs that had been admitted under it](quota-stops-admitted-jobs.md)
+- [A read error during compression deleted a page of history rows](read-error-empties-compressed-page.md)
+- [A backup's writer was not recognized after a reboot](rebooted-writer-not-recognized.md)
 - [`rebuild` claimed steps that it had skipped](rebuild-claims-skipped-steps.md)
 - [A `rebuild` replaced an earlier verdict](rebuild-replaces-verdict.md)
 - [`rebuild` without a usable source left a finished job paused](rebuild-without-a-source.md)
@@ -253,6 +289,8 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Nodes followed redirects out of the data roots](redirect-leaves-data-root.md)
 - [A long redo log left no room for the recovery](redo-log-blocks-recovery.md)
 - [Exporting the same weights again blocked a job that had them as `init_from`](reexport-blocks-child-resume.md)
+- [`reference` exports no tokenizer if its source moves](reference-loses-moved-tokenizer.md)
+- [`reference` loses a tokenizer that moves while the data is hashed](reference-loses-tokenizer-during-resolution.md)
 - [`reference` left files of two runs](reference-mixes-outputs.md)
 - [A refined step's digest depended on the plan](refinement-depends-on-micro-batch.md)
 - [A refinement failed a step that was finite](refinement-fails-finite-step.md)
@@ -261,6 +299,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A refused redirect put workers into an endless loop](refused-redirect-hangs-worker.md)
 - [A delayed attempt of a refused update or submission applied later](refused-request-applies-later.md)
 - [With an idle node's disk full, a failed `user token` took effect](refused-token-is-replaced.md)
+- [A refused update caused a false conflict](refused-update-replaces-etag.md)
 - [Commands on the registry were acknowledged without a copy during a restore](registry-command-acknowledged-without-copy.md)
 - [A node's registry could count as durable before it was](registry-copy-not-synced-at-start.md)
 - [A change of packing hid a moved file, or reported an unmoved one](repacking-misjudges-moved-files.md)
@@ -270,18 +309,26 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A repeated `submit --wait --output` kept another job's tokenizer](repeated-output-keeps-old-tokenizer.md)
 - [A repeated restore mixed two histories](repeated-restore-mixes-histories.md)
 - [A repeated `submit --resume-from` was refused after the upgrade](repeated-resume-refused-after-upgrade.md)
+- [A repeated submission adopted lost steps, but kept its own origin digest](repeated-submission-origin-digest.md)
 - [A repeated submission was refused after the upgrade](repeated-submission-refused-after-upgrade.md)
+- [A repeated submission refuses a tokenizer that the first release accepted](repeated-submission-refuses-tokenizer.md)
 - [A repeated `submit --wait --output` was refused once a job started from its model](repeated-submit-refused-by-child.md)
 - [A repeated unpin of an export's pin got status 503](repeated-unpin-refused.md)
 - [A replaced `init_from` gave the old config with the new weights](replaced-checkpoint-mixes-config.md)
 - [A `train` whose directory was moved wrote into the next run's directory](replaced-directory-gets-old-job.md)
+- [Descendants of a replaced history escaped a quarantine](replaced-history-escapes-quarantine.md)
+- [Keys that a resume or a first phase replaces get no warning](replaced-keys-lack-warning.md)
 - [A job of the first release exported whatever tokenizer was at its source path](replaced-tokenizer-exported.md)
 - [A plan with an idle replica won a near-tie](replica-without-micro-batch-wins-tie.md)
 - [A job that needed all large nodes waited for every later job](required-nodes-starve-wide-job.md)
 - [A chain of reservations lends a node that its users need (open)](reservation-chain-lends-needed-nodes.md)
 - [A reservation did nothing for a job that was larger than it](reservation-ignored-for-larger-job.md)
+- [A reservation costs its own user turns](reservation-reduces-own-turns.md)
 - [A reservation let a small job block its user's large job for ever](reservation-starves-large-job.md)
 - [A job that exceeded its reservation starved a job that needed the large node](reservation-starves-large-model.md)
+- [A user is charged for nodes that a reservation's waiting job cannot use yet (open)](reservation-turns-charge-other-users.md)
+- [A small reserved job takes the large node, and another user's job starves](reserved-job-takes-large-node.md)
+- [Turns on the large nodes of a shared reservation ended before their quantum](reserved-large-nodes-ignore-quantum.md)
 - [`verify` removed a user's pin](reserved-pin-names.md)
 - [A paused job kept one copy, to reserve space for a step that could not run](reserved-space-blocks-second-copy.md)
 - [A restart on a full disk made the node small](restart-on-full-disk-shrinks-capacity.md)
@@ -292,6 +339,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A restore forgot the time of adopted steps](restore-forgets-used-time.md)
 - [A restore lost queued jobs, commands, history rows and deletions](restore-loses-acknowledged-data.md)
 - [A restore lost the usage since the snapshot](restore-loses-usage.md)
+- [A restore paused a `--plan` job that had lost a node](restore-pauses-given-plan.md)
 - [A refusal asked for nodes to join that had joined](restore-refusal-names-joined-nodes.md)
 - [A restore started an ended `verify` again](restore-restarts-verify.md)
 - [A restore of the metadata let a delayed request apply](restore-revives-delayed-request.md)
@@ -303,7 +351,9 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A restore in a cluster without nodes lost an uploaded tokenizer](restore-without-nodes-loses-tokenizer.md)
 - [An export's pin returned from a snapshot without its step](restored-export-pin-has-no-copy.md)
 - [A repeated submission adopted the wrong steps of a lost job](resubmission-adopts-wrong-steps.md)
+- [A resubmission cleared the suspicion of a lost job's export](resubmission-clears-suspicion.md)
 - [`resume` bypassed the quotas](resume-bypasses-quotas.md)
+- [A resume with another override changes a stored null](resume-changes-null-rope-factor.md)
 - [`resume` during a `verify` did not renew the time limit](resume-during-verify-keeps-time-limit.md)
 - [`train --resume-from` was refused for ever after an early interruption](resume-from-never-restarts.md)
 - [A repeated `submit --resume-from` was refused](resume-from-retry-refused.md)
@@ -318,8 +368,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A returning command replaced a later end of the job](returning-command-replaces-end.md)
 - [A returning holder's correct pin was lost](returning-holder-loses-correct-pin.md)
 - [A returning node deleted the only copies of history rows](returning-node-deletes-missing-rows.md)
+- [Returning steps lost their missing backups](returning-steps-lose-missing-backups.md)
+- [Returning steps undo a later update of `skip_steps` (open)](returning-steps-undo-skip.md)
 - [An update that returned after a restore started no backup](returning-update-without-effects.md)
+- [A rewritten export accepts rounded Unigram scores](rewritten-unigram-score-is-rounded.md)
 - [Other spellings of a key did not follow an override](rope-alias-override-refused.md)
+- [A refusal of rounded scores leaves an old job's tokenizer unconverted](rounded-score-refusal-skips-conversion.md)
 - [A killed backup left a multipart upload in S3](s3-backup-leaves-uploads.md)
 - [`web//*.bin` in a bucket selected `web/*.bin`](s3-double-slash-pattern.md)
 - [`web//*.bin` in a bucket also selected `web///*.bin`](s3-glob-merges-slashes.md)
@@ -331,11 +385,13 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A second change of `sequence_length` left "nothing to train"](second-length-change-refused.md)
 - [A second `rebuild` was acknowledged and ignored](second-rebuild-ignored.md)
 - [A second restore rejected the steps that a job had adopted](second-restore-rejects-adopted-steps.md)
+- [A child of an adopted step stayed suspect after a second restore](second-restore-suspects-child.md)
 - [Commands trusted any `cluster.json`](shared-directory-cluster.md)
 - [A shared system prompt made a resume refuse new documents](shared-prompt-refuses-resume.md)
 - [A shared reservation charged for nodes that were too small for the other user](shared-reservation-charges-small-nodes.md)
 - [Users of a shared reservation gained excess while no job waited](shared-reservation-false-excess.md)
 - [Users who shared a reservation got no turns](shared-reservation-gives-no-turns.md)
+- [While disk was short, an unconfirmed backup displaced all later ones](short-disk-keeps-unconfirmed-backup.md)
 - [A resume on a shuffled corpus repeated samples](shuffled-corpus-repeats-samples.md)
 - [A resume on shuffled DNA repeated samples](shuffled-dna-repeats-samples.md)
 - [A resume on shuffled short documents repeated samples](shuffled-short-documents.md)
@@ -345,6 +401,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A failed job stayed failed if it gained `skip_steps` during `verify`](skip-steps-during-verify.md)
 - [Backups that the first release had skipped were not reported as missing](skipped-backups-not-reported.md)
 - [A transfer longer than the stall timeout restarted every step](slow-activation-restarts-every-step.md)
+- [The check of many steps failed a healthy backup](slow-check-fails-backup.md)
 - [A slow disk was never avoided, and a congested link's rate never expired](slow-disk-and-old-link-rates.md)
 - [A job with one or two workers stayed on a slow disk](slow-disk-with-few-workers.md)
 - [A slow etcd member was never abandoned](slow-etcd-member-kept.md)
@@ -352,12 +409,17 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A slow etcd member was called corrupt](slow-member-called-corrupt.md)
 - [Slow reads on a partner stopped a job with a redo log](slow-replay-never-commits.md)
 - [Small gradients were rounded to zero](small-gradients-rounded.md)
+- [A job on a small node costs its user the turns on the large node](small-job-keeps-user-from-large-node.md)
 - [SQLite's WAL mode on a network file system: no bug](sqlite-wal-on-network-file-systems.md)
 - [`generation_config.json` kept the old EOS](stale-generation-token-ids.md)
+- [Lost steps escaped a quarantine if a stale holder had confirmed the restored step](stale-holder-hides-lost-steps.md)
 - [A stale inventory hid a corrupt chunk](stale-inventory.md)
 - [A stale etcd majority showed an older step if the holders were late](stale-majority-with-late-nodes.md)
+- [Stale planning options undid another caller's update](stale-planning-undoes-update.md)
 - [A lowered node quota blocked a job that fitted on newer nodes](stale-sizing-exceeds-node-quota.md)
 - [A kill left an earlier command's `summary.json`](stale-summary-after-kill.md)
+- [A stale update got the ETag of a later read](stale-update-gets-newer-etag.md)
+- [A returning holder deleted a log that it had not read](stalled-holder-deletes-unread-rows.md)
 - [`steps.jsonl` and `job.json` were never compared with the job](step-log-keeps-other-history.md)
 - [A line of the step log took quadratic time in the number of phases](step-log-quadratic-in-phases.md)
 - [A step was written before the previous commit had freed its space](step-written-before-deletion.md)
@@ -372,6 +434,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [An update in another thread undid a concurrent update](threaded-update-has-no-precondition.md)
 - [A tiny `epsilon` gave weights of 1e8](tiny-epsilon-explodes-weights.md)
 - [`tokenize` hung after Ctrl-C or a killed process](tokenize-hangs-when-interrupted.md)
+- [`tokenize` ignores the config's `transformers_version`](tokenize-ignores-config-version.md)
 - [`tokenize` accepted some maintenance pages, and refused Markdown](tokenize-misjudges-html.md)
 - [`tokenize` combined two versions of an input](tokenize-mixes-file-versions.md)
 - [`tokenize` wrote a maintenance page in place of text files](tokenize-reads-maintenance-page.md)
@@ -382,15 +445,20 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The copy of a tombstone outranked a later `resume`](tombstone-copy-outranks-resume.md)
 - [`train` took any job of its cluster for its own](train-directory-has-no-job-id.md)
 - [A repeated `train --resume-from JOB` ignored the verdict once JOB was deleted](train-ignores-verdict-of-deleted-job.md)
+- [`train` named existing backups as missing](train-names-existing-backups.md)
 - [A repeated `train --resume-from JOB` skipped the verdict without a valid token](train-without-token-skips-verdict.md)
 - [A job trained on over suspect steps that it could not recompute](training-over-suspect-steps.md)
 - [`submit` and `user token` took effect without giving their result](unacknowledged-command-loses-result.md)
 - [A command that got only status 503 undid a later one after a restore](unacknowledged-command-undoes-later-one.md)
 - [Uncharged backfill gives users unequal shares (open)](uncharged-backfill-gives-unequal-shares.md)
 - [Responses came from an old term, from undurable state, or went to a revoked token](unconfirmed-reads.md)
+- [A Unigram export has other ids in Transformers 4.57](unigram-export-differs-in-version-4.md)
+- [A Unigram export loses its additional special tokens](unigram-export-loses-special-tokens.md)
+- [The scores of a Unigram tokenizer are rounded](unigram-scores-are-rounded.md)
 - [Peers without the secret could hold any number of a store's threads](unlimited-store-handshakes.md)
 - [One user's credential could hold any number of a store's threads](unlimited-user-connections.md)
-- [Two hosts without the mount confirm each other's backup after a failover (open)](unmounted-hosts-confirm-each-other.md)
+- [A host without the mount cleared the missing backups](unmounted-host-clears-missing-backups.md)
+- [Two hosts without the mount confirmed each other's backup after a failover](unmounted-hosts-confirm-each-other.md)
 - [An etcd member that missed a restore could not be replaced](unnamed-member-cannot-be-replaced.md)
 - [One unreadable job stopped a node, and an unreadable record reset its generation](unreadable-job-directory.md)
 - [A job that could not run made other users pay for their nodes](unrunnable-job-causes-excess.md)
@@ -398,10 +466,11 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Replacing every disk lost the manifest of an archived job that never ran](unstarted-job-lost-with-replaced-disks.md)
 - [A host that could neither find nor write a backup stopped all later ones](unwritable-host-blocks-backups.md)
 - [An update replaced a stored tokenizer by a missing one](update-drops-stored-tokenizer.md)
-- [A later update misses steps that return with deferred pins (open)](update-misses-deferred-steps.md)
+- [A later update missed steps that returned with deferred pins](update-misses-deferred-steps.md)
 - [After a restore, an `update` outranked a returning `pause` or `cancel`](update-outranks-returning-pause.md)
 - [`update` paused a `--plan` job that had lost a node](update-pauses-given-plan.md)
 - [An upgrade with two retired hosts blocked every job that had never run](upgrade-blocks-unstarted-jobs.md)
+- [The upgrade copied none of the first release's deletions to the nodes](upgrade-copies-no-earlier-deletions.md)
 - [After the upgrade, a repeated export blocked the job that starts from it](upgrade-reexport-blocks-child.md)
 - [After the upgrade, a repeated export blocked a child by its RoPE keys](upgrade-reexport-changes-rope-keys.md)
 - [An unedited output of the second release was refused](upgrade-refuses-repeated-output.md)
@@ -411,6 +480,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Validation files trained, and training files did not](validation-files-trained.md)
 - [A verdict removed a user's pin named `verified-N`](verdict-removes-users-pin.md)
 - [Verdicts beyond 2,000 were forgotten](verdicts-were-bounded.md)
+- [A cancelled job claimed its peak storage during `verify`](verified-job-claims-peak-storage.md)
 - [`verify` claimed steps that it had skipped](verify-claims-skipped-steps.md)
 - [`verify` exited with 0 for steps that it had not compared](verify-passes-unchecked-steps.md)
 - [The guide's `wait_for_cluster` never ended on a warning](wait-for-cluster-never-ends.md)
