@@ -19,7 +19,7 @@ from tests.simulation.test_repeated_restores import (
     rebuild_on_new_holders,
     train_two_histories,
 )
-from tests.simulation.test_restore import finish_job
+from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.test_unacknowledged_commands import request_state, resume_job
 
@@ -111,3 +111,58 @@ def test_a_later_backup_url_reports_the_returning_steps_that_are_not_stored(even
     restart_remaining_holders(world)
     status = world.get_status(job_id)
     assert status.step >= 25 and status.missing_backup_steps == expected_steps
+
+
+@pytest.mark.parametrize("is_detected", [False, True])
+@pytest.mark.parametrize("step", [22, 23])
+def test_a_running_job_keeps_its_missing_backups_after_a_restore(step, is_detected):
+    world = build_world()
+    world.read_only_backup_nodes = set(HOLDERS)
+    settings = Checkpoint(backup_url="/backups", backup_every=2, keep_latest=0)
+    job_id = start_job(world, checkpoint=settings)
+    snapshot = dict(world.store.entries)
+    world.wait_for_status(job_id, min_step=step)
+    restore_metadata(world, snapshot, is_detected)
+    world.read_only_backup_nodes = set()
+    finish_job(world, job_id)
+    world.queue.run_for(120)
+    check_due_steps(world, job_id)
+
+
+@pytest.mark.parametrize("is_diverged", [False, True])
+def test_returning_backup_pins_replace_only_missing_steps_with_their_digest(is_diverged):
+    world = build_world()
+    settings = Checkpoint(backup_url="/backups", backup_every=2, keep_latest=0)
+    job_id = start_job(world, checkpoint=settings)
+    world.checker.branched_job_ids.add(job_id)
+    snapshot = pause_at_step(world, job_id, 5, "common")
+    world.checker.miscomputed_job_ids.add(job_id)
+    world.miscompute = lambda name, step: int(is_diverged and (name, step) == ("node0", 14))
+    resume_job(world, job_id)
+    pause_at_step(world, job_id, 17, "written")
+    world.read_only_backup_nodes = {*HOLDERS, *NEW_HOLDERS}
+    resume_job(world, job_id)
+    pause_at_step(world, job_id, 25, "old")
+    world.miscompute = lambda name, step: 0
+    rebuild_on_new_holders(world, job_id, snapshot)
+    finish_job(world, job_id)
+    world.read_only_backup_nodes = set()
+    world.queue.run_for(120)
+    assert 22 in world.get_status(job_id).missing_backup_steps
+    restart_remaining_holders(world)
+    status = world.get_status(job_id)
+    assert (22 in status.missing_backup_steps) == is_diverged
+    assert (22 in list_backup_steps(world, "/backups")) != is_diverged
+    assert status.missing_backup_count == len(set(status.missing_backup_steps))
+
+
+def test_returning_holders_do_not_repeat_an_unpinned_last_backup():
+    world = build_world()
+    job_id = lose_missing_backups(world)
+    world.read_only_backup_nodes = {*HOLDERS, *NEW_HOLDERS}
+    finish_job(world, job_id)
+    world.run_command(commands.unpin_step, job_id, "backup-30")
+    world.coordinator.jobs[job_id].writer.record_unpin("backup-30")
+    restart_remaining_holders(world)
+    assert "backup-30" not in list_pins(world, job_id)
+    assert 30 in world.get_status(job_id).missing_backup_steps

@@ -9,6 +9,7 @@ from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.suspect_steps import reopen_quarantines
 from soapstone.controller.replication.backup_schedule import (
+    is_backup_unpinned,
     report_unknown_backups,
     schedule_adopted_backup,
 )
@@ -132,7 +133,8 @@ def _check_missing_backups(
 ) -> None:
     """Look for missing backups that either of two merged records may have written.
 
-    The check is part of a backup, so a job at its last step repeats that step's.
+    The check is part of a backup, so a job at its last step repeats that step's,
+    unless a user has unpinned it.
     """
     record = machine.record
     if manifest is None:
@@ -142,7 +144,8 @@ def _check_missing_backups(
         is_uncertain &= manifest.record.missing_backups != previous.missing_backups
     if is_uncertain and record.missing_backups.count:
         machine.backups.schedule_check()
-        if record.step == record.last_step:
+        finished_record = previous if previous.step == record.step else record
+        if record.step == record.last_step and not is_backup_unpinned(finished_record, record.step):
             schedule_adopted_backup(machine.writer, machine.job)
 
 

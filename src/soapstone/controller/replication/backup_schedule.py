@@ -58,8 +58,7 @@ def schedule_adopted_backup(writer: RecordWriter, job: Job) -> None:
 def schedule_missing_backup(writer: RecordWriter, row: HistoryRow) -> None:
     """Back up the step of `row` if it is missing, and has a lasting pin with metrics."""
     record, step = writer.desired, row.metrics.step
-    is_missing = any(step in range(*fields) for fields in record.missing_backups.ranges)
-    if is_missing and f"{BACKUP_PREFIX}{step}" not in list_known_names(record):
+    if _is_missing(record, step) and f"{BACKUP_PREFIX}{step}" not in list_known_names(record):
         for pin in record.list_lasting_pins():
             own_row = pin.stored.checkpoint.row
             if (pin.stored.step, own_row.digest) == (step, row.digest) and own_row.node_count:
@@ -151,7 +150,9 @@ def reschedule_backups(
 
 
 def record_missing_backup(writer: RecordWriter, step: int) -> None:
-    """Add `step` to the record's missing backups."""
+    """Add `step` to the record's missing backups, unless it is listed already."""
+    if _is_missing(writer.desired, step):
+        return
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
     _append_step(spans, step)
@@ -198,10 +199,31 @@ def adopt_missing_backups(writer: RecordWriter, previous_step: int) -> None:
         _set_missing_backups(writer, own.ranges + ranges, own.count - _count_steps(own.ranges))
 
 
+def remove_pending_steps(writer: RecordWriter) -> None:
+    """Remove the pending backups from the missing ones, unless the record `has_unchecked_pins`."""
+    if not writer.desired.has_unchecked_pins:
+        for pin in list_backup_pins(writer.desired.pins):
+            remove_missing_backup(writer, pin.stored.step)
+
+
+def is_backup_unpinned(record: JobRecord, step: int) -> bool:
+    """Return whether the backup of `step` is missing after an `unpin` command."""
+    names = {name for _, name in record.unpinned_names}
+    return _is_missing(record, step) and f"{BACKUP_PREFIX}{step}" in names
+
+
+def _is_missing(record: JobRecord, step: int) -> bool:
+    return any(step in range(*fields) for fields in record.missing_backups.ranges)
+
+
 def _set_missing_backups(writer: RecordWriter, ranges: StepRanges, unlisted_count: int) -> None:
-    """List each step of `ranges` once, unless its backup is pending."""
+    """List each step of `ranges` once, unless its backup is pending and it is not yet listed.
+
+    An adopted pin may have another digest, so a listed step stays until `remove_pending_steps`.
+    """
     steps = {step for fields in ranges for step in range(*fields)}
-    steps -= {pin.stored.step for pin in list_backup_pins(writer.desired.pins)}
+    pending_steps = {pin.stored.step for pin in list_backup_pins(writer.desired.pins)}
+    steps -= {step for step in pending_steps if not _is_missing(writer.desired, step)}
     spans: list[range] = []
     for step in sorted(steps):
         _append_step(spans, step)

@@ -9,6 +9,7 @@ from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.backup_schedule import (
     adopt_missing_backups,
+    remove_pending_steps,
     schedule_missing_backup,
 )
 from soapstone.controller.replication.repair import Repair
@@ -194,6 +195,7 @@ class Replicas:
         if writer.desired.has_unchecked_pins:  # Without a row, two pins may still share a name.
             pins = {pin.name: pin for pin in writer.desired.pins}
             writer.update(pins=tuple(pins.values()), has_unchecked_pins=False)
+            remove_pending_steps(writer)
             self._checked_digests.clear()
         return True
 
@@ -312,6 +314,7 @@ class Replicas:
             self.revoke_verification()
         if manifest.record.latest is not None:
             self.adopt_checkpoint(manifest.record.latest.checkpoint)
+        remove_pending_steps(writer)
         self._on_merge(previous, manifest)
 
     def adopt_checkpoint(self, checkpoint: Checkpoint | None) -> None:
