@@ -80,6 +80,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A node stayed out of service after the fault of its disk had ended](disk-faults-outlast-their-cause.md)
 - [A diverged holder deleted the rows before the branch point](diverged-holder-deletes-shared-rows.md)
 - [One diverged etcd member was believed](diverged-member-believed.md)
+- [A diverged history's pending backups cleared missing ones](diverged-pins-clear-missing-backups.md)
 - [A diverged history's row replaces a missing one](diverged-row-replaces-missing-row.md)
 - [`doctor` counted standbys that could not reach etcd](doctor-counts-isolated-standby.md)
 - [`doctor` printed nothing while an older controller was active](doctor-fails-on-older-controller.md)
@@ -140,7 +141,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A full disk deleted the only copy in its rack](full-disk-loses-second-rack.md)
 - [Tokenizer blocks that a full disk had refused counted as copies](full-disk-loses-tokenizer-copies.md)
 - [A controller on etcd did not start on a full disk](full-disk-stops-controller-start.md)
-- [The override for a false RoPE table is refused for two Gemma configs](gemma-false-table-hint-is-refused.md)
+- [The override for a false RoPE table is refused for two Gemma configs (open)](gemma-false-table-hint-is-refused.md)
 - [Gemma's `rope_scaling.type` is applied, unlike in Transformers](gemma-rope-type-differs.md)
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
 - [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
@@ -311,7 +312,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A repeated `submit --resume-from` was refused after the upgrade](repeated-resume-refused-after-upgrade.md)
 - [A repeated submission adopted lost steps, but kept its own origin digest](repeated-submission-origin-digest.md)
 - [A repeated submission was refused after the upgrade](repeated-submission-refused-after-upgrade.md)
-- [A repeated submission refuses a tokenizer that the first release accepted](repeated-submission-refuses-tokenizer.md)
+- [A repeated submission refuses a tokenizer that the first release accepted (open)](repeated-submission-refuses-tokenizer.md)
 - [A repeated `submit --wait --output` was refused once a job started from its model](repeated-submit-refused-by-child.md)
 - [A repeated unpin of an export's pin got status 503](repeated-unpin-refused.md)
 - [A replaced `init_from` gave the old config with the new weights](replaced-checkpoint-mixes-config.md)
@@ -367,6 +368,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Steps that returned after a restore escaped a quarantine](returned-steps-escape-quarantine.md)
 - [A returning command replaced a later end of the job](returning-command-replaces-end.md)
 - [A returning holder's correct pin was lost](returning-holder-loses-correct-pin.md)
+- [Returning holders repeated an unpinned backup](returning-holders-repeat-unpinned-backup.md)
 - [A returning node deleted the only copies of history rows](returning-node-deletes-missing-rows.md)
 - [Returning steps lost their missing backups](returning-steps-lose-missing-backups.md)
 - [Returning steps undo a later update of `skip_steps` (open)](returning-steps-undo-skip.md)

@@ -1,6 +1,6 @@
 # A job that was submitted after a restore blocked all listings
 
-**Found by** an independent model tester, controller: `core3/submission_after_restore_blocks_listings` and `core3/failover_forgets_accepted_step`.
+**Found by** an independent model tester, controller: `submission_after_restore_blocks_listings` and `failover_forgets_accepted_step`.
 
 **Symptom.** With two hosts missing after a restore, `submit` failed but created its job, and listings got status 503 until an operator cancelled
 it. A job whose step the operator had accepted got status 503 again after a controller's restart.

@@ -1,6 +1,6 @@
 # An acknowledged job's tokenizer had no copy
 
-**Found by.** An independent model tester, storage (`storage7/acknowledged_tokenizer_has_no_copy`).
+**Found by.** An independent model tester, storage (`acknowledged_tokenizer_has_no_copy`).
 
 **Symptom.** A job was submitted while the nodes reconnected. After a restore of the metadata a few seconds later, its exports had no tokenizer.
 

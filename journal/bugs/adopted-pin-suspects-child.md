@@ -1,6 +1,6 @@
 # A child of an adopted pin stayed suspect
 
-- **Found by:** an independent model tester, restores (`pins14/adopted_pin_suspects_child`).
+- **Found by:** an independent model tester, restores (`adopted_pin_suspects_child`).
 - **Symptom:** A pin returned after the job had trained past it with equal digests. After a quarantine, no `verify` cleared a job that had resumed from it.
 - **Cause:** The pin had the commit time of the lost history.
 - **Fix:** If the history has a later row with the pin's digest, the pin gets its time.

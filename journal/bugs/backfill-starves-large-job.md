@@ -1,6 +1,6 @@
 # Backfill kept a user from repaying the turn of her large job
 
-**Found by.** An independent model tester, core: `core9/backfill_starves_large_job`.
+**Found by.** An independent model tester, core: `backfill_starves_large_job`.
 
 **How it showed.** On 4 nodes, a four-node job got no further turn while its user's later job and another user's job held two each.
 

@@ -1,6 +1,6 @@
 # A `cancel` after a restore dropped an acknowledged `update`
 
-**Found by.** An independent model tester, core (`core7/repeated_cancel_drops_update`).
+**Found by.** An independent model tester, core (`repeated_cancel_drops_update`).
 
 **Symptom.** A job was updated after the snapshot, and the metadata was restored without its holders. The operator accepted the step with `cancel`.
 When the holders returned, their steps were adopted, but the specification stayed the old one.

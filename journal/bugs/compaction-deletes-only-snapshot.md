@@ -1,6 +1,6 @@
 # The compaction of a redo log deleted both copies of a chunk
 
-**Found by.** An independent model tester, storage: `storage4/compaction_deletes_only_snapshots`.
+**Found by.** An independent model tester, storage: `compaction_deletes_only_snapshots`.
 
 **Symptom.** A job lost a node, committed one step of its new plan, and filled the disks with the next. It then paused for good, because a chunk of
 the committed step had no copy.

@@ -1,6 +1,6 @@
 # The compaction of a redo log enlarged the store
 
-**Found by.** An independent model tester, storage: `storage4/compaction_fills_disk`.
+**Found by.** An independent model tester, storage: `compaction_fills_disk`.
 
 **Symptom.** A job had pins on 20 adjacent steps, and another file filled a disk for a moment. The disk then stayed full, and the job paused.
 

@@ -1,6 +1,6 @@
 # The compaction stopped between writing snapshots and deleting their logs
 
-**Found by.** An independent model tester, storage: `storage5/compaction_stops_before_deletion`.
+**Found by.** An independent model tester, storage: `compaction_stops_before_deletion`.
 
 **Symptom.** 14 paused jobs had redo logs, and another file filled a disk for a second. 40 MB of free space became under 0.1 MB and
 stayed so, and a new job waited for disk space. Nothing was lost.

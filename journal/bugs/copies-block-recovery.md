@@ -1,6 +1,6 @@
 # After the loss of a node, copies filled the disks for good
 
-**Found by.** An independent model tester, operator: `operator6/replaced_node_never_resumes` and `operator6/node_loss_overfills_disks`.
+**Found by.** An independent model tester, operator: `replaced_node_never_resumes` and `node_loss_overfills_disks`.
 
 **Symptom.** A job with kept steps lost a node. Although its plan fitted the survivors, or a new node joined, it never committed again, and the
 nodes reported "No space left on device". Nothing was lost.

@@ -1,6 +1,6 @@
 # A diverged history's pending backups cleared missing ones
 
-- **Found by:** an independent model tester, core (`core15/diverged_pins_clear_missing_backups`). A regression of f6f4fba.
+- **Found by:** an independent model tester, core (`diverged_pins_clear_missing_backups`). A regression of f6f4fba.
 - **Symptom:** Holders returned after a restore with pending backups of other digests. The job's own steps of those numbers were then
   neither written, pending nor missing.
 - **Cause:** The merge removed every step with a backup pin from the missing ones, before the comparison with the history dropped the pins.

@@ -1,6 +1,6 @@
 # `doctor` counted standbys that could not reach etcd
 
-**Found by.** An independent model tester, operator (`operator2/doctor_counts_standby_without_etcd`).
+**Found by.** An independent model tester, operator (`doctor_counts_standby_without_etcd`).
 
 **Symptom.** Both standbys had a wrong etcd port. `doctor` said "standbys: 2", and nothing took over when the active controller was killed.
 

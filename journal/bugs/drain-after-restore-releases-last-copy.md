@@ -1,6 +1,6 @@
 # After a restore, `drain --wait` released the last copies of a step
 
-**Found by.** An independent model tester, core (`core2/drain_after_restore_releases_last_copy`).
+**Found by.** An independent model tester, core (`drain_after_restore_releases_last_copy`).
 
 **Symptom.** A job finished after the snapshot, and both holders were down at the restore. `drain --wait` of both succeeded, while the step had no copy.
 

@@ -1,6 +1,6 @@
 # A `drain` during a restore was undone
 
-**Found by.** An independent model tester, core (`core2/drain_during_restore_is_undone`).
+**Found by.** An independent model tester, core (`drain_during_restore_is_undone`).
 
 **Symptom.** A node was drained in the snapshot, then undrained, and drained again while the nodes were awaited. It was in service once they had joined.
 

@@ -1,6 +1,6 @@
 # `drain --wait` never ended if the node's partner had a full disk
 
-**Found by.** An independent model tester, storage (`storage7/drain_hangs_beside_full_disk`).
+**Found by.** An independent model tester, storage (`drain_hangs_beside_full_disk`).
 
 **Symptom.** A paused job's copies fitted only into the space of its next step, and were never made. It was a regression of 1909a79.
 

@@ -1,6 +1,6 @@
 # A drain released the only copies of a tokenizer
 
-**Found by.** An independent model tester, storage (`storage10/drain_releases_tokenizer_copies`).
+**Found by.** An independent model tester, storage (`drain_releases_tokenizer_copies`).
 
 **Symptom.** `drain --wait` returned while only the drained hosts had a tokenizer's blocks. After a restore of the metadata, the job's export had no tokenizer.
 

@@ -1,6 +1,6 @@
 # A job wrote to a drained node while it avoided a slow disk
 
-**Found by.** An independent model tester, operator: `operator3/drain_waits_for_avoided_disk`.
+**Found by.** An independent model tester, operator: `drain_waits_for_avoided_disk`.
 
 **Symptom.** A job on three nodes had moved its second copies away from a slow disk. Their new holder was drained, but the job chose it again, and
 `drain --wait` took 117 s, until the slow disk's period ended.

@@ -1,6 +1,6 @@
 # A duplicate of an old `cancel` accepted an unconfirmed step
 
-**Found by** an independent model tester, controller: `core3/delayed_cancel_accepts_unconfirmed_step`.
+**Found by** an independent model tester, controller: `delayed_cancel_accepts_unconfirmed_step`.
 
 **Symptom.** After a restore without the job's hosts, a delayed copy of a `cancel` from before the snapshot made the job go back from step 44 to step 4, and train on.
 

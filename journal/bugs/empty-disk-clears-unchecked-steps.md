@@ -1,6 +1,6 @@
 # A forgotten node with an empty disk counted as never having computed
 
-**Found by.** An independent model tester, core (`core6/empty_disk_clears_unchecked_steps`).
+**Found by.** An independent model tester, core (`empty_disk_clears_unchecked_steps`).
 
 **Symptom.** A node joined after the snapshot and miscomputed a job. After a restore it returned with an empty disk, and was quarantined. The job got no
 `suspect_steps`, and exported wrong weights.

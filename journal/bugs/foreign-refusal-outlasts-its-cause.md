@@ -1,6 +1,6 @@
 # A node stayed foreign to its own cluster after another one had refused it
 
-**Found by.** An independent model tester, operator: `operator3/foreign_refusal_outlasts_its_cause`.
+**Found by.** An independent model tester, operator: `foreign_refusal_outlasts_its_cause`.
 
 **Symptom.** A controller ran for a few seconds on the metadata of another cluster with the same secret. Back on its own, it showed the job as
 lost, and `doctor` advised to empty every node's directory.

@@ -1,6 +1,6 @@
 # A directory that was upgraded on a full disk kept its old version
 
-**Found by.** An independent model tester, operator: `operator6/full_disk_upgrade_leaves_old_version`.
+**Found by.** An independent model tester, operator: `full_disk_upgrade_leaves_old_version`.
 
 **Symptom.** The disks were full during an upgrade, and were freed. The job trained on. The older release then accepted the directories, which it must refuse. Nothing was lost.
 

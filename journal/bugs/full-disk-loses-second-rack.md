@@ -1,6 +1,6 @@
 # A full disk deleted the only copy in its rack
 
-**Found by.** An independent model tester, storage (`storage7/full_disks_delete_other_rack_copy`).
+**Found by.** An independent model tester, storage (`full_disks_delete_other_rack_copy`).
 
 **Symptom.** The one node of a second rack had a full disk. Its chunks got third copies in the first rack, and it deleted its own. The loss of the first rack then lost the steps.
 

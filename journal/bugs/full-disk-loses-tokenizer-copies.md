@@ -1,6 +1,6 @@
 # Tokenizer blocks that a full disk had refused counted as copies
 
-**Found by.** An independent model tester, operator: `operator6/full_disk_loses_tokenizer_copies`.
+**Found by.** An independent model tester, operator: `full_disk_loses_tokenizer_copies`.
 
 **Symptom.** A job was submitted while the idle nodes' disks were full. No node ever stored its tokenizer, and after a restore of the metadata the export had none.
 

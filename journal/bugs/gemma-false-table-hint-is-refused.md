@@ -1,4 +1,4 @@
-# The override for a false RoPE table is refused for two Gemma configs
+# The override for a false RoPE table is refused for two Gemma configs (open)
 
 **Found by.** An independent model tester, clients.
 

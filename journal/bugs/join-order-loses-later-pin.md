@@ -1,6 +1,6 @@
 # The order of returning holders decided whether a pin survived
 
-**Found by.** An independent model tester, core (`core10/join_order_loses_pin`).
+**Found by.** An independent model tester, core (`join_order_loses_pin`).
 
 **Symptom.** The first holder to return lacked the row of the job's last step. The next one had it, and the job adopted its later step, but without the acknowledged pin.
 

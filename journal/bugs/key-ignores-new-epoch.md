@@ -1,6 +1,6 @@
 # The key of a `--new-epoch` job was accepted without that option
 
-**Found by** an independent model tester, clients: `clients3/key_ignores_new_epoch`.
+**Found by** an independent model tester, clients: `key_ignores_new_epoch`.
 
 **Symptom.** After the source job's deletion, the same key without `--new-epoch` printed the earlier job's id, whose sample order differs.
 

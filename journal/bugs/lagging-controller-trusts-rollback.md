@@ -1,6 +1,6 @@
 # A controller that had been away served restored metadata
 
-**Found by.** An independent model tester, core (`core2/lagging_controller_trusts_rollback`).
+**Found by.** An independent model tester, core (`lagging_controller_trusts_rollback`).
 
 **Symptom.** A standby was stopped or frozen before a snapshot, and took over after the restore. Until a node joined, it showed step 6 after 107, and a revoked
 token deleted the job.

@@ -1,6 +1,6 @@
 # A `pin` that got only status 503 undid a later `unpin` after a restore
 
-**Found by.** An independent model tester, core (`core7/late_pin_undoes_unpin`).
+**Found by.** An independent model tester, core (`late_pin_undoes_unpin`).
 
 **Symptom.** A `pin` reached one node only. The metadata was restored while that node was absent, and an `unpin` was acknowledged. The pin returned with the node.
 

@@ -1,6 +1,6 @@
 # A later `backup_url` missed a returning pin
 
-- **Found by:** an independent model tester, restores (`pins14/later_backup_url_misses_returning_pin`).
+- **Found by:** an independent model tester, restores (`later_backup_url_misses_returning_pin`).
 - **Symptom:** A due step returned after the job had trained past it, and stayed missing.
 - **Cause:** `reschedule_backups` takes only steps after that of the updated record.
 - **Fix:** Once a history row has confirmed a pin's digest, `schedule_missing_backup` backs up its step if that is listed as missing.

@@ -1,6 +1,6 @@
 # A lifted quarantine made the descendants of later jobs suspect
 
-**Found by.** An independent model tester, core (`core3/lifted_quarantine_taints_later_jobs`).
+**Found by.** An independent model tester, core (`lifted_quarantine_taints_later_jobs`).
 
 **Symptom.** A node was repaired and returned. A job that was submitted afterwards ran on it, and was deleted. Its child became suspect for good.
 

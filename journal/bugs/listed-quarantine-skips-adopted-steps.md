@@ -1,6 +1,6 @@
 # A quarantine that listed a job did not cover the steps that it adopted later
 
-**Found by.** An independent model tester, core (`core6/listed_quarantine_skips_returned_steps`).
+**Found by.** An independent model tester, core (`listed_quarantine_skips_returned_steps`).
 
 **Symptom.** After a restore, a quarantine listed steps 1 to 2 of a job. Its holders returned with step 60, wrong from step 6. Only the listed steps were
 verified, and `export` wrote the wrong weights. It was a gap in [returned-steps-escape-quarantine.md](returned-steps-escape-quarantine.md).

@@ -1,6 +1,6 @@
 # Returning holders replaced steps that had been trained again
 
-**Found by.** An independent model tester, core (`core6/returned_step_replaces_verified_step`).
+**Found by.** An independent model tester, core (`returned_step_replaces_verified_step`).
 
 **Symptom.** A restore lost the miscomputed steps of a finished job, which then finished again, correctly. When the old holders returned, their wrong last step and kept steps
 replaced the right ones. The history kept the right digests, so `verify` passed, and `export` wrote the wrong weights.

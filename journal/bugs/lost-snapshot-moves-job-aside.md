@@ -1,6 +1,6 @@
 # A snapshot with other skipped steps moved the job aside on every node
 
-**Found by.** An independent model tester, core (`core10/lost_snapshot_moves_job_aside`).
+**Found by.** An independent model tester, core (`lost_snapshot_moves_job_aside`).
 
 **Symptom.** After the restore of a snapshot of an abandoned history that skipped step 80, the job had no copy and no pins.
 

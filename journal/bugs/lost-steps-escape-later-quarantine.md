@@ -1,6 +1,6 @@
 # Descendants of steps that a restore had lost escaped a later quarantine
 
-**Found by.** An independent model tester, core (`core6/listed_quarantine_skips_returned_steps --child`).
+**Found by.** An independent model tester, core (`listed_quarantine_skips_returned_steps --child`).
 
 **Symptom.** A restore lost a job's later steps with their holders, and another job resumed from an export of those. The node that had miscomputed them was then
 quarantined. Only the steps in the record were verified, and the descendant exported wrong weights.

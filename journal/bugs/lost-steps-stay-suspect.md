@@ -1,6 +1,6 @@
 # Verified steps stayed suspect for descendants after a restore
 
-**Found by.** An independent model tester, core (`core5/verified_steps_stay_suspect_after_restore`).
+**Found by.** An independent model tester, core (`verified_steps_stay_suspect_after_restore`).
 
 **Symptom.** A restore lost suspect steps. They returned or were trained again, and `verify` passed. Every job that resumed from them was still
 suspect, and no command changed that. It was a regression of the fix in [restore-erases-verdict.md](restore-erases-verdict.md).

@@ -1,6 +1,6 @@
 # Above the storage quota, an update that freed space was refused
 
-**Found by.** An independent model tester, operator: `operator2/lowering_keep_latest_is_refused`.
+**Found by.** An independent model tester, operator: `lowering_keep_latest_is_refused`.
 
 **How it showed.** After a quota was lowered, each of a user's two jobs was refused a lower `keep_latest` because of the other.
 

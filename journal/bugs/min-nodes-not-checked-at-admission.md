@@ -1,6 +1,6 @@
 # Admission accepted a `min_nodes` on which the job does not fit
 
-**Found by** an independent model tester, operator: `operator3/min_nodes_not_checked_at_admission`.
+**Found by** an independent model tester, operator: `min_nodes_not_checked_at_admission`.
 
 **Symptom.** With two large nodes and a small one, `update --set resources.min_nodes=3` succeeded, and the running job then failed.
 

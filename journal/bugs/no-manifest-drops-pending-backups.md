@@ -1,6 +1,6 @@
 # A restore without manifests dropped pending backups silently
 
-- **Found by:** an independent model tester, restores (`pins14/no_manifest_drops_pending_backups`).
+- **Found by:** an independent model tester, restores (`no_manifest_drops_pending_backups`).
 - **Symptom:** Pending backups were neither written nor listed as missing.
 - **Cause:** Only a manifest has the backup pins of adopted steps.
 - **Fix:** `report_unknown_backups` lists the due steps as missing until the check of the next backup finds them.

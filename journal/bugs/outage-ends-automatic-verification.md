@@ -1,6 +1,6 @@
 # A short outage of two nodes ended an automatic verification
 
-**Found by.** An independent model tester, core (`core6/node_restart_ends_automatic_verification`).
+**Found by.** An independent model tester, core (`node_restart_ends_automatic_verification`).
 
 **Symptom.** A `--resume-from` job was verifying suspect steps when its holders restarted. It failed with "cannot be recomputed", and `resume` trained on from a wrong step.
 

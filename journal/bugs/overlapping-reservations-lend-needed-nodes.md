@@ -1,6 +1,6 @@
 # Overlapping reservations lent nodes that their users needed
 
-**Found by.** An independent model tester, core: `core9/overlapping_reservations`.
+**Found by.** An independent model tester, core: `overlapping_reservations`.
 
 **How it showed.** With 2 nodes reserved for two users and 2 for one of them, a third user's job preempted the other one's.
 

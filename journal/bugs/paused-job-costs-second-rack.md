@@ -1,6 +1,6 @@
 # A paused job cost another job its second rack
 
-**Found by.** An independent model tester, storage (`storage10/paused_job_costs_second_rack`).
+**Found by.** An independent model tester, storage (`paused_job_costs_second_rack`).
 
 **Symptom.** After the loss of a node, both copies of a finished job stayed in one rack, and were lost with it. The other rack's disk had room, but held a paused job.
 

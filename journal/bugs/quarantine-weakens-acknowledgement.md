@@ -1,6 +1,6 @@
 # A quarantined host counted as given up
 
-**Found by.** An independent model tester, core (`core6/quarantine_weakens_acknowledgement`).
+**Found by.** An independent model tester, core (`quarantine_weakens_acknowledgement`).
 
 **Symptom.** With one of two hosts quarantined and off, `cancel` and `user remove` were acknowledged with one copy, and a restore undid them.
 

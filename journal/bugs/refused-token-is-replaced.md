@@ -1,6 +1,6 @@
 # With an idle node's disk full, a failed `user token` took effect
 
-**Found by.** An independent model tester, operator: `operator6/refused_token_is_replaced`.
+**Found by.** An independent model tester, operator: `refused_token_is_replaced`.
 
 **Symptom.** One of two idle nodes had a full disk. `user token` and `user add` failed, but took effect, and the error named no node.
 

@@ -1,6 +1,6 @@
 # A repeated restore mixed two histories
 
-**Found by.** An independent model tester, core (`core10/repeated_restore_mixes_histories`).
+**Found by.** An independent model tester, core (`repeated_restore_mixes_histories`).
 
 **Symptom.** A restore lost wrong steps up to 43, and the job trained correctly to 23. After another restore, the old holders joined first. The job had the right rows up to step 23, and the wrong step 43.
 

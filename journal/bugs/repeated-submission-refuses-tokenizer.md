@@ -1,4 +1,4 @@
-# A repeated submission refuses a tokenizer that the first release accepted
+# A repeated submission refuses a tokenizer that the first release accepted (open)
 
 **Found by.** An independent model tester, clients.
 

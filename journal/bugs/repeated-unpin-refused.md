@@ -1,6 +1,6 @@
 # A repeated unpin of an export's pin got status 503
 
-**Found by.** An independent model tester, core (`core6/repeated_unpin_of_export_refused`).
+**Found by.** An independent model tester, core (`repeated_unpin_of_export_refused`).
 
 **Symptom.** With one of two hosts down, the first `DELETE` of a pin with a lifetime got 200, and its repetition 503.
 

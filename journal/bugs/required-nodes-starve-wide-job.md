@@ -1,6 +1,6 @@
 # A job that needed all large nodes waited for every later job
 
-**Found by.** An independent model tester, operator: `operator2/wide_job_starves_on_large_nodes`.
+**Found by.** An independent model tester, operator: `wide_job_starves_on_large_nodes`.
 
 **How it showed.** On two large and two small nodes, a job with `min_nodes = 2` started only after its user's 14 later
 one-node jobs had finished.

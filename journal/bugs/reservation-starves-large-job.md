@@ -1,6 +1,6 @@
 # A reservation let a small job block its user's large job for ever
 
-**Found by.** An independent model tester, core: `core9/reservation_starves_own_large_job`.
+**Found by.** An independent model tester, core: `reservation_starves_own_large_job`.
 
 **How it showed.** With 2 of 4 nodes reserved, a user's one-node job preempted her four-node job of higher priority, which never ran again.
 

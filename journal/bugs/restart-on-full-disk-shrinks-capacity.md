@@ -1,7 +1,7 @@
 # A restart on a full disk made the node small
 
 **Found by.** An independent model tester's lead, reproduced on three nodes with loop devices of 128 MiB. Another found that it
-also fails a job that needs a new plan: `operator2/restart_on_full_disks_fails_job`.
+also fails a job that needs a new plan: `restart_on_full_disks_fails_job`.
 
 **How it showed.** Other files filled the disks, and the nodes restarted. Each reported under 1 MB, and a job that had fitted was
 refused as too large. Without the restart, the capacity stays and jobs wait for space.

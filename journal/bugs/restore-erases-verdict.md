@@ -1,6 +1,6 @@
 # A restore erased the verdict on a job that no store could report
 
-**Found by.** An independent model tester, core (`core3/restore_erases_verdict_of_deleted_job`), and a reading of the code at the same time.
+**Found by.** An independent model tester, core (`restore_erases_verdict_of_deleted_job`), and a reading of the code at the same time.
 
 **Symptom.** `verify` proved a step wrong, the job was deleted, and an older snapshot was restored. A resume from the job's backup was then accepted, and
 exported wrong weights. Suspect steps were lost in the same way, and a later quarantine missed the steps after the snapshot.
@@ -11,10 +11,10 @@ empty verdict over the right one from the nodes' registry, and summarized the st
 **Fix.** A deletion carries the job's `wrong_step` and `suspect_steps`, in the registry and in the stores' logs. A repeated deletion takes them from there,
 and leaves the job's steps and nodes unknown.
 
-The same tester then showed it for a job whose holders were all drained (`core3/restore_erases_verdict_without_holders`), so the first fix was too narrow.
+The same tester then showed it for a job whose holders were all drained (`restore_erases_verdict_without_holders`), so the first fix was too narrow.
 No record now lifts a known wrong step, and a job whose record lacks one is failed with it.
 
-Another tester found two more ways (`core4/resubmission_erases_verdict`, `core4/restore_erases_suspect_steps_without_holders`): a new job with the lost one's id replaced
+Another tester found two more ways (`resubmission_erases_verdict`, `restore_erases_suspect_steps_without_holders`): a new job with the lost one's id replaced
 its verdict, and an accepted older record dropped the suspect steps after its own. Such parts of a verdict now move to a key of their own, which no record overwrites.
 If the holders return, the merge of their manifest keeps its suspect steps, although the record has examined the same quarantine.
 

@@ -1,6 +1,6 @@
 # A restore gave a lasting pin its earlier lifetime
 
-**Found by.** An independent model tester, core (`core2/restore_expires_lasting_pin`).
+**Found by.** An independent model tester, core (`restore_expires_lasting_pin`).
 
 **Symptom.** A pin had a lifetime in the snapshot, and was then renewed without one. After a restore it expired, and its step was deleted.
 If the name had moved to a later step, that pin was renamed.

@@ -1,6 +1,6 @@
 # A restore forgot the time of adopted steps
 
-**Found by.** An independent model tester, core (`core2/restore_forgets_used_time`).
+**Found by.** An independent model tester, core (`restore_forgets_used_time`).
 
 **Symptom.** A job with a `time_limit` of 12 s was cancelled after 20.8 s of committed steps.
 

@@ -1,6 +1,6 @@
 # A restore undid the `resume` or `pause` of a rebuild
 
-**Found by.** An independent model tester, core (`core2/restore_undoes_resume_of_rebuild`).
+**Found by.** An independent model tester, core (`restore_undoes_resume_of_rebuild`).
 
 **Symptom.** A rebuild was paused in the snapshot, and then resumed. After a restore the job was paused. Likewise, a paused rebuild ran again.
 

@@ -1,6 +1,6 @@
 # A restore failed a job again that had been resumed over its suspect steps
 
-**Found by.** An independent model tester, core (`core3/restore_fails_job_resumed_over_suspect_steps`).
+**Found by.** An independent model tester, core (`restore_fails_job_resumed_over_suspect_steps`).
 
 **Symptom.** A job had failed because its suspect steps could not be recomputed, and `resume` trained on. After a restore it failed again.
 

@@ -1,6 +1,6 @@
 # A repeated submission adopted the wrong steps of a lost job
 
-**Found by.** An independent model tester, core (`core5/resubmitted_job_adopts_wrong_steps`).
+**Found by.** An independent model tester, core (`resubmitted_job_adopts_wrong_steps`).
 
 **Symptom.** A restore lost a job with a wrong step, and the user submitted it again with its key. A holder that had missed the verdict returned. The
 new job became `finished` with the lost job's weights, and exported them.

@@ -1,6 +1,6 @@
 # A resubmission cleared the suspicion of a lost job's export
 
-- **Found by:** an independent model tester, restores (`pins14/resubmission_clears_suspicion`).
+- **Found by:** an independent model tester, restores (`resubmission_clears_suspicion`).
 - **Symptom:** A restore lost a job with suspect steps, and a submission with its idempotency key got its id. A job from the lost job's
   wrong export was then not suspect. It was a regression of [replaced-history-escapes-quarantine.md](replaced-history-escapes-quarantine.md).
 - **Cause:** `_add_loss` counted the steps of the new submission's record as retained by the lost one, whose own verdict was being replaced.

@@ -1,6 +1,6 @@
 # Steps that returned after a restore escaped a quarantine
 
-**Found by.** An independent model tester, core (`core5/returning_holder_brings_unsuspected_steps`).
+**Found by.** An independent model tester, core (`returning_holder_brings_unsuspected_steps`).
 
 **Symptom.** A holder stopped before a quarantine, and returned after a restore without the holders. The job regained its last step without
 `suspect_steps`, and `export` wrote wrong weights without a warning.

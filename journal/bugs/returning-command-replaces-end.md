@@ -1,6 +1,6 @@
 # A returning command replaced a later end of the job
 
-**Found by.** An independent model tester, core (`core10/returning_state_replaces_end`).
+**Found by.** An independent model tester, core (`returning_state_replaces_end`).
 
 **Symptom.** A lost `resume` restarted a job that its time limit had cancelled since the restore. A lost `cancel` cancelled a finished job during its `verify`.
 

@@ -1,6 +1,6 @@
 # Returning holders repeated an unpinned backup
 
-- **Found by:** an independent model tester, core (`core15/finished_job_repeats_unpinned_backup`). A regression of f6f4fba.
+- **Found by:** an independent model tester, core (`finished_job_repeats_unpinned_backup`). A regression of f6f4fba.
 - **Symptom:** A user unpinned a finished job's failing last backup. Holders returned after a restore, the step was pinned again,
   and `delete` was refused.
 - **Cause:** `_check_missing_backups` repeated the last backup to check the merged list, whatever had been unpinned.

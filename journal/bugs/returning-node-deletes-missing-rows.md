@@ -1,6 +1,6 @@
 # A returning node deleted the only copies of history rows
 
-**Found by.** An independent model tester, core (`core10/returning_node_deletes_missing_rows`).
+**Found by.** An independent model tester, core (`returning_node_deletes_missing_rows`).
 
 **Symptom.** A restored job awaited rows 4 to 103 from an absent node, and committed a step. When the node returned, the rows were lost.
 

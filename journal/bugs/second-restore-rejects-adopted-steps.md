@@ -1,6 +1,6 @@
 # A second restore rejected the steps that a job had adopted
 
-**Found by.** An independent model tester, core (`core10/second_restore_rejects_adopted_steps`).
+**Found by.** An independent model tester, core (`second_restore_rejects_adopted_steps`).
 
 **Symptom.** A job trained to step 14 after a restore, and then adopted step 400 from returning holders. After the restore of a snapshot of step 14, it showed that step, with no copy and no pins.
 

@@ -1,6 +1,6 @@
 # A child of an adopted step stayed suspect after a second restore
 
-- **Found by:** an independent model tester, restores (`pins14/second_restore_suspects_child`).
+- **Found by:** an independent model tester, restores (`second_restore_suspects_child`).
 - **Symptom:** Lost steps returned, a child resumed from them, and the parent trained on. A second restore lost them, and they returned again.
   After a quarantine, no `verify` ended the child's suspicion. It was a regression of [replaced-history-escapes-quarantine.md](replaced-history-escapes-quarantine.md).
 - **Cause:** The second loss lowered `last_step` of the first one's `RetainedSteps`, and no commit after the first loss could raise it.

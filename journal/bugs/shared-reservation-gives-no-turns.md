@@ -1,6 +1,6 @@
 # Users who shared a reservation got no turns
 
-**Found by.** An independent model tester, core: `core9/shared_reservation_starves_user`.
+**Found by.** An independent model tester, core: `shared_reservation_starves_user`.
 
 **How it showed.** With 3 of 4 nodes reserved for two users, the second one's job never started: "reserved for other users".
 

@@ -1,6 +1,6 @@
 # Slow reads on a partner stopped a job with a redo log
 
-**Found by.** An independent model tester, operator: `operator3/slow_replay_never_commits`.
+**Found by.** An independent model tester, operator: `slow_replay_never_commits`.
 
 **Symptom.** Each read of the partner took 5% of its I/O timeout. Every attempt of a step failed with "the process that replays redo logs hangs".
 

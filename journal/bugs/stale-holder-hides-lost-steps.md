@@ -1,6 +1,6 @@
 # Lost steps escaped a quarantine if a stale holder had confirmed the restored step
 
-- **Found by:** an independent model tester, restores (`pins14/stale_holder_hides_lost_steps`).
+- **Found by:** an independent model tester, restores (`stale_holder_hides_lost_steps`).
 - **Symptom:** A restore lost a wrong, exported step. A holder of an earlier step was present, so the job trained on without an acceptance.
   After a quarantine and a `verify`, a job from the export was not suspect.
 - **Cause:** Only an operator's acceptance recorded a loss.

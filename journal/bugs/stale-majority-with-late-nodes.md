@@ -11,7 +11,7 @@ killed. That member, one with an old disk, the standby and a node without the ne
 term at the same revision, or if the missing nodes are on one host, or are drained during the wait. The same run then gets status 503, which names the nodes, and step 27 once one joins.
 That also holds if the current member starts in the meantime.
 
-An independent model tester, core, broke the first version twice (`core4/stale_majority_wait_ends_early`): it compared only the members in `--etcd`, and it
+An independent model tester, core, broke the first version twice (`stale_majority_wait_ends_early`): it compared only the members in `--etcd`, and it
 trusted an earlier drain, which the lost writes had undone.
 
 **Rejected.** No limit at all: any 10 s without etcd would then stop a cluster with two dead hosts.

@@ -1,6 +1,6 @@
 # Returning holders discarded a pin whose digest was right
 
-**Found by.** An independent model tester, core (`core7/superseded_holder_loses_right_pin`).
+**Found by.** An independent model tester, core (`superseded_holder_loses_right_pin`).
 
 **Symptom.** A restore lost a pin and later, miscomputed steps. The job finished again, and the old holders returned. The pin stayed absent, and `export --step` failed.
 

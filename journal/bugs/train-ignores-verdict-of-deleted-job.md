@@ -1,6 +1,6 @@
 # A repeated `train --resume-from JOB` ignored the verdict once JOB was deleted
 
-**Found by.** An independent model tester, core: `core5/train_rerun_ignores_verdict_of_deleted_job`.
+**Found by.** An independent model tester, core: `train_rerun_ignores_verdict_of_deleted_job`.
 
 **Symptom.** `train --resume-from JOB` was interrupted, `verify` proved an earlier step of JOB wrong, and its owner deleted it. The repeated command
 exited 0 with wrong weights and no warning. So did a run that was in progress during the `verify`, and one from a backup or export of the wrong step.

@@ -1,6 +1,6 @@
 # A repeated `train --resume-from JOB` skipped the verdict without a valid token
 
-**Found by.** An independent model tester, clients (`clients6/train_rerun_without_token_ignores_verdict`).
+**Found by.** An independent model tester, clients (`train_rerun_without_token_ignores_verdict`).
 
 **Symptom.** After `verify` had proved JOB wrong, the repeated command exported wrong weights with status 0 if its token was revoked or not set.
 

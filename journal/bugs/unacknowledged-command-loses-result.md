@@ -7,7 +7,7 @@
 **Cause.** [An earlier fix](command-acknowledged-without-copies.md) answers with status 503 after the effect, and the client then discards the token or key that it has generated.
 
 **Fix.** A new job, a new account and a new token are refused before any effect while fewer than two hosts can store. A host can fail just after that
-check, as a frozen one did for a later tester (`core3/frozen_host_loses_new_token`). So the client's error has the token or key whenever
+check, as a frozen one did for a later tester (`frozen_host_loses_new_token`). So the client's error has the token or key whenever
 the outcome is unknown, and the controller's names the new job, not its origin.
 
 **Cost.** During such an outage, a token can be replaced only after a `drain` of the absent hosts. A token can appear on standard error.

@@ -1,6 +1,6 @@
 # A command that got only status 503 undid a later one after a restore
 
-**Found by.** An independent model tester, core (`core6/late_node_undoes_later_command`).
+**Found by.** An independent model tester, core (`late_node_undoes_later_command`).
 
 **Symptom.** A `delete` reached one node only. The metadata was restored while that node was absent, and a `resume` was acknowledged. When the node
 returned, the running job was deleted. An `unpin` undid a later `pin` in the same way, and a `resume` a later `cancel`.

@@ -1,6 +1,6 @@
 # A job that could not run made other users pay for their nodes
 
-**Found by.** An independent model tester, core: `core9/paused_job_causes_excess`.
+**Found by.** An independent model tester, core: `paused_job_causes_excess`.
 
 **How it showed.** With 1 of 4 nodes down and another user's four-node job paused, a user got 135 node-seconds of excess in 90 s.
 

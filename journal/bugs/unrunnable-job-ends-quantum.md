@@ -1,6 +1,6 @@
 # A waiting job of higher priority left its user's jobs without a quantum
 
-**Found by.** An independent model tester, core: `core9/paused_job_removes_quantum`.
+**Found by.** An independent model tester, core: `paused_job_removes_quantum`.
 
 **How it showed.** With 1 of 8 nodes down, two users each had a paused eight-node job. Their other jobs restarted about 100 times in 90 s.
 

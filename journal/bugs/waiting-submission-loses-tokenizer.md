@@ -1,6 +1,6 @@
 # A submission that waited during a restore lost its tokenizer
 
-**Found by.** An independent model tester, storage (`storage10/waiting_submission_loses_tokenizer`).
+**Found by.** An independent model tester, storage (`waiting_submission_loses_tokenizer`).
 
 **Symptom.** `submit` retried while the nodes were full or stopped, and a snapshot was restored. The job was then accepted, and its export had no tokenizer.
 
