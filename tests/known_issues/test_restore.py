@@ -5,6 +5,7 @@ import pytest
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.restore.restoration import Restoration
+from soapstone.protocol.api import PinRequest
 from tests.simulation import test_repeated_restores as repeated
 from tests.simulation.test_copies import update_checkpoint
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
@@ -120,3 +121,25 @@ def test_an_updated_job_is_planned_as_one_that_has_trained_after_a_restore(world
         world.queue.run_for(5)
 
     check_restored_plan_requests(world, monkeypatch, pause_and_update)
+
+
+@pytest.mark.parametrize(
+    "has_digest", [True, pytest.param(False, marks=mark_open("the digest adds a later version"))]
+)
+def test_a_snapshot_from_before_the_upgrade_revives_no_pin_of_a_resumed_job(world, has_digest):
+    descendants = repeated.descendants
+    job_id = descendants.train_child(world, descendants.train_parent(world, wrong_steps=()), 20)
+    machine = world.coordinator.jobs[job_id]
+    if not has_digest:  # As in the second release.
+        machine.startup.record_origin_digest = lambda: None
+        machine.writer.update(origin_digest=None)
+    world.run_command(commands.pin_step, job_id, "released", PinRequest())
+    world.queue.run_for(3)
+    snapshot = dict(world.store.entries)
+    world.run_command(commands.unpin_step, job_id, "released")
+    machine.writer.record_unpin("released")
+    descendants.restore_without_holders(world, snapshot)
+    world.queue.run_for(20)
+    restart_nodes(world, ["node0", "node1"])
+    world.queue.run_for(60)
+    assert "released" not in list_pins(world, job_id)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from soapstone.controller import commands, quarantine
 from soapstone.controller.job import ancestry
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.spec.errors import InputError
@@ -68,3 +69,77 @@ def test_a_quarantine_covers_a_loss_that_a_second_acceptance_has_missed():
     descendants.quarantine_node(world)
     descendants.clear_suspect_steps(world, job_id)
     assert ancestry.find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+
+
+def mark_trigger(reason):
+    """Run a test without its trigger, which must pass, and with it."""
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize("has_trigger", [False, pytest.param(True, marks=mark)])
+
+
+@mark_trigger("a tombstone has no branch points")
+def test_a_quarantine_covers_the_lost_steps_of_a_deleted_job(has_trigger):
+    world = World(seed=1, node_count=2, stores_registry=True)
+    job_id = descendants.start_job(world, min_step=5)
+    world.checker.branched_job_ids.add(job_id)
+    world.checker.check_status = lambda status: None
+    snapshot = repeated.pause_at_step(world, job_id, 5, "common")
+    for name in repeated.NEW_HOLDERS:
+        world.add_node(build_node(name))
+    for name in ("node0", "node1"):  # Only the lost history runs on the new nodes.
+        kill_nodes(world, [name])
+        world.queue.run_for(120)
+    repeated.resume_job(world, job_id)
+    repeated.pause_at_step(world, job_id, 18, "old")
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    kill_nodes(world, repeated.NEW_HOLDERS)
+    repeated.restore_with_known_nodes(world, snapshot, ["node0", "node1"])
+    set_drained(world.coordinator, repeated.NEW_HOLDERS, True)
+    world.queue.run_for(20)
+    repeated.resume_job(world, job_id)
+    world.wait_for_status(job_id, "finished")
+    if has_trigger:
+        commands.delete_job(world.coordinator, job_id).flush()
+    world.queue.run_for(20)
+    quarantine.quarantine_node(world.coordinator, repeated.NEW_HOLDERS[0], "core 3 is wrong")
+    world.queue.run_for(120)
+    assert ancestry.find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
+
+
+@mark_trigger("only the steps up to the branch point are retained")
+def test_a_verified_step_with_the_lost_digest_clears_its_earlier_exports(has_trigger):
+    world = World(seed=1, node_count=2, stores_registry=True)
+    job_id, ancestors = repeated.restore_with_stale_holder(world, wrong_step=None)
+    repeated.resume_job(world, job_id)
+    repeated.finish_job(world, job_id)
+    restart_nodes(world, ["node0", "node1"])
+    world.queue.run_for(60)
+    if not has_trigger:
+        ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    descendants.quarantine_node(world)
+    world.queue.run_for(120)
+    by_job_id = world.coordinator.verdicts.by_job_id
+    assert ancestry.find_inherited_suspicion(ancestors, by_job_id, None) is None
+
+
+@mark_trigger("the time of a branch point is known only while its step is stored")
+def test_an_earlier_quarantine_makes_no_lost_step_suspect(has_trigger):
+    world = World(seed=1, node_count=2, stores_registry=True)
+
+    def quarantine_unused_node(job_id):
+        repeated.request_state(world, job_id, commands.pause_job)
+        world.add_node(build_node("unused"))
+        world.queue.run_for(3)
+        quarantine.quarantine_node(world.coordinator, "unused", "core 3 is wrong")
+        set_drained(world.coordinator, ["unused"], True)
+        kill_nodes(world, ["unused"])
+        world.queue.run_for(60)
+        repeated.resume_job(world, job_id)
+
+    job_id, ancestors = repeated.restore_with_stale_holder(world, None, quarantine_unused_node)
+    if has_trigger:
+        world.run_command(commands.unpin_step, job_id, "common")
+    repeated.resume_job(world, job_id)
+    repeated.finish_job(world, job_id)
+    by_job_id = world.coordinator.verdicts.by_job_id
+    assert ancestry.find_inherited_suspicion(ancestors, by_job_id, None) is None

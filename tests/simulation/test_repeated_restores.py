@@ -466,9 +466,11 @@ def test_steps_of_a_lost_job_stay_suspect_after_a_new_job_adopts_them(has_earlie
     assert find_inherited_suspicion(ancestors, tracker.by_job_id, None).steps == (1, 18)
 
 
-def restore_with_stale_holder(world):
+def restore_with_stale_holder(world, wrong_step=14, prepare_job=None):
     """Return the job, and the ancestors of its lost, wrong step 18. No operator accepts step 5."""
-    job_id = start_job(world, min_step=5, wrong_steps=[14])
+    job_id = start_job(world, min_step=2 if prepare_job else 5, wrong_steps=[wrong_step])
+    if prepare_job:
+        prepare_job(job_id)
     world.checker.branched_job_ids.add(job_id)
     pause_at_step(world, job_id, 5, "common")
     world.add_node(build_node("node2"))

@@ -184,9 +184,10 @@ def check_restored_plan_requests(world, monkeypatch, change_job=lambda job_id: N
     step = world.wait_for_status(job_id, min_step=5).step
     assert not plan_job.call_args_list[0].args[0].has_trained
     change_job(job_id)
+    is_held = world.coordinator.jobs[job_id].record.is_held
     plan_job.reset_mock()
     restore_with_join_order(world, {}, list(world.agents))
-    if world.coordinator.jobs[job_id].record.is_held:
+    if is_held:
         world.run_command(commands.resume_job, job_id)
     world.wait_for_status(job_id, min_step=step + 20)
     requests = [call.args[0] for call in plan_job.call_args_list]

@@ -1,0 +1,8 @@
+# The lost steps of a deleted job escape a quarantine (open)
+
+- **Found by:** an independent model tester, restores: `unrecorded_branch_escapes_quarantine`.
+- **Symptom:** A restore lost an exported, wrong step, and the job trained on from a stale holder and was deleted. A later quarantine
+  of the faulty node did not reach the export.
+- **Cause:** `_suspect_lost_branches` records a loss only once a quarantine exists, and a tombstone has no branch points.
+- **Fix:** None was tried.
+- **Test:** `test_a_quarantine_covers_the_lost_steps_of_a_deleted_job` in `tests/known_issues/test_verdicts.py`.
