@@ -67,6 +67,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Decisions alternate in a shared reservation on unequal nodes (open)](decisions-alternate-on-unequal-nodes.md)
 - [A delayed or repeated request undid a later one](delayed-requests.md)
 - [No update worked after the backup that a job resumed from was deleted](deleted-backup-blocks-update.md)
+- [The lost steps of a deleted job escaped a quarantine](deleted-branch-escapes-quarantine.md)
 - [Deleted directories were created again only by a fence](deleted-node-directory.md)
 - [The wait for a commit's deletions counted as disk time](deletion-barrier-counts-as-slow-disk.md)
 - [Deletions stalled other jobs, and failed ones were forgotten](deletions-block-or-are-dropped.md)
@@ -197,6 +198,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`tokenize` accepted pages with a token in their URL or an unlisted first tag](login-page-passes-as-signed-download.md)
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
 - [A longer lost history was adopted although it had diverged](longer-diverged-history-is-adopted.md)
+- [Correct steps after a branch point stay suspect (open)](lost-branch-suspects-correct-steps.md)
 - [Returning holders replaced steps that had been trained again](lost-history-replaces-trained-steps.md)
 - [`status` and `checkpoints` did not name a lost last step](lost-last-step-not-named.md)
 - [A snapshot's diverged rows stayed under the current history's last step](lost-snapshot-keeps-diverged-rows.md)
@@ -243,6 +245,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Compression, mirrors and a maintenance page broke HTTP corpora](ordinary-http-servers-refused.md)
 - [A resumed job loaded its parent's step by number](origin-digest-not-compared.md)
 - [Resumed jobs of earlier releases had no origin digest, or another job's](origin-digest-of-earlier-releases.md)
+- [A snapshot from before the upgrade revives a resumed job's pin (open)](origin-digest-revives-pin.md)
 - [The pin of `--resume-from` expired during a long scan](origin-pin-expires.md)
 - [A submission with `origin` repeated the epoch's samples](origin-submission-rewinds-order.md)
 - [A backup with another digest confirmed a local one](other-digest-confirms-backup.md)

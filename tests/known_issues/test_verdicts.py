@@ -77,35 +77,6 @@ def mark_trigger(reason):
     return pytest.mark.parametrize("has_trigger", [False, pytest.param(True, marks=mark)])
 
 
-@mark_trigger("a tombstone has no branch points")
-def test_a_quarantine_covers_the_lost_steps_of_a_deleted_job(has_trigger):
-    world = World(seed=1, node_count=2, stores_registry=True)
-    job_id = descendants.start_job(world, min_step=5)
-    world.checker.branched_job_ids.add(job_id)
-    world.checker.check_status = lambda status: None
-    snapshot = repeated.pause_at_step(world, job_id, 5, "common")
-    for name in repeated.NEW_HOLDERS:
-        world.add_node(build_node(name))
-    for name in ("node0", "node1"):  # Only the lost history runs on the new nodes.
-        kill_nodes(world, [name])
-        world.queue.run_for(120)
-    repeated.resume_job(world, job_id)
-    repeated.pause_at_step(world, job_id, 18, "old")
-    ancestors = descendants.list_step_ancestors(world, job_id, 18)
-    kill_nodes(world, repeated.NEW_HOLDERS)
-    repeated.restore_with_known_nodes(world, snapshot, ["node0", "node1"])
-    set_drained(world.coordinator, repeated.NEW_HOLDERS, True)
-    world.queue.run_for(20)
-    repeated.resume_job(world, job_id)
-    world.wait_for_status(job_id, "finished")
-    if has_trigger:
-        commands.delete_job(world.coordinator, job_id).flush()
-    world.queue.run_for(20)
-    quarantine.quarantine_node(world.coordinator, repeated.NEW_HOLDERS[0], "core 3 is wrong")
-    world.queue.run_for(120)
-    assert ancestry.find_inherited_suspicion(ancestors, world.coordinator.verdicts.by_job_id, None)
-
-
 @mark_trigger("only the steps up to the branch point are retained")
 def test_a_verified_step_with_the_lost_digest_clears_its_earlier_exports(has_trigger):
     world = World(seed=1, node_count=2, stores_registry=True)

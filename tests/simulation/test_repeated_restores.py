@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, verdicts
+from soapstone.controller import commands, quarantine, verdicts
 from soapstone.controller.archive import archiver
 from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.metadata.layout import Metadata
@@ -511,6 +511,38 @@ def test_a_quarantine_covers_the_lost_steps_after_that_of_a_stale_holder(event, 
     assert world.get_status(job_id).suspect_steps is None
     by_job_id = world.coordinator.verdicts.by_job_id
     assert find_inherited_suspicion(lost_ancestors, by_job_id, None).steps == (6, 18)
+    assert not any(find_inherited_suspicion(item, by_job_id, None) for item in own_ancestors)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_quarantine_covers_the_lost_steps_of_a_deleted_job(is_deleted):
+    world = World(seed=1, node_count=2, stores_registry=True)
+    job_id = start_job(world, min_step=5)
+    world.checker.branched_job_ids.add(job_id)
+    world.checker.check_status = lambda status: None
+    snapshot = pause_at_step(world, job_id, 5, "common")
+    for name in NEW_HOLDERS:
+        world.add_node(build_node(name))
+    for name in ("node0", "node1"):  # Only the lost history runs on the new nodes.
+        kill_nodes(world, [name])
+        world.queue.run_for(120)
+    resume_job(world, job_id)
+    pause_at_step(world, job_id, 18, "old")
+    ancestors = descendants.list_step_ancestors(world, job_id, 18)
+    kill_nodes(world, NEW_HOLDERS)
+    restore_with_known_nodes(world, snapshot, ["node0", "node1"])
+    set_drained(world.coordinator, NEW_HOLDERS, True)
+    world.queue.run_for(20)
+    resume_job(world, job_id)
+    world.wait_for_status(job_id, "finished")
+    own_ancestors = [descendants.list_step_ancestors(world, job_id, step) for step in (5, 30)]
+    if is_deleted:
+        commands.delete_job(world.coordinator, job_id).flush()
+    world.queue.run_for(20)
+    quarantine.quarantine_node(world.coordinator, NEW_HOLDERS[0], "core 3 is wrong")
+    world.queue.run_for(120)
+    by_job_id = world.coordinator.verdicts.by_job_id
+    assert find_inherited_suspicion(ancestors, by_job_id, None)
     assert not any(find_inherited_suspicion(item, by_job_id, None) for item in own_ancestors)
 
 

@@ -123,7 +123,8 @@ class Coordinator:
 
     def delete_job(self, job_id: str) -> None:
         """Replace the record of a job without workers by its tombstone."""
-        self.verdicts.update_job(self.jobs[job_id])
+        if self.verdicts.update_job(self.jobs[job_id]):
+            self.verdicts.record_lost_branches(self.jobs[job_id].record)
         machine = self.deleting[job_id] = self.jobs.pop(job_id)
         writer = self.deleted[job_id] = machine.writer
         with machine.isolate_errors():

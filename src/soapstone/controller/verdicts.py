@@ -109,6 +109,11 @@ class VerdictTracker:
                 self.update_deleted_job(writer.desired)
         return is_current
 
+    def record_lost_branches(self, record: JobRecord) -> None:
+        """Keep the losses at the branch points of `record`, which its tombstone will not have."""
+        self._suspect_lost_branches(record, is_deleting=True)
+        self._publish_retained_steps(record)
+
     def update_deleted_job(self, record: JobRecord) -> None:
         """Publish the verdict of the tombstone `record`, with the quarantines that it missed."""
         self._suspect_tombstones([build_tombstone(record)])
@@ -147,7 +152,7 @@ class VerdictTracker:
         self._store_verdicts({key: _add_loss(verdict, unix_time, self._registry.min_generation)})
         self._publish_retained_steps(record)
 
-    def _suspect_lost_branches(self, record: JobRecord) -> None:
+    def _suspect_lost_branches(self, record: JobRecord, is_deleting: bool = False) -> None:
         """Apply quarantines to the steps that missing hosts may have had at each branch point.
 
         No loss is recorded yet if a stale holder, and no operator, has confirmed that step.
@@ -158,7 +163,8 @@ class VerdictTracker:
             lost_at = point.next_generation / 1e3  # `min_generation` is in Unix milliseconds.
             if lost_at <= (earlier.lost_at or record.submitted_at):
                 continue
-            if self._has_quarantine(lost := _build_lost_steps(record, point.step), lost_at):
+            lost = _build_lost_steps(record, point.step)
+            if is_deleting or self._has_quarantine(lost, lost_at):
                 verdict = _add_lost_steps(earlier, lost)
                 self._store_verdicts({key: _add_loss(verdict, lost_at, point.next_generation - 1)})
                 self._suspect_lost_steps()
