@@ -114,3 +114,8 @@ def test_an_earlier_quarantine_makes_no_lost_step_suspect(has_trigger):
     repeated.finish_job(world, job_id)
     by_job_id = world.coordinator.verdicts.by_job_id
     assert ancestry.find_inherited_suspicion(ancestors, by_job_id, None) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record is not verified yet")
+def test_a_quarantine_covers_the_lost_steps_of_a_job_that_was_deleted_without_its_holders():
+    repeated.check_quarantine_of_lost_branch(is_deleted=True, is_restarted=True)

@@ -11,6 +11,7 @@ from soapstone.controller.job.ancestry import find_inherited_suspicion
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.messages import ReadRows
 from soapstone.protocol.registry import RetainedSteps
@@ -514,8 +515,7 @@ def test_a_quarantine_covers_the_lost_steps_after_that_of_a_stale_holder(event, 
     assert not any(find_inherited_suspicion(item, by_job_id, None) for item in own_ancestors)
 
 
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_a_quarantine_covers_the_lost_steps_of_a_deleted_job(is_deleted):
+def check_quarantine_of_lost_branch(is_deleted, is_restarted=False):
     world = World(seed=1, node_count=2, stores_registry=True)
     job_id = start_job(world, min_step=5)
     world.checker.branched_job_ids.add(job_id)
@@ -536,14 +536,27 @@ def test_a_quarantine_covers_the_lost_steps_of_a_deleted_job(is_deleted):
     resume_job(world, job_id)
     world.wait_for_status(job_id, "finished")
     own_ancestors = [descendants.list_step_ancestors(world, job_id, step) for step in (5, 30)]
+    if is_restarted:
+        kill_nodes(world, ["node0", "node1"])
+        restore_metadata(world, dict(world.store.entries))
+        world.coordinator.restoration.await_nodes(RollbackCause.RESTART)
     if is_deleted:
         commands.delete_job(world.coordinator, job_id).flush()
+    if is_restarted:
+        restart_nodes(world, ["node0", "node1"])
     world.queue.run_for(20)
     quarantine.quarantine_node(world.coordinator, NEW_HOLDERS[0], "core 3 is wrong")
     world.queue.run_for(120)
     by_job_id = world.coordinator.verdicts.by_job_id
     assert find_inherited_suspicion(ancestors, by_job_id, None)
     assert not any(find_inherited_suspicion(item, by_job_id, None) for item in own_ancestors)
+
+
+@pytest.mark.parametrize(
+    ("is_deleted", "is_restarted"), [(False, False), (True, False), (False, True)]
+)
+def test_a_quarantine_covers_the_lost_steps_of_a_deleted_job(is_deleted, is_restarted):
+    check_quarantine_of_lost_branch(is_deleted, is_restarted)
 
 
 @pytest.mark.parametrize("seed", [*range(30), 101, 566])
