@@ -60,9 +60,7 @@ def run_submit(
             ) or origin_stack.enter_context(origin_options.open_origin(is_submission=True))
             start = None if source is None else (source.job, source.step)
             is_deleted = isinstance(source, SubmittedOrigin) and source.is_deleted
-            previous = (
-                start[0] if start and is_deleted else origin_options.find_older_job(idempotency_key)
-            )
+            previous = start[0] if start and is_deleted else None
             job = resolve_job(
                 job_path, overrides or (), previous, start, starts_new_epoch=starts_new_epoch
             )

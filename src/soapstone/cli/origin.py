@@ -25,7 +25,7 @@ from soapstone.outputs.export import PinnedStep
 from soapstone.protocol.api import AncestorVerdict, JobStatus
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors, warn_user
-from soapstone.spec.job import Ancestor, Job
+from soapstone.spec.job import JOB_ID_PATTERN, Ancestor, Job
 
 _RECORD_NAME = "origin"
 
@@ -197,19 +197,6 @@ class OriginOptions:
         except InputError:
             return origin  # The controller compares the origins of the two submissions.
 
-    def find_older_job(self, idempotency_key: str | None) -> Job | None:
-        """Return the resumed job that has `idempotency_key`, if an earlier release resolved it.
-
-        This release may derive another sample order from the same source. No earlier one had
-        `--new-epoch`.
-        """
-        if idempotency_key is None or self.reference is None or self.starts_new_epoch:
-            return None
-        client = create_client(self.address, self.ca_file)
-        status = client.find_submission(idempotency_key)
-        job = client.get_job(status.job_id) if status and status.start_step > 0 else None
-        return job if job and job.gradient_version == 1 else None
-
     def record_origin(self, directory: OutputDirectory) -> None:
         """Note in the locked `directory` what its new job starts from."""
         directory.create_state_directory()
@@ -314,7 +301,7 @@ class OriginOptions:
             return True
         if (
             not self.address
-            or not re.fullmatch(f"{JOB_ID_PREFIX}[0-9a-f]{{12}}", reference)
+            or not re.fullmatch(JOB_ID_PATTERN, reference)
             or is_train_directory(reference)
         ):
             return False

@@ -4,8 +4,8 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -27,24 +27,16 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.listing_cache import ListingCache
 from soapstone.controller.maintenance import MetadataMaintenance
-from soapstone.controller.membership import Membership, abbreviate_list
+from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
-from soapstone.controller.metadata.rollback import read_rollback, write_rollback
-from soapstone.controller.metadata.store import MAX_OPERATIONS, MetadataUnavailableError
+from soapstone.controller.metadata.store import MAX_OPERATIONS
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
 from soapstone.controller.read_grants import ReadGrants
-from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
-from soapstone.controller.restore.acknowledgement import PendingCommand
-from soapstone.controller.restore.block_mirror import BlockMirror
-from soapstone.controller.restore.evidence import RollbackCause, StoredRollback
-from soapstone.controller.restore.host_file import HostFile
-from soapstone.controller.restore.registry_mirror import RegistryMirror
-from soapstone.controller.restore.stored_copies import expects_two_hosts
 from soapstone.controller.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
 from soapstone.protocol import messages
@@ -80,15 +72,12 @@ class ActiveController:
         nodes: list[Node],
         registry: Registry,
         is_failover: bool,
-        host_file: HostFile,
     ) -> None:
         self.metadata = metadata
         self.attachments = AttachmentStore(metadata, term)
         self.options = options
         self._planners = planners
         self._term = term
-        self._host_file = host_file
-        self._stored_rollback: StoredRollback | None = None
         self._channels: dict[str, Channel] = {}
         self._outbox = Outbox(self._handle_unsent)
         self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
@@ -125,11 +114,7 @@ class ActiveController:
             registry,
             options.data_roots,
         )
-        if options.is_embedded:
-            self.coordinator.restoration.reports.max_node_count = options.expected_node_count
-        self._registry_mirror = RegistryMirror(self.coordinator, options.token)
         self.read_grants = ReadGrants(self.coordinator, options.secret, options.token)
-        self.block_mirror = BlockMirror(self.coordinator, self.attachments, self._threads)
         self.listing = JobListing(self.coordinator)
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
@@ -140,9 +125,7 @@ class ActiveController:
             term,
             self._threads,
             self.attachments,
-            self.block_mirror,
             self._run_for_job,
-            host_file,
         )
 
     def add_jobs(self, jobs: list[tuple[JobRecord, BlobTable]]) -> None:
@@ -150,14 +133,6 @@ class ActiveController:
         store = self._archive_store = ArchiveStore(self.metadata, self._term)
         self.entry_reader = EntryReader(self.coordinator.archive, store)
         add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
-        rollback = self._stored_rollback = read_rollback(self.metadata.store)
-        is_corrupt = any(map(self.metadata.store.list_corrupt_keys, ("registry", "jobs/")))
-        if is_corrupt and not (rollback and rollback.cause.is_strong):
-            rollback = StoredRollback(RollbackCause.CORRUPTION)
-        if rollback is not None:
-            restoration = self.coordinator.restoration
-            restoration.reports.reported_hosts |= self._host_file.hosts
-            restoration.resume_rollback(rollback)
         self.coordinator.membership.start_timers()
 
     async def run(self) -> None:
@@ -166,7 +141,6 @@ class ActiveController:
         self._start_task(self._advance_forever())
         self._start_task(self._write_batches_forever())
         self._start_task(self._store_registry_forever())
-        self._start_task(self.block_mirror.synchronize_forever())
         self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
         for loop in self._maintenance.list_loops():
@@ -192,8 +166,7 @@ class ActiveController:
         with self._guard_coordinator():
             self._end_session(name)
             self._channels[name] = channel
-            join = self.coordinator.handle_join(join)
-            self._registry_mirror.handle_join(join)
+            self.coordinator.handle_join(join)
             self.read_grants.handle_join(name)
         logger.info("node %s joined", name)
         self._has_event.set()
@@ -211,82 +184,14 @@ class ActiveController:
         writer.flush()
         await self.wait_until(lambda: writer.is_confirmed(sequence))
 
-    def check_two_hosts(self) -> None:
-        """Refuse a command whose caller must learn its result, unless two hosts can store it."""
-        membership = self.coordinator.membership
-        unwritable_names = set(self._registry_mirror.list_unwritable_nodes())
-        nodes = (member.node for member in membership.list_writable())
-        host_count = count_hosts(node for node in nodes if node.name not in unwritable_names)
-        if (
-            host_count < COPY_COUNT
-            and expects_two_hosts(membership)
-            and not self.options.is_embedded
-        ):
-            raise MetadataUnavailableError(
-                "nothing was changed, because a restore of the metadata could undo it. The command "
-                "needs two hosts that can store it, unless `drain` has given up the "
-                f"others{self._describe_unable_stores()}"
-            )
+    async def read_block(self, block_id: str) -> bytes | None:
+        """Return a compressed block of an attachment, or None."""
+        call = self._threads.repeat_call
+        return await call(CallKind.OTHER, self.attachments.read_block, block_id)
 
-    async def confirm_command(
-        self, writer: RecordWriter, needs_two_hosts: bool = True, subject: str | None = None
-    ) -> None:
-        """Like `confirm_changes`, but return once they would also survive a restore."""
-        command = PendingCommand(self.coordinator, self._registry_mirror, writer)
-        await self.confirm_changes(writer)
-        await self.wait_until(partial(self._is_accepted_step_stored, writer.desired.job_id))
-        subject = subject or f"the command on job {writer.desired.job_id}"
-        await self._wait_for_copies(command.is_durable, needs_two_hosts, subject)
-
-    @asynccontextmanager
-    async def accept_new_job(self, job_id: str, start_step: int) -> AsyncIterator[None]:
-        """The body may create `job_id`, which no term then takes for a job of the old metadata."""
-        evidence, jobs = self.coordinator.restoration.evidence, self.coordinator.jobs
-        try:
-            while evidence.is_strong and not self._is_rollback_over() and job_id not in jobs:
-                evidence.accepted_steps[job_id] = start_step
-                if self._is_accepted_step_stored(job_id):
-                    break
-                await self.wait_for_advance()
-            yield
-        finally:
-            if job_id not in jobs:
-                evidence.accepted_steps.pop(job_id, None)
-
-    async def copy_blocks(self, block_ids: Iterable[str]) -> None:
-        """Return once two hosts have stored `block_ids`, or all possible writes have ended."""
-        for block_id in () if self.options.is_embedded else block_ids:
-            await self.block_mirror.send_missing_copies(block_id)
-            await self.wait_until(partial(self.block_mirror.is_settled, block_id))
-
-    async def confirm_blocks(self, block_ids: Iterable[str]) -> None:
-        """Refuse a command that begins to use `block_ids`, unless two hosts have stored them.
-
-        A resumed job may name blocks that are lost, and those are not awaited.
-        """
-        mirror, membership = self.block_mirror, self.coordinator.membership
-        due_ids = {block_id for block_id in block_ids if not mirror.has_two_copies(block_id)}
-        if self.options.is_embedded or not due_ids:
-            return
-        lost_ids = await asyncio.to_thread(self.attachments.list_missing_blocks, list(due_ids))
-        for block_id in sorted(due_ids.difference(lost_ids)):
-            await self.copy_blocks([block_id])
-            lacks_copy = expects_two_hosts(membership) and not mirror.has_two_copies(block_id)
-            if lacks_copy and await mirror.read_block(block_id):
-                names = mirror.list_blocking_nodes(block_id)
-                suffix = f"; the writes of {abbreviate_list(names)} have failed" if names else ""
-                raise MetadataUnavailableError(
-                    "nothing was changed, because two hosts must store the job's tokenizer files, "
-                    f"unless `drain` has given up the others{suffix}"
-                    + membership.describe_unavailable()
-                )
-
-    async def confirm_registry_command(self, needs_two_hosts: bool = True) -> None:
-        """Like `confirm_registry`, but return once the changes would also survive a restore."""
-        sequence = self.coordinator.queue.registry.sequence
-        await self.confirm_registry()
-        is_stored = partial(self._registry_mirror.is_stored, sequence)
-        await self._wait_for_copies(is_stored, needs_two_hosts, "the command")
+    async def write_block(self, block_id: str, compressed: bytes) -> None:
+        """Store a verified block of an attachment."""
+        await self._repeat_call(self.attachments.write_block, block_id, compressed)
 
     async def confirm_registry(self) -> None:
         """Return once the registry's changes so far are durable, and this term has not ended."""
@@ -312,9 +217,7 @@ class ActiveController:
 
     async def load_job(self, job_id: str) -> None:
         """Restore `job_id` if it is archived. It then stays restored until the request ends."""
-        archive, reports = self.coordinator.archive, self.coordinator.restoration.reports
-        # A corrupt record or specification returns from a node.
-        await self.wait_until(lambda: archive.load_job(job_id) and not reports.is_probing(job_id))
+        await self.wait_until(lambda: self.coordinator.archive.load_job(job_id))
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -359,37 +262,6 @@ class ActiveController:
     def request_rebalance(self, request: RebalanceRequest) -> None:
         self._start_job_task(request.job_id, partial(self._rebalance, request))
 
-    def _is_accepted_step_stored(self, job_id: str) -> bool:
-        step = self.coordinator.restoration.evidence.accepted_steps.get(job_id)
-        stored_steps = self._stored_rollback.accepted_steps if self._stored_rollback else ()
-        return step is None or (job_id, step) in stored_steps or self._is_rollback_over()
-
-    def _is_rollback_over(self) -> bool:
-        return self.coordinator.restoration.evidence.is_resolved and self._stored_rollback is None
-
-    async def _wait_for_copies(
-        self, is_stored: Callable[[bool], bool], needs_two_hosts: bool, subject: str
-    ) -> None:
-        """Say what is missing once all possible copies exist. The client repeats the request.
-
-        The nodes of an embedded cluster share the metadata's disk, so they add no safety.
-        """
-        needs_two_hosts = needs_two_hosts and not self.options.is_embedded
-        if needs_two_hosts:  # A successor that knew fewer hosts would not wait for two.
-            await self._maintenance.store_new_nodes()
-        await self.wait_until(partial(is_stored, False))
-        if not is_stored(needs_two_hosts):
-            raise MetadataUnavailableError(
-                f"{subject} has taken effect, but a restore of the metadata could undo it, so it "
-                "is not acknowledged until two hosts can store it, or `drain` has given up the "
-                f"others{self._describe_unable_stores()}"
-            )
-
-    def _describe_unable_stores(self) -> str:
-        names = self._registry_mirror.list_unwritable_nodes()
-        suffix = f"; full or unwritable disk: {abbreviate_list(names)}" if names else ""
-        return self.coordinator.membership.describe_unavailable() + suffix
-
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         member = self.coordinator.membership.members[name]
 
@@ -411,12 +283,6 @@ class ActiveController:
                 self.coordinator.handle_message(name, message)
             if isinstance(message, messages.GrantsSet):
                 self.read_grants.handle_answer(name, message)
-            if isinstance(message, messages.BlockRead):
-                self.block_mirror.handle_answer(name, message)
-            if isinstance(message, messages.BlockStored):
-                self.block_mirror.handle_stored(name, message)
-            if isinstance(message, messages.RegistryStored):
-                self._registry_mirror.handle_answer(name, message)
             if isinstance(message, messages.WorkerFailed):
                 self._log_failure(name, message)
             if not isinstance(message, messages.Heartbeat | messages.StepStored):
@@ -449,7 +315,6 @@ class ActiveController:
         while True:
             self._has_event.clear()
             started_at = time.monotonic()
-            self._registry_mirror.advance()
             self.coordinator.advance()
             self.read_grants.publish_grants()
             self._wake_waiters()
@@ -552,24 +417,14 @@ class ActiveController:
             if is_due and queue.has_unrecorded_usage():
                 queue.update_registry()
             registry = queue.registry
-            await self._store_rollback()
             if registry.sequence > self._registry_sequence:
                 await self._repeat_call(self.metadata.write_registry, self._term, registry)
-                self._registry_mirror.publish_registry(registry)
                 self._registry_sequence, written_at = registry.sequence, time.monotonic()
-
-    async def _store_rollback(self) -> None:
-        """Let the next controller continue a wait for nodes, until their reports are durable."""
-        rollback = self.coordinator.restoration.get_unresolved_rollback()
-        is_durable = self._registry_sequence >= self.coordinator.queue.registry.sequence
-        if rollback != self._stored_rollback and (rollback is not None or is_durable):
-            await self._repeat_call(write_rollback, self.metadata.store, self._term, rollback)
-            self._stored_rollback = rollback
 
     async def _send_with_blocks(
         self, channels: list[Channel], message: messages.WriteBackup, block_ids: list[str]
     ) -> None:
-        read_block = self.block_mirror.read_block
+        read_block = self.read_block
         blocks = {key: block for key in set(block_ids) if (block := await read_block(key))}
         if len(message.job) + sum(map(len, blocks.values())) > MAX_SPECIFICATION_BYTES:
             blocks = {}

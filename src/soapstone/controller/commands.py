@@ -4,7 +4,6 @@ A command changes the desired record. It has taken effect once the returned writ
 """
 
 import msgspec
-from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.idempotency import check_repetition, hash_submission
@@ -16,11 +15,9 @@ from soapstone.controller.queue import admission
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import record_missing_backup
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
-from soapstone.controller.restore.unlisted_steps import RESTORED_PREFIX
 from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
-from soapstone.protocol.lineage import choose_version, merge_lineages
 from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.protocol.specification_blobs import compress_specification
@@ -51,12 +48,9 @@ def find_job(coordinator: Coordinator, job_id: str) -> JobMachine:
 
 
 def find_owner(coordinator: Coordinator, job_id: str) -> str:
-    """Return the owner of a job, also of a deleted one whose tombstone a rollback has removed."""
+    """Return the owner of a job, also of a deleted one."""
     if job_id in coordinator.deleted:
         return coordinator.deleted[job_id].desired.owner
-    for deletion in coordinator.queue.registry.deleted_jobs:
-        if deletion.job_id == job_id and job_id not in coordinator.jobs:
-            return deletion.owner
     return find_job(coordinator, job_id).record.owner
 
 
@@ -99,11 +93,6 @@ def submit_job(
             submission_hash=hash_submission(submission),
             reason="waiting for nodes",
         )
-        if origin_digest is not None:
-            # Stores report only unknown versions, and a repetition may have another origin_digest.
-            version = choose_version(0, record.submitted_at)
-            lineage = merge_lineages(record.lineage, ((version, version),))
-            record = replace(record, lineage=lineage, settings_version=0)
         coordinator.add_job(record, {record.specification_id: blob}, is_new=True)
     else:
         machine = coordinator.jobs[job_id]
@@ -181,8 +170,6 @@ def update_job(
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
-    if is_resumed:
-        machine.writer.record_command("settings")
     updates.restart_updated_job(machine, is_resumed)
 
 
@@ -251,7 +238,7 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     """Keep a stored step under the pin `name`."""
     _check_pin_name(name)
     _check_prefixes(name, retention.KEPT_PREFIX, retention.LISTED_PREFIX, retention.BACKUP_PREFIX)
-    _check_prefixes(name, VERIFIED_PREFIX, RESTORED_PREFIX, PROGRESS_PIN)
+    _check_prefixes(name, VERIFIED_PREFIX, PROGRESS_PIN)
     lifetime_seconds = request.lifetime_seconds
     if lifetime_seconds is not None and lifetime_seconds <= 0:
         raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")
@@ -270,9 +257,6 @@ def unpin_step(machine: JobMachine, name: str) -> None:
     for pin in retention.list_backup_pins(machine.record.pins):
         if pin.name == name:
             record_missing_backup(machine.writer, pin.stored.step)
-    for pin in machine.record.pins:
-        if pin.name == name:
-            machine.pin_timers.record_release(pin)
     machine.writer.update(pins=tuple(pin for pin in machine.record.pins if pin.name != name))
 
 
@@ -312,7 +296,7 @@ def _check_ancestors(
     if origin is not None:
         parent = find_job(coordinator, origin.job_id)
         coordinator.verdicts.update_job(parent)
-        ancestors = ancestry.extend_ancestors(parent.record, parent.job, origin.step)
+        ancestors = ancestry.extend_ancestors(parent.record, origin.step)
     if reason := ancestry.describe_wrong_ancestor(ancestors, coordinator.verdicts.by_job_id):
         key = "--resume-from" if job.start_step else "model.init_from"
         raise InputError(f"{key}: the job would have wrong weights, because {reason}")
@@ -329,8 +313,10 @@ def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin)
     if not is_same and (changes := list_model_changes(old, job)):
         raise InputError(f"the model differs from job {origin.job_id}'s: {format_changes(changes)}")
     child = coordinator.jobs.get(job_id)
-    digest = ancestry.get_origin_digest(child.record if child else None, job, parent)
+    # A copy of the parent's specification has the digest of the parent's own origin.
+    digest = None if job.origin_digest == old.origin_digest else job.origin_digest
+    if child is not None:
+        digest = child.record.origin_digest
     pins = retention.add_pin(parent.record, ORIGIN_PIN_PREFIX + job_id, origin.step, None, digest)
     parent.writer.update(pins=pins)
-    parent.writer.record_command("pins")
     return pins[-1].stored.checkpoint.row.digest

@@ -14,28 +14,26 @@ from soapstone.controller.environment import (
     RebalanceRequest,
 )
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.lost_blobs import drop_lost_blobs
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.node_identity import (
-    adopt_cluster_ids,
     build_foreign_refusal,
     is_foreign_directory,
     remove_foreign_files,
 )
 from soapstone.controller.quarantine import handle_miscomputation, store_clean_times
 from soapstone.controller.queue.job_queue import JobQueue
-from soapstone.controller.replication.backup_audit import BackupAudit
 from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, select_spare_origins
-from soapstone.controller.restore.manifests import drop_lost_blobs
-from soapstone.controller.restore.restoration import PROBE_GENERATION, Restoration
 from soapstone.controller.rotation import JobRotation
 from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.controller.timeouts import Timeouts
 from soapstone.controller.verdicts import VerdictTracker
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.identity import get_timeline
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
@@ -53,6 +51,8 @@ class Coordinator:
     the `archive`, until its `load_job` has restored them. `listing_version` rises whenever a job
     comes or goes or its record is confirmed, except for changes within a state after a commit.
     `deleting` has the machines of those `deleted` jobs whose tombstone is not confirmed yet.
+    Stores have `unknown_job_ids` and the metadata does not, so nothing deletes their files.
+    Jobs of another timeline than `timeline` are sealed.
     """
 
     def __init__(
@@ -64,7 +64,9 @@ class Coordinator:
         network: Cluster,
         registry: Registry,
         data_roots: tuple[str, ...] = (),
+        timeline: int = 0,
     ) -> None:
+        self.timeline = timeline
         self.environment = environment
         self.membership = membership
         self.jobs: dict[str, JobMachine] = {}
@@ -74,9 +76,8 @@ class Coordinator:
         self.timeouts = timeouts
         self.listing_version = 0
         self.archive = Archiver(self)
-        self.restoration = Restoration(self)
+        self.unknown_job_ids: set[str] = set()
         self.verdicts = VerdictTracker(self)
-        self.backup_audit = BackupAudit(self)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
         self._paused_steps = PausedSteps(self.jobs)
         self._rotation = JobRotation(membership)
@@ -90,6 +91,7 @@ class Coordinator:
 
     def add_job(self, record: JobRecord, blobs: Mapping[str, bytes], is_new: bool) -> None:
         """Take over a job from its stored record, or create it."""
+        self.unknown_job_ids.discard(record.job_id)
         writer = RecordWriter(self.environment, record, blobs, is_new)
         if record.is_deleted:
             self.deleted[record.job_id] = writer
@@ -106,8 +108,8 @@ class Coordinator:
             self.membership,
             writer,
             self._copy_ids,
-            self.restoration.evidence,
             self._paused_steps,
+            is_sealed=get_timeline(record.job_id) != self.timeline,
         )
         later = []
         while (
@@ -117,14 +119,12 @@ class Coordinator:
             later.append(self.jobs.popitem())
         self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
         self.jobs.update(reversed(later))
-        self.backup_audit.add_job(record)
         self.listing_version += not is_new
         self._rotation.wake_jobs([record.job_id])
 
     def delete_job(self, job_id: str) -> None:
         """Replace the record of a job without workers by its tombstone."""
-        if self.verdicts.update_job(self.jobs[job_id]):
-            self.verdicts.record_lost_branches(self.jobs[job_id].record)
+        self.verdicts.update_job(self.jobs[job_id])
         machine = self.deleting[job_id] = self.jobs.pop(job_id)
         writer = self.deleted[job_id] = machine.writer
         with machine.isolate_errors():
@@ -157,7 +157,7 @@ class Coordinator:
         if differences := join.versions.describe_differences(VERSIONS):
             reason = f"node {name} is incompatible: {'; '.join(differences)}"
             return messages.Refusal(reason=reason, is_permanent=True)
-        if join.job_ids and self._is_foreign(join):
+        if join.job_ids and is_foreign_directory(join, self.queue.registry):
             return build_foreign_refusal(join)
         disk_user = self.membership.find_disk_user(join.disk_id)
         if disk_user == (name if name in self.membership.members else None):
@@ -171,19 +171,18 @@ class Coordinator:
 
         `check_join` has passed, and any earlier session has ended.
         """
-        if self._is_foreign(join):
+        if is_foreign_directory(join, self.queue.registry):
             join = remove_foreign_files(join)
         name, timeouts = join.node.name, self.timeouts
         if name in self._departed:
             self._rejoined.add(name)
-        is_known = name in self.membership.known or name in self.restoration.reports.reported_hosts
-        if not is_known and join.registry is None:  # It has never computed.
+        if name not in self.membership.known and not (join.has_cluster_file or join.job_ids):
             self.membership.checks.clean_times[name] = self.environment.get_unix_time()
         if join.miscomputation is not None:
             self._joined_reports[name] = join.miscomputation
         self.membership.add_member(join)
-        if changes := adopt_cluster_ids(join, self.queue.registry):
-            self.queue.update_registry(**changes)
+        if self.queue.registry.cluster_id is None and join.cluster_id is not None:
+            self.queue.update_registry(cluster_id=join.cluster_id)
         welcome = messages.Welcome(
             cluster_id=self.queue.registry.cluster_id,
             heartbeat_seconds=timeouts.heartbeat_seconds,
@@ -194,17 +193,12 @@ class Coordinator:
         self.archive.audit.add_member(self.membership.members[name])
         return join
 
-    def _is_foreign(self, join: messages.Join) -> bool:
-        name, reported_hosts = join.node.name, self.restoration.reports.reported_hosts
-        is_forgotten = name in reported_hosts and name not in self.membership.known
-        return is_foreign_directory(join, self.queue.registry, is_forgotten)
-
     def reconcile_stored_job(self, name: str, job_id: str) -> None:
         """Act on a job that node `name` stored when it joined, and that is not in the archive."""
         if job_id in self.deleted:
             self._delete_stored_job(job_id, [name])
-        else:
-            self.restoration.probe_job(name, job_id)
+        elif job_id not in self.jobs and job_id not in self.archive.index.entries:
+            self.unknown_job_ids.add(job_id)
 
     def handle_disconnect(self, name: str) -> None:
         """End the session of node `name`. A node that keeps disconnecting is avoided."""
@@ -214,7 +208,6 @@ class Coordinator:
         self._departed.add(name)
         self.membership.remove_member(name)
         self.archive.audit.forget_node(name)
-        self.restoration.deletion_publisher.forget_node(name)
         for job in self.jobs.values():
             with job.isolate_errors():
                 job.handle_disconnect(name)
@@ -224,8 +217,6 @@ class Coordinator:
         """Process a message from the connected node `name`."""
         if isinstance(message, messages.WorkerFailed) and message.kind == "miscomputation":
             handle_miscomputation(self, name, message)
-        if isinstance(message, messages.CopyFinished):
-            self.backup_audit.handle_answer(message)
         if isinstance(message, messages.Heartbeat):
             self.membership.record_heartbeat(name, message)
             self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
@@ -235,23 +226,10 @@ class Coordinator:
                         job.run.handle_heartbeat(name, message)
         elif isinstance(message, messages.LinksMeasured):
             self.membership.record_links(name, message)
-        elif isinstance(message, messages.DeletionsRead):
-            self.restoration.deletions.handle_log(name, message)
-        elif isinstance(message, messages.DeletionsStored):
-            self.restoration.deletion_publisher.handle_answer(name, message)
         elif isinstance(message, messages.Inventories):
             self.archive.audit.handle_inventories(name, message)
-        elif isinstance(message, messages.Inventory) and message.generation == PROBE_GENERATION:
-            self.restoration.handle_inventory(name, message)
         elif (
-            not isinstance(
-                message,
-                messages.Join
-                | messages.BlockRead
-                | messages.BlockStored
-                | messages.RegistryStored
-                | messages.GrantsSet,
-            )
+            isinstance(message, messages.JobMessage | messages.ChunksLost | messages.ChunksFound)
             and message.job_id in self.jobs
         ):
             job = self.jobs[message.job_id]
@@ -272,8 +250,6 @@ class Coordinator:
             job.writer.flush()
             record = job.writer.confirmed
             self.verdicts.update_job(job)
-            if self.queue.registry.is_cluster_id_provisional and _has_new_step(previous, record):
-                self.queue.update_registry(is_cluster_id_provisional=False)
             self.listing_version += not _is_progress(previous, record)
             self._rotation.wake_jobs([job_id])
             return
@@ -282,7 +258,6 @@ class Coordinator:
         self.deleted[job_id].flush()
         if self.deleted[job_id].is_idle:
             self.deleting.pop(job_id, None)
-            self.restoration.deletions.record_tombstone(self.deleted[job_id].desired)
         if (origin := self.deleted[job_id].desired.origin) is not None:
             self.archive.load_job(origin.job_id)  # It may have a pin to release.
         members = self.membership.members
@@ -298,9 +273,7 @@ class Coordinator:
         """Pass history `rows` to the job that asked for them."""
         if (job := self.jobs.get(request.job_id)) is not None:
             job.recomputer.digests.handle_history(request, rows)
-            job.replicas.digests.handle_history(request, rows)
             job.backups.digests.handle_history(request, rows)
-            job.replicas.rows.handle_history(request, rows)
 
     def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
         """Pass the planner's `result` to the job that asked for it, if it is still running."""
@@ -316,14 +289,10 @@ class Coordinator:
             self.handle_disconnect(name)
         self.membership.end_exclusions()
         request_link_measurements(self.environment, self.membership)
-        self.restoration.advance()
-        if self.restoration.is_awaiting_nodes:
-            return
-        while self._joined_reports:  # By now the registry has what the nodes' copies know.
+        while self._joined_reports:
             handle_miscomputation(self, *self._joined_reports.popitem())
         store_clean_times(self)
         self.verdicts.advance()
-        self.backup_audit.advance()
         if self.queue.is_decision_due():
             self.queue.grant_nodes(self.jobs.values(), self.archive.count_stored_bytes())
             self._rotation.wake_jobs(key for key, grant in self.queue.grants.items() if grant.nodes)
@@ -373,16 +342,11 @@ class Coordinator:
             return any(record is None or _may_load_origin(record) for record in records)
         if (entry := self.archive.index.entries.get(job_id)) is not None:
             return entry.state is not None and not entry.keys
-        return not (self.archive.index.is_complete and self.restoration.is_complete)
+        return not self.archive.index.is_complete
 
     def _delete_stored_job(self, job_id: str, names: list[str]) -> None:
         if job_id in self.deleted and self.deleted[job_id].is_idle:
             self.environment.send(names, messages.DeleteJob(job_id=job_id))
-
-
-def _has_new_step(previous: JobRecord | None, record: JobRecord | None) -> bool:
-    """Return whether a write has committed or adopted a step."""
-    return record is not None and record.latest not in (None, previous and previous.latest)
 
 
 def _is_progress(previous: JobRecord | None, record: JobRecord | None) -> bool:

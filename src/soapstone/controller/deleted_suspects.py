@@ -1,6 +1,7 @@
 """Finds the deleted jobs whose steps are wrong or suspect, for their descendants' sake."""
 
 from collections.abc import Iterable, Iterator, Mapping
+from math import inf
 
 from msgspec.structs import replace
 
@@ -8,7 +9,8 @@ from soapstone.protocol.archive import ArchiveEntry, parse_submission_time
 from soapstone.protocol.record import DeletedSteps
 from soapstone.protocol.registry import Registry, Verdict
 
-_UNKNOWN_STEPS = (1, 2**62)
+# Stands for the summary of a tombstone whose record is corrupt.
+_UNKNOWN_STEPS = DeletedSteps(1, 2**62, inf, None)
 
 
 def suspect_deleted_jobs(
@@ -17,16 +19,11 @@ def suspect_deleted_jobs(
     """Return the verdicts on `tombstones` that differ from `verdicts`. Nothing can verify these."""
     changes = {}
     quarantines = registry.list_quarantines(0.0)
-    deletion_times = {item.job_id: item.deleted_at for item in registry.deleted_jobs}
-    oldest_time = min(deletion_times.values(), default=0.0)
     listed_ids = {steps.job_id for _, item in quarantines for steps in item.suspect_steps}
     times = (item.unchecked_since for _, item in quarantines)
-    min_time = min((time for time in times if time is not None), default=float("inf"))
+    min_time = min((time for time in times if time is not None), default=inf)
     for entry in tombstones:
-        # Without a summary, the last commit is only known to precede the deletion.
-        steps = entry.deleted_steps or DeletedSteps(
-            *_UNKNOWN_STEPS, deletion_times.get(entry.job_id, oldest_time), None
-        )
+        steps = entry.deleted_steps or _UNKNOWN_STEPS
         is_possible = steps.committed_at >= min_time or entry.job_id in listed_ids
         bounds = list(_iterate_bounds(entry, steps, registry)) if is_possible else []
         if bounds or entry.wrong_step or entry.suspect_steps:
@@ -46,7 +43,6 @@ def _iterate_bounds(entry: ArchiveEntry, steps: DeletedSteps, registry: Registry
     """Yield the first and last suspect step of each quarantine that the job has not examined."""
     for name, quarantine in registry.list_quarantines(parse_submission_time(entry.sort_key)):
         is_examined = (name, quarantine.started_at) in entry.examined_quarantine_ids
-        is_examined |= entry.deleted_steps is None and steps.committed_at > quarantine.started_at
         if is_examined or not quarantine.may_concern(entry.job_id, steps.committed_at):
             continue
         if (listed := quarantine.find_suspect_steps(entry.job_id)) is not None:

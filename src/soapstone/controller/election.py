@@ -9,12 +9,11 @@ from typing import TypeVar
 from soapstone.controller.active import ActiveController
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
 from soapstone.controller.metadata.layout import Leadership, Metadata, Term
-from soapstone.controller.metadata.rollback import RollbackDetector
+from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
 from soapstone.controller.prefetch import SpecificationPrefetcher
-from soapstone.controller.restore.host_file import HostFile
 from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
@@ -22,7 +21,6 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 STANDBY_REASON = "this controller is standing by"
-NODE_READ_SECONDS = 5.0
 
 
 class Controller:
@@ -45,8 +43,6 @@ class Controller:
         assert isinstance(metadata.store, ChecksummedStore)
         self.store = metadata.store
         self.store.mark.max_gap_seconds = 2 * options.timeouts.silence_seconds
-        self._detector = RollbackDetector(metadata.store)
-        self._host_file = HostFile(options.directory / "hosts.json")
         self._planners = planners
         self._has_seen_active = False
         self._read_at = time.monotonic()
@@ -61,7 +57,7 @@ class Controller:
         """Alternate between standby and active until cancelled."""
         while True:
             try:
-                await asyncio.to_thread(self._detector.prepare_store, self._has_seen_active)
+                await asyncio.to_thread(upgrade_store, self.store)
                 await self._serve_term(await self._stand_by())
             except (DeposedError, MetadataUnavailableError) as error:
                 logger.warning("standing by: %s", error)
@@ -85,34 +81,23 @@ class Controller:
         timeouts = self.options.timeouts
         observed: Leadership | None = None
         changed_at = requested_at = 0.0
-        nodes_read_at = time.monotonic()
         while True:
             previous_at, requested_at = requested_at, time.time()
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
             self.standby_reason, self._read_at = STANDBY_REASON, time.monotonic()
             if leadership != observed:
                 self._has_seen_active |= observed is not None
-                self._detector.is_takeover_due &= not observed or observed.term == leadership.term
                 if observed and abs(time.time() - previous_at) < timeouts.silence_seconds:
                     await asyncio.to_thread(self.store.mark.clear_suspicion)  # Another is active.
                 observed, changed_at = leadership, time.monotonic()
             is_silent = time.monotonic() - changed_at > timeouts.silence_seconds
-            is_due = self._detector.is_takeover_due or self.options.etcd is None
+            is_due = self.options.etcd is None
             if self._is_vacant(leadership.term) or is_silent or is_due:
-                await asyncio.to_thread(self._detector.prepare_store, self._has_seen_active)
-                if leadership.term and (self.store.mark.suspicion or not self._has_seen_active):
-                    is_own_term = leadership.term.process_token == self._metadata.process_token
-                    arguments = (leadership.term, self.options.is_embedded, is_own_term)
-                    await asyncio.to_thread(self._detector.prepare_cold_start, *arguments)
+                await asyncio.to_thread(upgrade_store, self.store)
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
                 if term is not None:
-                    self._detector.is_takeover_due = False
                     await asyncio.to_thread(self.store.mark.clear_suspicion)
                     return term
-            elif time.monotonic() - nodes_read_at > NODE_READ_SECONDS:
-                nodes_read_at = time.monotonic()
-                nodes = await asyncio.to_thread(self._metadata.read_nodes)
-                await asyncio.to_thread(self._host_file.add_hosts, {n.name: n.host for n in nodes})
             await asyncio.sleep(timeouts.heartbeat_seconds / 2)
 
     def _is_vacant(self, term: Term | None) -> bool:
@@ -138,7 +123,6 @@ class Controller:
             nodes,
             registry,
             is_failover,
-            self._host_file,
         )
         await self._call_with_pulse(term, lambda: active.add_jobs(jobs))
         logger.info("controller %s is active in term %d", self.name, term.number)

@@ -34,8 +34,7 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
 
     A request in the background must not delay the others. It is to replace the `running` plan.
-    `speeds` correct the profiles in `cluster`. A job that `has_trained` with this specification
-    lacks a `previous` plan only after a restore.
+    `speeds` correct the profiles in `cluster`.
     """
 
     job_id: str
@@ -45,7 +44,6 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     is_background: bool
     speeds: Speeds = {}
     running: bytes | None = None
-    has_trained: bool = False
 
 
 class RebalanceRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):

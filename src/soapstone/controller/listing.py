@@ -77,8 +77,7 @@ class JobListing:
         elapsed_seconds = self._coordinator.environment.get_time() - membership.started_at
         is_overdue = elapsed_seconds > self._coordinator.timeouts.silence_seconds
         machines = [job for job in jobs if isinstance(job, JobMachine)]
-        unverified = [job for job in machines if not job.replicas.is_current]
-        if not all(status.is_served(m) or (is_overdue and _is_restored(m)) for m in unverified):
+        if not all(status.is_served(m) or (is_overdue and _has_ended(m)) for m in machines):
             return False
         if is_overdue or len(machines) == len(jobs):
             return True
@@ -143,6 +142,6 @@ def _is_stored(machine: JobMachine) -> bool:
     return machine.writer.confirmed is not None and not machine.writer.confirmed.is_deleted
 
 
-def _is_restored(machine: JobMachine) -> bool:
+def _has_ended(machine: JobMachine) -> bool:
     """An ended job was already shown from the archive, so its machine's survey is not awaited."""
-    return machine.record.state in FINAL_STATES and not machine.replicas.may_be_behind
+    return machine.record.state in FINAL_STATES

@@ -14,8 +14,6 @@ from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
 from soapstone.controller.metadata.layout import Metadata, Term
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads
-from soapstone.controller.restore.block_mirror import BlockMirror
-from soapstone.controller.restore.host_file import HostFile
 
 COMPACTION_SECONDS = 60.0
 SPACE_CHECK_SECONDS = 2.0
@@ -47,17 +45,13 @@ class MetadataMaintenance:
         term: Term,
         threads: MetadataThreads,
         attachments: AttachmentStore,
-        block_mirror: BlockMirror,
         run_for_job: Callable[[str, Callable[[], Awaitable[None]]], Awaitable[None]],
-        host_file: HostFile,
     ) -> None:
-        self._host_file = host_file
         self._coordinator = coordinator
         self._metadata = metadata
         self._term = term
         self._threads = threads
         self._attachments = attachments
-        self._block_mirror = block_mirror
         self._run_for_job = run_for_job
         self._stored_nodes = dict(coordinator.membership.known)
         self._node_write_lock = asyncio.Lock()
@@ -65,7 +59,6 @@ class MetadataMaintenance:
     def list_loops(self) -> list[Coroutine[Any, Any, None]]:
         """Return the coroutines to run until the term ends."""
         return [
-            self._compare_replicas(),
             self._store_nodes_forever(),
             self._compact_forever(),
             self._check_space_forever(),
@@ -75,31 +68,10 @@ class MetadataMaintenance:
             self._pack_history_forever(),
         ]
 
-    async def store_new_nodes(self) -> None:
-        """Return once a successor would know every joined node, unless some are awaited."""
-        new_names = self._coordinator.membership.known.keys() - self._stored_nodes.keys()
-        if new_names and not self._coordinator.restoration.is_awaiting_nodes:
-            await self._store_changed_nodes()
-
-    async def _compare_replicas(self) -> None:
-        """A member with writes that the majority lacks differs in the term or its revision."""
-        restoration, store = self._coordinator.restoration, self._metadata.store
-        while restoration.is_awaiting_nodes and not restoration.evidence.is_strong:
-            restoration.evidence.may_be_stale_majority = True
-            if await asyncio.to_thread(store.is_on_all_replicas, "term"):
-                break
-            await asyncio.sleep(self._coordinator.timeouts.heartbeat_seconds)
-        restoration.evidence.may_be_stale_majority = False
-
     async def _store_nodes_forever(self) -> None:
         while True:
             await asyncio.sleep(self._coordinator.timeouts.heartbeat_seconds)
-            restoration = self._coordinator.restoration
-            if restoration.is_awaiting_nodes:  # A successor would take a new node for a wiped one.
-                continue
             await self._store_changed_nodes()
-            if not (hosts := restoration.get_node_hosts()).items() <= self._host_file.hosts.items():
-                await asyncio.to_thread(self._host_file.add_hosts, hosts)
 
     async def _store_changed_nodes(self) -> None:
         async with self._node_write_lock:
@@ -157,14 +129,11 @@ class MetadataMaintenance:
     async def _delete_unused_blocks_forever(self) -> None:
         while True:
             await asyncio.sleep(BLOCK_TIMER_SECONDS)
-            if self._coordinator.restoration.is_awaiting_nodes:
-                continue
             with suppress(MetadataUnavailableError):  # A repetition would shorten the interval.
                 if await asyncio.to_thread(
                     self._attachments.advance_timer, BLOCK_TIMER_SECONDS, BLOCK_DELETION_SECONDS
                 ):
-                    block_ids = await asyncio.to_thread(self._attachments.delete_unused_blocks)
-                    self._block_mirror.delete_copies(block_ids)
+                    await asyncio.to_thread(self._attachments.delete_unused_blocks)
 
     async def _pack_history_forever(self) -> None:
         block_counts: dict[str, int] = {}
@@ -173,8 +142,6 @@ class MetadataMaintenance:
             for job_id, job in list(self._coordinator.jobs.items()):
                 record = job.writer.confirmed
                 step = record.step if record else 0
-                if record and record.missing_rows:  # A packed block can gain no row.
-                    step = record.missing_rows[0] - 1
                 if (block_count := (step + 1) // BLOCK_STEPS) > block_counts.get(job_id, 0):
                     await self._run_for_job(job_id, partial(self._pack_history, job_id, step))
                     block_counts[job_id] = block_count

@@ -50,8 +50,6 @@ class Member:
     remeasured_at: float | None = None
     is_drained: bool = False
     has_pooled_links: bool = False
-    block_ids: set[str] = field(default_factory=set)
-    pending_block_ids: set[str] = field(default_factory=set)  # Sent, and not yet answered.
     entry_counts: dict[str, int] = field(default_factory=dict)
 
     @property
@@ -103,7 +101,8 @@ class Membership:
     `link_version` rises whenever a repeated measurement changes a profile. All members
     last repeated theirs together at `links_remeasured_at`.
     `step_bytes` has, by running job and by holder, the disk space of one step.
-    `block_ids` are the attachments' blocks in the metadata, of which members should have copies.
+    The metadata log needs the replicas of `needed_witnesses`. While it has a `log_problem`, too
+    few of them can store, and no write is confirmed.
     If `is_failover`, the nodes are running already, so one that is late has failed.
     """
 
@@ -123,7 +122,8 @@ class Membership:
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
         self.step_bytes: dict[str, dict[str, int]] = {}
-        self.block_ids: set[str] = set()
+        self.needed_witnesses: frozenset[str] = frozenset()
+        self.log_problem: str | None = None
         self.version = self.link_version = 0
         self.may_start_workers = True
         self.pause_reason: str | None = None  # While it is set, no job of any member commits.
@@ -157,9 +157,7 @@ class Membership:
         self._last_join_at = now
         free_bytes = join.node.disk_bytes if join.free_disk_bytes is None else join.free_disk_bytes
         heartbeat = Heartbeat(free_disk_bytes=free_bytes)
-        self.members[join.node.name] = Member(
-            join, now, now, set(join.job_ids), heartbeat, now, block_ids=set(join.block_ids)
-        )
+        self.members[join.node.name] = Member(join, now, now, set(join.job_ids), heartbeat, now)
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
         self._unjoined_names.discard(join.node.name)
@@ -274,10 +272,6 @@ class Membership:
     def has_working_store(self, name: str) -> bool:
         """Return whether node `name` is connected, and its store answers and reports no error."""
         return name in self.members and self.get_problem(name) is None
-
-    def collect_block_ids(self) -> set[str]:
-        """Return the blocks that the metadata or any member has."""
-        return self.block_ids.union(*(member.block_ids for member in self.members.values()))
 
     def sum_step_bytes(self) -> Counter[str]:
         """Return, by `disk_name`, the space that one step of each running job takes."""

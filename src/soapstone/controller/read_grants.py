@@ -29,16 +29,12 @@ class ReadGrants:
         return derive_grant_id(self._secret, registry.get_owner(user), token_hash, is_operator)
 
     def publish_grants(self) -> int:
-        """Send the grants to all nodes if they have changed, and return their version.
-
-        While nodes are awaited, the registry may have tokens that were revoked.
-        """
+        """Send the grants to all nodes if they have changed, and return their version."""
         coordinator = self._coordinator
         registry = coordinator.queue.registry
-        is_awaiting = coordinator.restoration.is_awaiting_nodes
-        if (inputs := (registry.accounts, registry.account_ids, is_awaiting)) != self._inputs:
+        if (inputs := (registry.accounts, registry.account_ids)) != self._inputs:
             self._inputs = inputs
-            users = () if is_awaiting else (OPERATOR, *registry.accounts)
+            users = (OPERATOR, *registry.accounts)
             grant_ids = tuple(sorted(map(self.get_grant_id, users)))
             if grant_ids != self._message.grant_ids:
                 self._message = SetGrants(version=next(self._versions), grant_ids=grant_ids)

@@ -16,20 +16,16 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
     survey = machine.replicas.survey
     checkpoints = [record.latest] + [pin.stored for pin in record.pins if pin.name != PROGRESS_PIN]
     lost_steps = [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
-    is_stopped = not machine.is_active or (record.recomputation and record.recomputation.previous)
     if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:
         current = machine.recomputer.current
         is_included = not survey.is_complete or max(lost_steps, default=0) <= current.last_step
         _check_same_request(machine, current.purpose == "rebuild" and is_included)
         if resumes_job and current.last_step == record.step and record.wrong_step is None:
             machine.recomputer.resume_afterwards()
-            if is_stopped:
-                machine.writer.record_command("settings")
         return
-    remedy = ". `cancel` accepts its recorded step" if machine.replicas.is_unconfirmed else ""
     if not lost_steps:
         raise InputError(
-            f"job {record.job_id} has lost no chunk of its committed step or a kept one{remedy}"
+            f"job {record.job_id} has lost no chunk of its committed step or a kept one"
         )
     step = max(lost_steps)
     source = machine.startup.find_earlier_state(step - 1)
@@ -44,12 +40,11 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
             f"step {step} of job {record.job_id} cannot be rebuilt: no earlier step is complete, "
             f"and {source.reason}. Nothing was changed, and the step is usable again as soon as a "
             f"holder returns. Otherwise start a new job with --resume-from and {backups} or a "
-            f"full-state export, or submit the earlier job again and resume from that{remedy}"
+            "full-state export, or submit the earlier job again and resume from that"
         )
     machine.forget_faults()
     source_step = source.stored.step if source else record.start_step
     resumes_job = resumes_job and step == record.step
-    machine.writer.record_command("settings" if resumes_job and is_stopped else "pins")
     machine.apply_restart(machine.recomputer.start("rebuild", source_step, step, resumes_job))
 
 

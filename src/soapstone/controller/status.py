@@ -20,14 +20,13 @@ if TYPE_CHECKING:
 def is_served(machine: JobMachine) -> bool:
     """Return whether the job's record may be shown.
 
-    A record that was restored from a backup is behind the stores, so a new controller first
-    gives the nodes time to report. With evidence of a rollback, that time has no limit.
+    A new controller first gives the stores time to report, so that it counts their copies.
     """
     context = machine.context
     started_at = max(machine.created_at, context.membership.started_at)
     elapsed_seconds = context.environment.get_time() - started_at
     is_overdue = elapsed_seconds > context.timeouts.silence_seconds
-    return machine.replicas.is_current or (is_overdue and not machine.replicas.may_be_behind)
+    return machine.replicas.is_surveyed or is_overdue
 
 
 def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:

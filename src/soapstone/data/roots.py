@@ -10,7 +10,7 @@ from urllib.parse import unquote
 
 from soapstone.spec.errors import DataUnavailableError, InputError
 from soapstone.spec.input_files import iterate_input_files
-from soapstone.spec.job import Job
+from soapstone.spec.job import JOB_ID_PATTERN, Job
 from soapstone.spec.size_limits import check_size
 
 # fsspec chains file systems at "::", and servers differ in how they read the others.
@@ -20,7 +20,7 @@ _PROTOCOL = re.compile(r"[a-z][a-z0-9+]*://")
 _USER_INFO = re.compile(r"://[^/]*@")
 
 # A job's backup, or the staging directory of one.
-_BACKUP_DIRECTORY = re.compile(r"/(job-[0-9a-f]{12})(?:/\.?)*/(?:step-\d+|\.export-[^/]*)(?=/|$)")
+_BACKUP_DIRECTORY = re.compile(rf"/({JOB_ID_PATTERN})(?:/\.?)*/(?:step-\d+|\.export-[^/]*)(?=/|$)")
 # Each backup in a path has a copy of that path, and its own checks.
 MAX_NESTED_BACKUPS = 8
 

@@ -33,10 +33,8 @@ class HolderGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """All that listings, quotas and the supervision of copies need of an archived job.
 
-    `state` is None if the job is deleted. `version` is that of the record's lineage. `keys` are the
-    stored states, newest first. `status` is the job's `JobStatus` in MessagePack.
-    `ancestors` is None in an entry of version 2. A job without `groups` has its manifest on
-    `manifest_holders`. That of any other job is copied with its chunks.
+    `state` is None if the job is deleted. `keys` are the stored states, newest first.
+    `status` is the job's `JobStatus` in MessagePack.
     Only a tombstone has `deleted_steps`, `wrong_step` and `suspect_steps`.
     """
 
@@ -45,33 +43,15 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     owner: str
     state: JobState | None
     generation: int = 0
-    version: int = 0
     keys: tuple[StateKey, ...] = ()
     groups: tuple[HolderGroup, ...] = ()
     stored_bytes: int = 0
     status: bytes = b""
-    ancestors: tuple[Ancestor, ...] | None = None
+    ancestors: tuple[Ancestor, ...] = ()
     examined_quarantine_ids: tuple[tuple[str, float], ...] = ()
-    manifest_holders: tuple[str, ...] = ()
     deleted_steps: DeletedSteps | None = None
     wrong_step: int | None = None
     suspect_steps: tuple[int, int] | None = None
-
-    @property
-    def is_of_version_2(self) -> bool:
-        """Whether the entry lacks the later fields. Archiving its job again adds them."""
-        return self.ancestors is None
-
-    @property
-    def has_only_manifest(self) -> bool:
-        """Whether the job exists, and has no stored step."""
-        return self.state is not None and not self.groups
-
-    def list_holder_sets(self) -> list[tuple[str, ...]]:
-        """Return the holders of each group, or else those of the manifest."""
-        if self.has_only_manifest:
-            return [self.manifest_holders]
-        return [group.holders for group in self.groups]
 
 
 class ArchiveTotals(msgspec.Struct, frozen=True):

@@ -33,22 +33,10 @@ class HistoryRow(msgspec.Struct, frozen=True, kw_only=True):
     step_seconds: float
 
 
-class BranchPoint(msgspec.Struct, frozen=True, array_like=True):
-    """After a restore, `next_generation` continued a history of `step` and `history_generation`."""
-
-    step: int
-    history_generation: int
-    next_generation: int
-
-
 class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     """A committed state of `chunk_count` chunks. `job_hash` identifies the job's mathematics.
 
     That excludes `skip_steps`: the (start, stop) ranges of the steps that were skipped so far.
-    `used_seconds` is that of the job's record at the commit, for a restore of the metadata.
-    If the job has adopted this state after a restore, `replaced_generation` is the highest
-    generation of the commits that it had until then, or 0 if that of `row` is no lower.
-    `branch_points` are the last restores at which this state's history may have left another one.
     """
 
     key: StateKey
@@ -56,45 +44,6 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     job_hash: str
     row: HistoryRow
     skip_steps: tuple[tuple[int, int], ...] = ()
-    used_seconds: float = 0.0
-    replaced_generation: int = 0
-    branch_points: tuple[BranchPoint, ...] = ()
-
-    @property
-    def history_generation(self) -> int:
-        """The highest generation of the rows up to this step. It never decreases in one history."""
-        return max(self.row.generation, self.replaced_generation)
-
-    def excludes_row(self, row: HistoryRow) -> bool:
-        """Return whether another history has committed `row`. Its digest may still be equal."""
-        return row.generation > self.history_generation or any(
-            row.metrics.step > point.step or row.generation > point.history_generation
-            for point in self.branch_points
-            if row.generation < point.next_generation
-        )
-
-    def may_span_restore(self, other: "Checkpoint", min_generation: int) -> bool:
-        """Return whether `other` may be of another history. `min_generation` is the registry's."""
-        earlier, later = sorted((self.history_generation, other.history_generation))
-        is_adopted = bool(self.replaced_generation or other.replaced_generation)
-        return is_adopted or (earlier < later and earlier <= min_generation)
-
-    def supersedes(self, other: "Checkpoint", other_row: HistoryRow | None = None) -> bool:
-        """Return whether a restore had lost `other`, which is not known to follow from this state.
-
-        `other_row` is this step's row in the history of a later `other`.
-        """
-        if self.history_generation <= other.replaced_generation != 0:
-            return False
-        if self.key.step == other.key.step:
-            other_row = other.row
-        elif self.key.step > other.key.step:
-            return False
-        elif other_row is None or other_row.metrics.step != self.key.step:
-            return self.history_generation > other.history_generation
-        is_later = self.row.committed_at > other.row.committed_at
-        is_later |= self.replaced_generation >= other.history_generation > 0
-        return is_later and self.row.digest != other_row.digest
 
 
 class Shard(msgspec.Struct, frozen=True, array_like=True):

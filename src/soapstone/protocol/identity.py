@@ -1,6 +1,7 @@
 """Content hashes that identify jobs, blobs and tokens."""
 
 import hashlib
+import re
 
 CLUSTER_FILE_NAME = "cluster_identity.json"
 """The file in a node's directory that names its cluster."""
@@ -9,6 +10,7 @@ MISCOMPUTATION_FILE_NAME = "miscomputation.json"
 JOB_ID_PREFIX = "job-"
 OPERATOR = "operator"
 """The user name of the token that the controllers are started with."""
+_TIMELINE_SUFFIX = re.compile(r"(?<=^job-[0-9a-f]{12})-([0-9a-f]+)$")
 
 
 def hash_bytes(data: bytes) -> str:
@@ -27,6 +29,18 @@ def format_owner(user: str, account_id: int | None) -> str:
 
 
 def derive_job_id(idempotency_key: str, owner: str = OPERATOR) -> str:
-    """Return the id of the job that the account `owner` submits with `idempotency_key`."""
+    """Return the id of the job that `owner` submits with `idempotency_key`, without a timeline."""
     prefix = b"" if owner == OPERATOR else b"\xff" + owner.encode() + b"\xff"
     return JOB_ID_PREFIX + hash_bytes(prefix + idempotency_key.encode())[:12]
+
+
+def get_timeline(job_id: str) -> int:
+    """Return the timeline in `job_id`, which is 0 until the first `recover --accept-loss`."""
+    match = _TIMELINE_SUFFIX.search(job_id)
+    return int(match[1], 16) if match else 0
+
+
+def replace_timeline(job_id: str, timeline: int) -> str:
+    """Return the id that the owner and the idempotency key of `job_id` have in `timeline`."""
+    base_id = _TIMELINE_SUFFIX.sub("", job_id)
+    return f"{base_id}-{timeline:x}" if timeline else base_id

@@ -22,8 +22,7 @@ Step N on a worker, for N up to `Job.last_step`::
     wait for StepCommitted(N - 1)         not for the first step of the generation
     apply_update(N), then store N in the background; validation, if N is a validation step
                  <- StepStored(N)         after both holders' fsync, and after validation
-    PrepareCommit    ->                   to two hosts' stores, once all workers have reported
-                 <- CommitPrepared        after both answers, the controller commits
+                                          with all reports, the controller commits
     StepCommitted(N) ->                   to the worker
     Retain           ->                   to the store
 
@@ -41,12 +40,9 @@ from typing import Literal
 
 import msgspec
 
-from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateKey, StateLocation
+from soapstone.protocol.checkpoint import Address, Checkpoint, StateKey, StateLocation
 from soapstone.protocol.identity import OPERATOR
-from soapstone.protocol.lineage import Lineage
 from soapstone.protocol.ranges import ChunkRanges
-from soapstone.protocol.record import JobRecord, Manifest
-from soapstone.protocol.registry import Deletion
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.job import Ancestor
@@ -54,7 +50,6 @@ from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Task
 
 CHANNEL_LABEL = "controller"
-ROW_PAGE_STEPS = 1000
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -78,9 +73,7 @@ class Join(Message, frozen=True, kw_only=True):
     The directory belongs to the cluster `cluster_id` if it `has_cluster_file`; otherwise that id is
     a proposal. It `has_other_secret` if it last joined with another secret.
     A node whose host is not named by the operator sends its kernel's `boot_id`.
-    `registry` is the content of the last `StoreRegistry`, and `block_ids` lists the stored blocks.
     `miscomputation` is the last report of that kind that a worker of the node has ever sent.
-    A directory that `is_from_version_1` is no empty disk, even without a `registry` or a job.
     `free_disk_bytes` holds until the first `Heartbeat`, and defaults to `node.disk_bytes`.
     """
 
@@ -96,10 +89,7 @@ class Join(Message, frozen=True, kw_only=True):
     has_other_secret: bool = False
     boot_id: str | None = None
     is_container: bool = False
-    registry: bytes | None = None
-    block_ids: tuple[str, ...] = ()
     miscomputation: "WorkerFailed | None" = None
-    is_from_version_1: bool = False
     free_disk_bytes: int | None = None
 
 
@@ -260,14 +250,10 @@ class Fence(JobMessage, frozen=True, kw_only=True):
     A store that has a newer generation keeps it, and still answers. `job_hash` is that of the job's
     checkpoints, if it has any. A store first moves aside a job with this id and another hash,
     or whose history contradicts the record's `latest` checkpoint.
-    `lineage` is that of the job's record, and `min_generation` that of the registry.
-    Generation 0 asks about a job that has no record.
     """
 
     job_hash: str | None = None
     latest: Checkpoint | None = None
-    lineage: Lineage = ()
-    min_generation: int = 0
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -283,22 +269,13 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     `store_generation` is the generation that the store has fsynced: a higher one if the fence
     is stale, a lower one (or 0) if the disk failed. `confirmed` is the checkpoint with the
     highest key of all `Retain` messages. `holdings` may have several entries for a key.
-    The store's `manifest` is included unless the fence's lineage has its `manifest_version`.
-    `prepared` is the checkpoint of the last `PrepareCommit`, unless a `Retain` has settled it.
     A store that `is_compacting` needs a `Retain` to free the links that its snapshots replace.
-    `compared_step` is that of the fence's `latest`, or 0 without one. `compared_row` is its row in
-    the history of a different `confirmed`, if the store has that.
     """
 
     store_generation: int
     confirmed: Checkpoint | None = None
     holdings: tuple[Holding, ...] = ()
-    manifest_version: int | None = None
-    manifest: Manifest | None = None
-    prepared: Checkpoint | None = None
     is_compacting: bool = False
-    compared_step: int | None = None
-    compared_row: HistoryRow | None = None
 
 
 class ReadInventories(Message, frozen=True, kw_only=True):
@@ -308,180 +285,33 @@ class ReadInventories(Message, frozen=True, kw_only=True):
 
 
 class Inventories(Message, frozen=True, kw_only=True):
-    """An inventory, without a manifest, for each job of a `ReadInventories`."""
+    """An inventory for each job of a `ReadInventories`."""
 
     inventories: tuple[Inventory, ...]
-
-
-class StoreManifest(JobMessage, frozen=True, kw_only=True):
-    """Replace the job's `Manifest`, if `generation` is the store's own, and answer.
-
-    `specification` is None if it is that of the stored manifest.
-    """
-
-    record: JobRecord
-    specification: bytes | None
-
-
-class ManifestStored(JobMessage, frozen=True, kw_only=True):
-    """Answers the `StoreManifest` whose record has `version`."""
-
-    version: int
-    is_durable: bool
-
-
-class StoreRegistry(Message, frozen=True, kw_only=True):
-    """Keep the controller's signed copy of the `registry` for the next `Join`, and answer.
-
-    The registry has only the last `deletions`. The store adds them to all that it has been sent.
-    """
-
-    registry: bytes
-    sequence: int = 0
-    deletions: tuple[Deletion, ...] = ()
-
-
-class RegistryStored(Message, frozen=True, kw_only=True):
-    """Answers the `StoreRegistry` with `sequence`."""
-
-    sequence: int
-    is_durable: bool
-
-
-class StoreDeletions(Message, frozen=True, kw_only=True):
-    """Add those of `deletions` to the log that it lacks, and answer with `DeletionsStored`."""
-
-    deletions: tuple[Deletion, ...]
-
-
-class DeletionsStored(Message, frozen=True, kw_only=True):
-    """Answers `StoreDeletions`."""
-
-    is_durable: bool
-
-
-class ReadDeletions(Message, frozen=True, kw_only=True):
-    """Answer with `DeletionsRead`."""
-
-
-class DeletionsRead(Message, frozen=True, kw_only=True):
-    """The `deletions` of all `StoreRegistry` and `StoreDeletions` that the store has applied."""
-
-    deletions: tuple[Deletion, ...]
-
-
-class ReadRows(JobMessage, frozen=True, kw_only=True):
-    """Answer with `RowsRead`, for the steps whose quotient by `ROW_PAGE_STEPS` is `page`."""
-
-    page: int
-
-
-class RowsRead(JobMessage, frozen=True, kw_only=True):
-    """The history `rows` of `page` that the store has had in a `Retain`.
-
-    If the store `has_unchecked_rows`, they may be of a history that a restore has lost.
-    If it `has_read_error`, its log may have further ones.
-    """
-
-    page: int
-    rows: tuple[HistoryRow, ...]
-    has_unchecked_rows: bool = False
-    has_read_error: bool = False
-
-
-class StoreRows(JobMessage, frozen=True, kw_only=True):
-    """Log `rows`, and answer. The log is then complete up to `last_step`. They may exceed it."""
-
-    last_step: int
-    rows: tuple[HistoryRow, ...] = ()
-
-
-class RowsStored(JobMessage, frozen=True, kw_only=True):
-    """The store has every history row up to `last_step`, which is None if a write has failed."""
-
-    last_step: int | None
-
-
-class StoreBlock(Message, frozen=True, kw_only=True):
-    """Keep a block of an attachment and answer, or only delete it if `compressed` is None."""
-
-    block_id: str
-    compressed: bytes | None
-
-
-class BlockStored(Message, frozen=True, kw_only=True):
-    """Answers a `StoreBlock` with content."""
-
-    block_id: str
-    is_durable: bool
-
-
-class ReadBlock(Message, frozen=True, kw_only=True):
-    """Answer with `BlockRead`."""
-
-    block_id: str
-
-
-class BlockRead(Message, frozen=True, kw_only=True):
-    """The unverified content of a `StoreBlock`, or None if it cannot be read."""
-
-    block_id: str
-    compressed: bytes | None
-
-
-class ReadDigest(JobMessage, frozen=True, kw_only=True):
-    """Answer with `DigestRead`, unless a chunk of `holding` has been lost."""
-
-    holding: Holding
-
-
-class DigestRead(JobMessage, frozen=True, kw_only=True):
-    """The sum of the digests that the store's indexes have for the chunks of `holding`."""
-
-    holding: Holding
-    partial_digest: str
-
-
-class PrepareCommit(JobMessage, frozen=True, kw_only=True):
-    """Fsync that `checkpoint` is complete and is about to be committed, and answer.
-
-    Its `skip_steps` have at most its own step: a store's record has room for one full list.
-    """
-
-    checkpoint: Checkpoint
-
-
-class CommitPrepared(JobMessage, frozen=True, kw_only=True):
-    """Answers the `PrepareCommit` of the state `key`, which the store held for `disk_seconds`."""
-
-    key: StateKey
-    is_durable: bool
-    disk_seconds: float = 0.0
 
 
 class Retain(JobMessage, frozen=True, kw_only=True):
     """`confirmed` is committed. Store it durably, then delete each state that `is_obsolete`.
 
     A store ignores this message unless `generation` is its own and `confirmed.key` is at least
-    that of its confirmed checkpoint, or `confirmed` supersedes that. There is no answer.
+    that of its confirmed checkpoint. There is no answer.
     A generation that `is_recomputing` writes steps up to the confirmed one, and pins each in turn.
-    `protected_steps` is the record's. While that `has_missing_rows`, unchecked rows stay.
+    Apart from those, all states of generations up to `protected_generation` stay.
     """
 
     confirmed: Checkpoint
     pinned: tuple[StateKey, ...] = ()
     is_recomputing: bool = False
-    protected_steps: tuple[int, int] | None = None
-    has_missing_rows: bool = False
+    protected_generation: int = 0
 
     def is_obsolete(self, key: StateKey) -> bool:
         """Return whether the state `key` is neither confirmed, pinned nor still to be committed."""
         if key == self.confirmed.key or key in self.pinned:
             return False
-        if self.protected_steps and self.protected_steps[0] <= key.step <= self.protected_steps[1]:
-            return False
         if self.is_recomputing and key.generation == self.generation:
             return any(key < other for other in self.pinned if other.generation == key.generation)
+        if key.generation <= self.protected_generation:
+            return False
         return key.generation < self.generation or key < self.confirmed.key
 
 
@@ -744,18 +574,8 @@ ToAgent = (
     | MeasureLinks
     | ProbeStores
     | Fence
-    | PrepareCommit
-    | StoreBlock
-    | ReadBlock
-    | ReadDigest
     | Retain
     | ReadInventories
-    | StoreManifest
-    | StoreRegistry
-    | ReadDeletions
-    | StoreDeletions
-    | ReadRows
-    | StoreRows
     | CopyChunks
     | WriteBackup
     | AbortUploads
@@ -773,16 +593,6 @@ ToController = (
     | StoreReached
     | Inventory
     | Inventories
-    | CommitPrepared
-    | BlockRead
-    | BlockStored
-    | DigestRead
-    | ManifestStored
-    | RegistryStored
-    | DeletionsRead
-    | DeletionsStored
-    | RowsRead
-    | RowsStored
     | CopyFinished
     | ChunksLost
     | ChunksFound

@@ -6,12 +6,10 @@ import msgspec
 
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.identity import OPERATOR, format_owner
-from soapstone.protocol.lineage import INITIAL_LINEAGE, Lineage, contains_version, get_version
 from soapstone.spec.job import Ancestor
 
 JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
 FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
-VersionKind = Literal["settings", "pins"]
 PROGRESS_PIN = "recomputation-progress"
 
 
@@ -132,42 +130,7 @@ def get_origin_step(start_step: int) -> int:
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
-    `sequence` rises with every write, so no two writes have equal values. `latest` is the last
-    committed step; the data cursor is a function of it (`Job.get_positions`). `is_held` is true
-    from a user's pause to the resume. `is_input_error` marks a failure caused by bad input.
-    `is_rebuilding` is how version 1 marked a rebuild; a takeover makes it a `recomputation`. The
-    record of a deleted job stays, so that a node that returns later deletes its chunks too.
-    `used_seconds` is the time of the steps committed since the submission or the last resume.
-    `recomputation` is the current or last one, and `wrong_step` the first committed step that one
-    has proved wrong. `participation_id` lists the steps that each node has computed.
-    `submission_hash` tells a repeated submission from another with the same idempotency key.
-    `lineage` gains a version whenever the job's `Manifest` changes. A rollback may have lost pins
-    of the inclusive range `protected_steps`, so stores keep whatever they have of it.
-
-    `settings_version` is the version at which `get_settings` last changed. `due_version` says what
-    has changed before the stores had answered, and has no version yet. The history rows of the
-    inclusive range `missing_rows` have yet to be read from the stores. Those that the metadata
-    lacks in the range `abandoned_rows` are on no store, or only on drained nodes.
-
-    The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
-    `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
-    controller has yet to start their verification. `unrelated_quarantines` concern no step.
-    The blob `participation_id` is complete up to `participation_step`. The job starts from a state
-    with `ancestors`; if one of those is wrong, `wrong_step` is `get_origin_step`. A tombstone has
-    `deleted_steps` for later quarantines, unless it is of version 2 or a restore has recreated it.
-
-    `request_count` and `request_ids` are the job's `RequestLog`. `retained_at` is the Unix time of
-    the last command that needs the job to exist. No earlier deletion is repeated after a restore.
-    While it `has_unchecked_pins`, adopted pins have yet to be compared with the history.
-    `updated_at` is the Unix time of the last `update`. `unpinned_names` has the Unix time and the
-    pin name of the last `unpin` commands, oldest first. `state_requested_at` is the Unix time of
-    the last pause, resumption, cancellation or failure of the job. For a job of the first release,
-    `unrecorded_backups` is the `range` of the steps that were due for a backup before its first
-    update under version 3. It is empty once a node has looked for them.
-    `deferred_pins` are those of a lost history's steps beyond `step`,
-    which a store may yet show to follow from it. The ranges `deferred_missing_backups` are those of
-    its steps that lack a backup, or None if no such history is known.
-    `origin_digest` is the digest that `origin` had at the submission; versions 1 and 2 lack it.
+    The record of a deleted job stays, so that a node that returns later deletes its chunks too.
     """
 
     job_id: str
@@ -177,54 +140,62 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     last_step: int
     specification_id: str
     user: str = OPERATOR
+    account_id: int | None = None
     sizing: Sizing | None = None
+    # Tells a repeated submission from another with the same idempotency key. None accepts any.
+    submission_hash: str | None = None
+
+    # The state that the job starts from, its digest if that is known, and the steps before it.
     origin: Origin | None = None
+    origin_digest: str | None = None
+    ancestors: tuple[Ancestor, ...] = ()
+
+    # Rises with every write, so no two writes have equal values.
     sequence: int = 0
     generation: int = 0
     controller: str = ""
     state: JobState = "queued"
     reason: str | None = None
+    # True from a user's pause to the resume.
     is_held: bool = False
+    # Marks a failure that bad input has caused.
     is_input_error: bool = False
-    is_rebuilding: bool = False
-    recomputation: Recomputation | None = None
-    wrong_step: int | None = None
-    participation_id: str | None = None
     is_deleted: bool = False
-    latest: StoredCheckpoint | None = None
-    pins: tuple[Pin, ...] = ()
-    plan_id: str | None = None
-    recovery_count: int = 0
-    used_seconds: float = 0.0
-    peak_memory_bytes: int = 0
-    missing_backups: MissingBackups = MissingBackups()
-    account_id: int | None = None
-    submission_hash: str | None = None
-    lineage: Lineage = INITIAL_LINEAGE
-    settings_version: int | None = None
-    due_version: VersionKind | None = None
-    protected_steps: tuple[int, int] | None = None
-    missing_rows: tuple[int, int] | None = None
-    suspect_steps: tuple[int, int] | None = None
-    quarantine_ids: tuple[tuple[str, float], ...] = ()
-    is_verification_due: bool = False
-    unrelated_quarantines: tuple[tuple[str, float], ...] = ()
-    participation_step: int | None = None
-    ancestors: tuple[Ancestor, ...] = ()
-    inherited_suspicion: InheritedSuspicion | None = None
-    deleted_steps: DeletedSteps | None = None
+    # The current or the last `rebuild` or `verify`.
+    recomputation: Recomputation | None = None
+    # The job that continues this one after `recover --accept-loss`.
+    successor_job_id: str | None = None
+    # The job's `RequestLog`.
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
-    retained_at: float = 0.0
-    has_unchecked_pins: bool = False
-    updated_at: float = 0.0
-    unpinned_names: tuple[tuple[float, str], ...] = ()
-    state_requested_at: float = 0.0
-    unrecorded_backups: tuple[int, int, int] | None = None
-    deferred_pins: tuple[Pin, ...] = ()
-    abandoned_rows: tuple[int, int] | None = None
-    origin_digest: str | None = None
-    deferred_missing_backups: StepRanges | None = None
+
+    # The last committed step. The data cursor is a function of it (`Job.get_positions`).
+    latest: StoredCheckpoint | None = None
+    pins: tuple[Pin, ...] = ()
+    # Stores keep all states up to this generation, because the record may lack pins on them.
+    protected_generation: int = 0
+    missing_backups: MissingBackups = MissingBackups()
+    plan_id: str | None = None
+    recovery_count: int = 0
+    # The time of the steps committed since the submission or the last resume.
+    used_seconds: float = 0.0
+    peak_memory_bytes: int = 0
+
+    # The first step that a recomputation has proved wrong, or `get_origin_step` if an ancestor is.
+    wrong_step: int | None = None
+    # The inclusive range of the unverified steps of the quarantines `quarantine_ids`.
+    suspect_steps: tuple[int, int] | None = None
+    # True until the controller starts the verification of `suspect_steps`.
+    is_verification_due: bool = False
+    # The node name and start time of each examined quarantine that concerns a step, or none.
+    quarantine_ids: tuple[tuple[str, float], ...] = ()
+    unrelated_quarantines: tuple[tuple[str, float], ...] = ()
+    inherited_suspicion: InheritedSuspicion | None = None
+    # The steps that each node has computed, complete up to `participation_step`.
+    participation_id: str | None = None
+    participation_step: int | None = None
+    # What a tombstone keeps for later quarantines.
+    deleted_steps: DeletedSteps | None = None
 
     @property
     def owner(self) -> str:
@@ -254,11 +225,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.recomputation is not None and self.recomputation.is_active
 
     @property
-    def recomputed_count(self) -> int:
-        """The number of the job's recomputations that have ended."""
-        return self.recomputation.number - self.is_recomputing if self.recomputation else 0
-
-    @property
     def has_wrong_origin(self) -> bool:
         """Whether the state that the job has started from has proved wrong."""
         return self.wrong_step == get_origin_step(self.start_step)
@@ -285,36 +251,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Return the pins that neither expire nor move with every recomputed step."""
         return [p for p in self.pins if p.lifetime_seconds is None and p.name != PROGRESS_PIN]
 
-    def is_ancestor_of(self, lineage: Lineage) -> bool:
-        """Return whether the record with `lineage` is known to have had this record's changes.
-
-        Metadata version 1 changed pins and states without adding a version, so those prove nothing.
-        """
-        has_changed = bool(self.list_lasting_pins()) or self.is_held or self.state in FINAL_STATES
-        is_unversioned = self.lineage == INITIAL_LINEAGE and has_changed
-        return not is_unversioned and contains_version(lineage, get_version(self.lineage))
-
-    def get_settings_version(self) -> int:
-        """Return `settings_version`, or its upper bound if metadata version 2 wrote the record."""
-        return get_version(self.lineage) if self.settings_version is None else self.settings_version
-
-    def get_versioned_values(self) -> tuple[object, ...]:
-        """Return the values of which a change adds a version to `lineage`."""
-        is_finished = self.state == "finished"  # That follows from the step.
-        pins = self.list_lasting_pins()
-        return self.get_settings(), is_finished, self.protected_steps, pins, self.recomputed_count
-
-    def get_settings(self) -> tuple[object, ...]:
-        """Return the versioned values of which a merge of two records can keep only one."""
-        return (
-            self.specification_id,
-            self.is_held,
-            self.state if self.state in ("failed", "cancelled") else None,
-            self.wrong_step,
-            self.suspect_steps,
-            self.recomputation and self.recomputation.previous,
-        )
-
     def get_blob_ids(self) -> set[str]:
         """Return the ids of all blobs that the record refers to."""
         if self.is_deleted:
@@ -323,14 +259,3 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         blob_ids = {self.specification_id, *(item.placement_id for item in stored)}
         previous_plan_id = self.recomputation.previous_plan_id if self.recomputation else None
         return blob_ids.union(filter(None, (self.plan_id, previous_plan_id, self.participation_id)))
-
-
-class Manifest(msgspec.Struct, frozen=True):
-    """A store's copy of a job's record and specification blob, from which lost metadata recovers.
-
-    It is written when the job's settings or lasting pins change, not at every commit.
-    `specification` is None if the store has lost it.
-    """
-
-    record: JobRecord
-    specification: bytes | None

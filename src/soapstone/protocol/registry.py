@@ -1,11 +1,11 @@
 """The registry: the one durable value with everything about a cluster that is not a job."""
 
 import heapq
+from collections.abc import Mapping
 from typing import Annotated
 
 import msgspec
 
-from soapstone.protocol.archive import format_sort_key
 from soapstone.protocol.identity import format_owner
 from soapstone.protocol.usage import Usage
 
@@ -92,35 +92,10 @@ class Quarantine(msgspec.Struct, frozen=True):
         return f"quarantined: {self.reason}; since its last clean check it has computed {steps}"
 
 
-class LostSteps(msgspec.Struct, frozen=True, array_like=True):
-    """Steps that a job may have committed since the Unix time `since`, and that no record has."""
-
-    first_step: int
-    last_step: int
-    since: float
-
-
-class RetainedSteps(msgspec.Struct, frozen=True, array_like=True):
-    """A job had one history after the Unix time `since`, until a restore's loss at `lost_at`.
-
-    Its record has that history up to `last_step`. `step_changes` has the Unix time and the new
-    value of the latest changes of `last_step`, oldest first. Its generations are above the first
-    of `generations`, and at most the second.
-    """
-
-    since: float
-    lost_at: float
-    last_step: int = 0
-    step_changes: tuple[tuple[float, int], ...] = ()
-    generations: tuple[int, int] = (0, 0)
-
-
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
     """What a job's record says about its steps, for its descendants. It outlasts the job.
 
-    `verified_step` is the newest stored step before `wrong_step`. With `lost_at`, the verdict is on
-    steps that a restore had removed from the record by that Unix time. Any node may have computed
-    its `lost_steps`. It does not apply to `retained_steps`, which the job's own verdict covers.
+    `verified_step` is the newest stored step before `wrong_step`.
     """
 
     submitted_at: float
@@ -128,19 +103,9 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
     verified_step: int | None = None
     suspect_steps: tuple[int, int] | None = None
     is_awaiting_verification: bool = False
-    lost_at: float | None = None
-    lost_steps: LostSteps | None = None
-    retained_steps: tuple[RetainedSteps, ...] = ()
-
-    def is_retained(self, step: int, confirmed_at: float) -> bool:
-        """Return whether the job still has, despite the loss, its `step` of time `confirmed_at`."""
-        return (self.lost_at is not None and confirmed_at > self.lost_at) or any(
-            item.since < confirmed_at <= item.lost_at and step <= item.last_step
-            for item in self.retained_steps
-        )
 
 
-def limit_verdicts(verdicts: dict[str, Verdict]) -> dict[str, Verdict]:
+def limit_verdicts(verdicts: Mapping[str, Verdict]) -> dict[str, Verdict]:
     """Return `MAX_VERDICT_COUNT` of `verdicts`, preferring wrong, suspect and then newer jobs."""
 
     def rank_job(job_id: str) -> tuple[bool, bool, float, str]:
@@ -150,42 +115,19 @@ def limit_verdicts(verdicts: dict[str, Verdict]) -> dict[str, Verdict]:
     return {key: verdicts[key] for key in heapq.nlargest(MAX_VERDICT_COUNT, verdicts, rank_job)}
 
 
-class Deletion(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """A deleted job. `submitted_at` tells it from one with its id after a loss of the metadata.
-
-    `wrong_step` and `suspect_steps` are those of its last record, which no store keeps.
-    """
-
-    deleted_at: float
-    job_id: str
-    submitted_at: float
-    owner: str
-    wrong_step: int | None = None
-    suspect_steps: tuple[int, int] | None = None
-
-    @property
-    def key(self) -> str:
-        """Identifies the job, also if `submitted_at` has been rounded by the archive."""
-        return format_sort_key(self.submitted_at, self.job_id)
-
-
 class Registry(msgspec.Struct, frozen=True, kw_only=True):
     """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
 
     `blocked_seconds` has, by job id, the time for which other jobs have passed a waiting job.
     `cluster_id` is that of the first node that joined, and is stored in every node's directory.
-    It `is_cluster_id_provisional` until a job has a committed step, since the metadata may replace
-    a lost one. `merged_cluster_ids` are the other ids in directories that the cluster has adopted.
-    `account_versions` has the version of the last change of each name, also of removed accounts.
-    `account_ids` has the version that created each account, unless metadata version 1 stored it.
-    `deleted_jobs` has the last deletions, oldest first. `setting_versions` is like
-    `account_versions`, for the keys "drain/NODE", "quarantine/NODE" and "reservation/NAME".
+    `merged_cluster_ids` are the other ids of directories that metadata version 3 had adopted.
+    `account_ids` tells each account from earlier ones with its name. Some old ones have no id.
     `lifted_quarantines` has each node's last one, `clean_times` is that of the `CheckLedger`, and
-    `verdicts` are by job id, or by sort key for steps that a restore has lost. Those beyond the
-    limit are only in the records and tombstones.
+    `verdicts` are by job id, or by sort key for steps that a restore had lost before metadata
+    version 4. Those beyond the limit are only in the records and tombstones.
     `request_count` and `request_ids` are the registry's `RequestLog`. `refused_submissions` has the
     reasons of the last refusals, by a hash of the job id and the request id.
-    Jobs run above `min_generation`, which exceeds every generation that a restore may have lost.
+    `timelines` has the id of each timeline that `recover --accept-loss` has begun, oldest first.
     """
 
     sequence: int = 0
@@ -198,18 +140,14 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     blocked_seconds: dict[str, float] = {}
     cluster_id: str | None = None
     account_ids: dict[str, int] = {}
-    account_versions: dict[str, int] = {}
-    deleted_jobs: tuple[Deletion, ...] = ()
-    setting_versions: dict[str, int] = {}
     lifted_quarantines: dict[str, Quarantine] = {}
     clean_times: dict[str, float] = {}
     verdicts: dict[str, Verdict] = {}
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
     refused_submissions: dict[str, str] = {}
-    is_cluster_id_provisional: bool = False
     merged_cluster_ids: tuple[str, ...] = ()
-    min_generation: int = 0
+    timelines: tuple[int, ...] = ()
 
     def list_quarantines(self, since: float) -> list[tuple[str, Quarantine]]:
         """Return the current quarantines and the lifted ones that began `since`, by node."""

@@ -90,10 +90,3 @@ def append_request(log: RequestLog, request_id: str) -> dict[str, object]:
     """Return the fields of `log` after one more request."""
     request_ids = (*log.request_ids, request_id)[-RECENT_ID_COUNT:]
     return {"request_count": log.request_count + 1, "request_ids": request_ids}
-
-
-def merge_request_logs(own: RequestLog, copy: RequestLog) -> dict[str, object]:
-    """Return the fields of `own` that change if a rollback has lost requests that `copy` has."""
-    if copy.request_count <= own.request_count:
-        return {}
-    return {"request_count": copy.request_count, "request_ids": copy.request_ids}

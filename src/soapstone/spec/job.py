@@ -280,6 +280,7 @@ class Attachment(msgspec.Struct, frozen=True):
 
 
 MAX_ANCESTOR_COUNT = 1000
+JOB_ID_PATTERN = "job-[0-9a-f]{12}(?:-[0-9a-f]{1,16})?"
 
 
 class Ancestor(msgspec.Struct, frozen=True, array_like=True):

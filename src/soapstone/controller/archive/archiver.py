@@ -22,7 +22,6 @@ from soapstone.controller.archive.requests import (
 )
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
-from soapstone.protocol.lineage import get_version
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 
 if TYPE_CHECKING:
@@ -147,12 +146,6 @@ class Archiver:
                 self.redundancy.examine_entry(entry)
         self._send_next_read()
 
-    def advance_audit(self) -> None:
-        """Instead of `advance`, restore every job that differs on a node, and archive none."""
-        self.audit.advance()
-        self._restoring_ids |= self.audit.mismatched_ids
-        self._send_next_read()
-
     def remove_jobs(self, jobs: list[tuple[JobRecord, ArchiveEntry]]) -> ArchiveJobs:
         """Take `jobs` from the coordinator, and return the request that stores this."""
         for record, entry in jobs:
@@ -197,10 +190,6 @@ class Archiver:
         self.totals = result.totals
         for record, blobs in result.jobs:
             self._coordinator.add_job(record, blobs, is_new=False)
-        members = self._coordinator.membership.members
-        for job_id in result.corrupt_ids:
-            names = [name for name, member in members.items() if job_id in member.job_ids]
-            self._holders_of_unlisted_jobs[job_id] = names
 
     def _forget_entry(self, job_id: str) -> None:
         del self._restoring_ids[job_id]
@@ -252,7 +241,6 @@ class Archiver:
         deleted = [writer.desired for writer in coordinator.deleted.values() if writer.is_idle]
         records = [machine.writer.desired for machine in coordinator.jobs.values()]
         surplus_ids = find_surplus_jobs(records + deleted) - self._used_at.keys()
-        surplus_ids -= coordinator.backup_audit.pending_ids.keys()
         idle = deleted + ended
         jobs = (
             self.try_build_entry(record.job_id) for record in idle if record.job_id in surplus_ids
@@ -273,8 +261,4 @@ def find_surplus_jobs(records: Iterable[JobRecord]) -> set[str]:
 
 def _is_idle(machine: JobMachine) -> bool:
     replicas = machine.replicas
-    if not (machine.writer.is_idle and replicas.is_verified and replicas.is_idle):
-        return False
-    version = get_version(machine.record.lineage)
-    copies = replicas.manifests.copies
-    return replicas.rows.is_idle and copies.is_stored(version) and not copies.lacks_copies(version)
+    return machine.writer.is_idle and replicas.is_surveyed and replicas.is_idle

@@ -49,10 +49,6 @@ class ArchiveAudit:
         """Whether every job of every member has been compared."""
         return not self._audits
 
-    def list_pending_nodes(self) -> list[str]:
-        """Return the members that have jobs which have not been compared."""
-        return list(self._audits)
-
     def add_member(self, member: Member) -> None:
         """Begin the audit of a node that has just joined."""
         audit = self._audits[member.node.name] = _NodeAudit(member, iter(member.join.job_ids))
@@ -116,8 +112,6 @@ class ArchiveAudit:
 def _matches_entry(name: str, inventory: Inventory, entry: ArchiveEntry) -> bool:
     """Return whether node `name` has the chunks of `entry`, and nothing newer or obsolete."""
     if inventory.store_generation > entry.generation or inventory.is_compacting:
-        return False
-    if inventory.manifest_version != entry.version:  # The first release wrote no manifest.
         return False
     confirmed_keys = (inventory.confirmed.key,) if inventory.confirmed else ()
     if inventory.holdings and (confirmed_keys != entry.keys[:1] or not entry.keys):

@@ -4,7 +4,6 @@ from collections import Counter, defaultdict
 
 from msgspec.msgpack import encode
 
-from soapstone.controller.job.ancestry import list_ancestors
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.admission import count_stored_bytes
 from soapstone.controller.replication.placement import add_recorded_holders
@@ -13,10 +12,8 @@ from soapstone.controller.status import build_job_status
 from soapstone.protocol.archive import ArchiveEntry, HolderGroup, format_sort_key
 from soapstone.protocol.checkpoint import Placement
 from soapstone.protocol.encoding import decompress_value
-from soapstone.protocol.lineage import get_version
 from soapstone.protocol.ranges import count_chunks
 from soapstone.protocol.record import FINAL_STATES, JobRecord
-from soapstone.protocol.registry import Deletion
 
 
 def is_archivable(record: JobRecord) -> bool:
@@ -24,7 +21,6 @@ def is_archivable(record: JobRecord) -> bool:
     return (
         record.state in FINAL_STATES
         and not (record.is_recomputing or record.is_awaiting_verification)
-        and record.missing_rows is None
         and find_backup_pin(record.pins) is None
         and all(pin.lifetime_seconds is None for pin in record.pins)
     )
@@ -38,7 +34,6 @@ def build_tombstone(record: JobRecord) -> ArchiveEntry:
         sort_key=sort_key,
         owner=record.owner,
         state=None,
-        ancestors=(),
         examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
         deleted_steps=record.deleted_steps,
         wrong_step=record.wrong_step,
@@ -49,20 +44,17 @@ def build_tombstone(record: JobRecord) -> ArchiveEntry:
 def build_entry(machine: JobMachine) -> ArchiveEntry:
     """Return the entry of an ended job."""
     record = machine.record
-    holders = machine.replicas.manifests.copies.list_holders(get_version(record.lineage))
     return ArchiveEntry(
         job_id=record.job_id,
         sort_key=format_sort_key(record.submitted_at, record.job_id),
         owner=record.owner,
         state=record.state,
         generation=record.generation,
-        version=get_version(record.lineage),
         keys=tuple(stored.checkpoint.key for stored in record.list_checkpoints()),
         groups=_group_holders(machine),
         stored_bytes=count_stored_bytes(machine),
-        ancestors=list_ancestors(record, machine.job),
+        ancestors=record.ancestors,
         examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
-        manifest_holders=() if record.list_checkpoints() else tuple(holders),
         status=encode(build_job_status(record, machine)),
     )
 
@@ -91,8 +83,8 @@ def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
     )
 
 
-def build_deleted_record(source: ArchiveEntry | Deletion, submitted_at: float) -> JobRecord:
-    """Return a record for the deleted job of `source`, whose own record is lost or corrupt."""
+def build_deleted_record(source: ArchiveEntry, submitted_at: float) -> JobRecord:
+    """Return a record for the deleted job of `source`, whose own record is corrupt."""
     user, _, account_id = source.owner.partition("#")
     return JobRecord(
         job_id=source.job_id,
@@ -107,4 +99,5 @@ def build_deleted_record(source: ArchiveEntry | Deletion, submitted_at: float) -
         is_deleted=True,
         wrong_step=source.wrong_step,
         suspect_steps=source.suspect_steps,
+        deleted_steps=source.deleted_steps,
     )

@@ -28,8 +28,8 @@ class ArchiveIndex:
             return
         if entry.state is not None:
             insort(self._listed, entry, key=_get_sort_key)
-        for holders in entry.list_holder_sets():
-            for name in holders:
+        for group in entry.groups:
+            for name in group.holders:
                 self.job_ids_by_holder[name].add(entry.job_id)
 
     def remove_entry(self, job_id: str) -> None:
@@ -38,8 +38,8 @@ class ArchiveIndex:
             return
         if entry.state is not None:
             del self._listed[bisect_left(self._listed, entry.sort_key, key=_get_sort_key)]
-        for holders in entry.list_holder_sets():
-            for name in holders:
+        for group in entry.groups:
+            for name in group.holders:
                 self.job_ids_by_holder[name].discard(job_id)
 
     def list_entries(self, after: str, limit: int) -> list[ArchiveEntry] | None:

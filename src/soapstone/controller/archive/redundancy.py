@@ -1,7 +1,7 @@
 """Finds the archived jobs that have too few copies because nodes have left, failed or drained."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from soapstone.controller.archive.index import ArchiveIndex
 from soapstone.controller.membership import Member, Membership
@@ -12,7 +12,6 @@ from soapstone.controller.replication.placement import (
     plan_copies,
     plan_rack_copies,
 )
-from soapstone.controller.restore.stored_copies import can_add_copy
 from soapstone.protocol.archive import ArchiveEntry, HolderGroup
 from soapstone.protocol.checkpoint import Shard
 
@@ -23,8 +22,6 @@ REPAIR_RETRY_SECONDS = 300.0
 
 class RedundancyMonitor:
     """`degraded_ids` are the archived jobs with a chunk on too few reliable hosts or racks.
-
-    So is a job without chunks whose manifest is on too few reliable hosts.
 
     `underreplicated_ids` are those of them with a chunk on fewer than two connected hosts, and
     `lost_ids` those with a chunk on none. Only the jobs of a node that has changed are examined. In
@@ -70,16 +67,12 @@ class RedundancyMonitor:
 
     def add_stored_entry(self, entry: ArchiveEntry) -> None:
         """Examine `entry` later if an earlier controller archived it with too few copies."""
-        if any(len(holders) < COPY_COUNT for holders in entry.list_holder_sets()):
+        if any(len(group.holders) < COPY_COUNT for group in entry.groups):
             self._unexamined_ids[entry.job_id] = None
 
     def examine_entry(self, entry: ArchiveEntry) -> bool:
         """Bring the sets up to date for `entry`, and return whether it is degraded."""
         self.forget_job(entry.job_id)
-        if entry.has_only_manifest:
-            holders = self._select_holders(entry, entry.manifest_holders)
-            if count_hosts(item.node for item in holders if item.is_reliable_holder) < COPY_COUNT:
-                self.degraded_ids.add(entry.job_id)
         for group in entry.groups:
             holders = self.list_holders(entry, group)
             nodes = [item.node for item in holders if item.is_reliable_holder]
@@ -109,9 +102,6 @@ class RedundancyMonitor:
 
     def can_repair(self, entry: ArchiveEntry) -> bool:
         """Return whether a chunk of `entry` lacks a copy, and has both a source and a target."""
-        if entry.has_only_manifest:
-            holders = self._select_holders(entry, entry.manifest_holders)
-            return can_add_copy(holders, self._membership.list_writable)
         shards = tuple(
             Shard(
                 ((0, group.chunk_count),),
@@ -132,10 +122,7 @@ class RedundancyMonitor:
 
     def list_holders(self, entry: ArchiveEntry, group: HolderGroup) -> list[Member]:
         """Return the connected holders of `group` that still have the job."""
-        return self._select_holders(entry, group.holders)
-
-    def _select_holders(self, entry: ArchiveEntry, names: Iterable[str]) -> list[Member]:
-        members = filter(None, map(self._membership.members.get, names))
+        members = filter(None, map(self._membership.members.get, group.holders))
         return [member for member in members if entry.job_id in member.job_ids]
 
     def _find_affected_jobs(self) -> None:

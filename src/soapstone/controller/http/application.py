@@ -17,7 +17,7 @@ from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
-from soapstone.controller.http.metadata_routes import METADATA_ROUTES, wait_for_restoration
+from soapstone.controller.http.metadata_routes import METADATA_ROUTES
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
 from soapstone.controller.http.redaction import redact_error, redact_response
@@ -93,7 +93,6 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         if request.body_exists:
             active = _get_active(controller)
             async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
-                await wait_for_restoration(active, request, path)
                 await authorize_request(active, request)
         if (request.content_length or 0) > max_bytes:
             raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)
@@ -109,7 +108,6 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
             if path != UNVERIFIED_PATH:
                 await active.verify_term()  # No other controller has answered from a later state.
-            await wait_for_restoration(active, request, path)
             await authorize_request(active, request)
             response = _respond(await handler(active, request))
         return await redact_response(active, request, path, response)

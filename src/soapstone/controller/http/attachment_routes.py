@@ -1,7 +1,4 @@
-"""The routes that store and return the blocks of attachments.
-
-A client does not send a block again once it is reported as stored, so that needs two hosts' copies.
-"""
+"""The routes that store and return the blocks of attachments."""
 
 import asyncio
 
@@ -15,18 +12,9 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import BlockId
 
 
-async def _confirm_unused_blocks(active: ActiveController, block_ids: set[str]) -> None:
-    """The blocks of an existing job must not prevent its update while a host is absent."""
-    if due_ids := {item for item in block_ids if not active.block_mirror.has_two_copies(item)}:
-        unused_ids = await asyncio.to_thread(active.attachments.select_unused_blocks, due_ids)
-        await active.confirm_blocks(unused_ids)
-
-
 async def list_missing_blocks(active: ActiveController, request: web.Request) -> list[str]:
     block_ids = await read_body(request, list[BlockId])
-    missing_ids = await asyncio.to_thread(active.attachments.list_missing_blocks, block_ids)
-    await _confirm_unused_blocks(active, set(block_ids).difference(missing_ids))
-    return missing_ids
+    return await asyncio.to_thread(active.attachments.list_missing_blocks, block_ids)
 
 
 async def write_block(active: ActiveController, request: web.Request) -> None:
@@ -37,12 +25,11 @@ async def write_block(active: ActiveController, request: web.Request) -> None:
             f"the body is not a zlib stream of at most {BLOCK_BYTES} bytes with hash {block_id!r}"
         )
     await check_metadata_space(active)
-    await active.block_mirror.write_block(block_id, compressed)
-    await _confirm_unused_blocks(active, {block_id})
+    await active.write_block(block_id, compressed)
 
 
 async def read_block(active: ActiveController, request: web.Request) -> bytes | None:
-    return await active.block_mirror.read_block(request.match_info["block_id"])
+    return await active.read_block(request.match_info["block_id"])
 
 
 ATTACHMENT_ROUTES: tuple[tuple[str, str, Handler], ...] = (

@@ -30,13 +30,6 @@ def check_authorization(active: ActiveController, request: web.Request) -> None:
         _check_loaded_owner(active, authenticate_user(active, request), job_id)
 
 
-def may_accept_step(active: ActiveController, request: web.Request) -> bool:
-    """Return whether `request` accepts the recorded step of an unconfirmed job, if it succeeds."""
-    user = authenticate_user(active, request)
-    is_accepting = request.match_info.get("command") in ("rebuild", "cancel")
-    return is_accepting and accounts.is_operator(active.coordinator.queue.registry, user)
-
-
 async def check_owner(active: ActiveController, user: str, job_id: str) -> None:
     """Refuse `user` unless it owns the job `job_id` or is an operator."""
     await active.load_job(job_id)

@@ -53,7 +53,7 @@ async def store_backup_tokenizer(active: ActiveController, job: Job, user: str) 
         logger.warning("job %r lacks the tokenizer of its backup: %s", job.name, error)
         return
     for block_id, compressed in blocks.items():
-        await active.block_mirror.write_block(block_id, compressed)
+        await active.write_block(block_id, compressed)
 
 
 async def get_backup(active: ActiveController, request: web.Request) -> BackupDescription:

@@ -10,10 +10,9 @@ from collections.abc import Callable
 from aiohttp import web
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.http.authorization import check_authorization, may_accept_step
+from soapstone.controller.http.authorization import check_authorization
 from soapstone.controller.http.redaction import redact_error
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol.api import API_PREFIX
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.request_order import (
@@ -51,20 +50,12 @@ def apply_job_command(
         _run_command(
             request, command, lambda key: writer.update(**append_request(writer.desired, key))
         )
-    elif machine.replicas.is_unconfirmed:
-        raise MetadataUnavailableError(
-            "this request has applied before, so it does not accept the recorded step of the "
-            f"unconfirmed job {machine.record.job_id}; a new `cancel` or `rebuild` does"
-        )
-    if machine.replicas.is_unconfirmed and may_accept_step(active, request):
-        active.coordinator.restoration.accept_step(machine.record.job_id)
 
 
 async def apply_registry_command(
     active: ActiveController,
     request: web.Request,
     command: Callable[[], object],
-    needs_two_hosts: bool = True,
 ) -> None:
     """Call `command`, which changes the registry, unless `request` has applied. Then confirm."""
     queue = active.coordinator.queue
@@ -74,7 +65,7 @@ async def apply_registry_command(
             command,
             lambda key: queue.update_registry(**append_request(queue.registry, key)),
         )
-    await active.confirm_registry_command(needs_two_hosts)
+    await active.confirm_registry()
     if request.path.startswith(f"{API_PREFIX}/users/"):
         version = active.read_grants.publish_grants()
         await active.wait_until(lambda: active.read_grants.is_applied(version))

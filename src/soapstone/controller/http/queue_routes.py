@@ -1,6 +1,5 @@
 """The routes for the queue, usage, accounts, reservations and drained nodes."""
 
-from collections.abc import Callable
 from functools import partial
 
 from aiohttp import web
@@ -27,19 +26,7 @@ async def list_users(active: ActiveController, request: web.Request) -> dict[str
 async def add_user(active: ActiveController, request: web.Request) -> None:
     account = await read_body(request, Account)
     command = partial(accounts.add_account, active.coordinator, request.match_info["name"], account)
-    await _apply_token_command(active, request, command)
-
-
-async def _apply_token_command(
-    active: ActiveController, request: web.Request, command: Callable[[], object]
-) -> None:
-    """A client discards its new token unless the request is acknowledged."""
-
-    def run_command() -> None:
-        active.check_two_hosts()
-        command()
-
-    await apply_registry_command(active, request, run_command)
+    await apply_registry_command(active, request, command)
 
 
 async def set_limits(active: ActiveController, request: web.Request) -> None:
@@ -64,7 +51,7 @@ async def set_token(active: ActiveController, request: web.Request) -> None:
     command = partial(
         accounts.set_token_hash, active.coordinator, request.match_info["name"], token_hash
     )
-    await _apply_token_command(active, request, command)
+    await apply_registry_command(active, request, command)
 
 
 async def remove_user(active: ActiveController, request: web.Request) -> None:
@@ -96,7 +83,7 @@ async def set_drained(active: ActiveController, request: web.Request) -> None:
     command = partial(
         reservations.set_drained, active.coordinator, change.names, change.is_draining
     )
-    await apply_registry_command(active, request, command, needs_two_hosts=False)
+    await apply_registry_command(active, request, command)
 
 
 async def list_drain_blockers(

@@ -36,7 +36,7 @@ async def rebuild_job(active: ActiveController, request: web.Request) -> api.Job
     machine = await _find_surveyed_job(active, request)
     command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job)
     apply_job_command(active, request, machine, command)
-    return await confirm_and_report(active, machine, needs_two_hosts=False)
+    return await confirm_and_report(active, machine)
 
 
 async def verify_job(active: ActiveController, request: web.Request) -> api.JobStatus:
@@ -45,14 +45,14 @@ async def verify_job(active: ActiveController, request: web.Request) -> api.JobS
     machine = await _find_surveyed_job(active, request)
     command = partial(recomputation_commands.verify_job, machine, body)
     apply_job_command(active, request, machine, command)
-    return await confirm_and_report(active, machine, needs_two_hosts=False)
+    return await confirm_and_report(active, machine)
 
 
 async def cancel_verification(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
     command = partial(recomputation_commands.cancel_verification, machine)
     apply_job_command(active, request, machine, command)
-    return await confirm_and_report(active, machine, needs_two_hosts=False)
+    return await confirm_and_report(active, machine)
 
 
 async def get_verdict(active: ActiveController, request: web.Request) -> api.AncestorVerdict:

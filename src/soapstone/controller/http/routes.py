@@ -21,10 +21,8 @@ from soapstone.controller.http.authorization import (
     authenticate_user,
     check_authorization,
     check_owner,
-    may_accept_step,
 )
 from soapstone.controller.http.listing_routes import find_listed_job
-from soapstone.controller.http.older_clients import restore_omitted_fields
 from soapstone.controller.http.ordering import (
     apply_job_command,
     check_not_refused,
@@ -45,7 +43,6 @@ from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.record import JobRecord, Origin
 from soapstone.protocol.request_order import REQUEST_ID_HEADER
 from soapstone.protocol.storage_notes import describe_doubt
-from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
@@ -79,20 +76,10 @@ async def _decode_body(request: web.Request, decode: Callable[[bytes], T]) -> T:
 
 
 async def find_served_job(active: ActiveController, request: web.Request) -> JobMachine:
-    """Return the job that the path names, once its record may be shown, or `request` accept it."""
+    """Return the job that the path names, once its record may be shown."""
     job_id = request.match_info["job_id"]
-
-    def is_ready() -> bool:
-        machine = commands.find_job(active.coordinator, job_id)
-        if not machine.replicas.is_unconfirmed:
-            return status.is_served(machine)
-        is_surveyed = (
-            active.coordinator.restoration.is_complete and machine.replicas.survey.is_complete
-        )
-        return is_surveyed and may_accept_step(active, request)
-
     await active.load_job(job_id)
-    await active.wait_until(is_ready)
+    await active.wait_until(lambda: status.is_served(commands.find_job(active.coordinator, job_id)))
     return commands.find_job(active.coordinator, job_id)
 
 
@@ -105,14 +92,9 @@ def get_confirmed_record(machine: JobMachine) -> JobRecord:
     return record
 
 
-async def confirm_and_report(
-    active: ActiveController, machine: JobMachine, needs_two_hosts: bool = True
-) -> api.JobStatus:
-    """Wait until a command is durable, and return the job's status.
-
-    Exports and recomputations, which no restore keeps, work without `needs_two_hosts`.
-    """
-    await active.confirm_command(machine.writer, needs_two_hosts)
+async def confirm_and_report(active: ActiveController, machine: JobMachine) -> api.JobStatus:
+    """Wait until a command is durable, and return the job's status."""
+    await active.confirm_changes(machine.writer)
     return status.build_job_status(get_confirmed_record(machine), machine)
 
 
@@ -163,24 +145,19 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
             if job_id not in active.coordinator.jobs:  # Otherwise another attempt has applied.
                 record_refusal(active, request, job_id, error)
                 raise
-    if job_id not in active.coordinator.jobs:
-        await active.confirm_blocks(list_block_ids(submission.specification.job))
     try:
-        async with active.accept_new_job(job_id, submission.specification.job.start_step):
-            authenticate_user(active, request)  # The token may have been revoked meanwhile.
-            if job_id not in active.coordinator.jobs:
-                check_not_refused(active, request, job_id)
-                active.check_two_hosts()
-            machine = commands.submit_job(active.coordinator, submission, user, sizing)
+        authenticate_user(active, request)  # The token may have been revoked meanwhile.
+        if job_id not in active.coordinator.jobs:
+            check_not_refused(active, request, job_id)
+        machine = commands.submit_job(active.coordinator, submission, user, sizing)
     except InputError as error:
         if job_id not in active.coordinator.jobs:
             record_refusal(active, request, job_id, error)
         await confirm_job(active, job_id)
         raise
     active.coordinator.membership.may_start_workers = True
-    if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
-        parent = active.coordinator.jobs[submission.origin.job_id]
-        await active.confirm_command(parent.writer, subject=f"the submission of job {job_id}")
+    if submission.origin is not None:
+        await confirm_job(active, submission.origin.job_id)
     await active.confirm_changes(machine.writer)
     await active.wait_until(lambda: status.is_served(machine))
     return await confirm_and_report(active, machine)
@@ -195,10 +172,8 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     await _decode_body(request, check_config_sizes)
-    sent = await _decode_body(request, partial(decode_specification, format_name="json"))
-    body = await request.read()
+    specification = await _decode_body(request, partial(decode_specification, format_name="json"))
     machine = await find_served_job(active, request)
-    specification = restore_omitted_fields(body, sent, machine.specification)
     job_id, sizing = machine.record.job_id, None
     refusal: Exception | None = None
     if check_request(active, request, machine.record) and specification != machine.specification:
@@ -211,9 +186,6 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
             )
         except (InputError, web.HTTPException) as error:
             refusal = error  # Raised as the command's, so that it enters the request log.
-        else:
-            block_ids = set(list_block_ids(specification.job))
-            await active.confirm_blocks(block_ids.difference(list_block_ids(machine.job)))
         machine = await find_served_job(active, request)
 
     def replace_specification() -> None:
@@ -226,7 +198,6 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
             commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
             commands.update_job(machine, specification, sizing)
-        machine.writer.record_update()
 
     previous_id = machine.record.specification_id
     apply_job_command(active, request, machine, replace_specification)
@@ -304,7 +275,6 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
         if command == "resume":
             commands.check_resume_limits(active.coordinator, machine)
         JOB_COMMANDS[command](machine)
-        machine.writer.record_command("settings", needs_job=command != "cancel")
 
     apply_job_command(active, request, machine, apply_command)
     active.coordinator.membership.may_start_workers |= command == "resume"
@@ -324,21 +294,16 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
     except commands.BackupPendingError as error:
         await asyncio.sleep(BACKUP_POLL_SECONDS)
         raise InProgressError(f"{error}; repeat the request") from None
-    await active.confirm_command(active.coordinator.deleted[job_id])
+    await active.confirm_changes(active.coordinator.deleted[job_id])
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
     pin_request, name = await read_body(request, api.PinRequest), request.match_info["name"]
     machine = await find_served_job(active, request)
     await active.wait_until(lambda: active.coordinator.verdicts.update_with_ancestors(machine))
-
-    def add_pin() -> None:
-        commands.pin_step(machine, name, pin_request)
-        if pin_request.lifetime_seconds is None:
-            machine.writer.record_command("pins")
-
-    apply_job_command(active, request, machine, add_pin)
-    await confirm_and_report(active, machine, needs_two_hosts=pin_request.lifetime_seconds is None)
+    command = partial(commands.pin_step, machine, name, pin_request)
+    apply_job_command(active, request, machine, command)
+    await confirm_and_report(active, machine)
     await active.wait_until(lambda: machine.replicas.survey.is_complete)
     survey = machine.replicas.survey
     pins = get_confirmed_record(machine).pins
@@ -357,23 +322,16 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
     credential = derive_credential(
         active.options.secret, machine.record.job_id, expires_at, grant_id
     )
-    ancestors = extend_ancestors(machine.record, machine.job, stored.step)
+    ancestors = extend_ancestors(machine.record, stored.step)
     warning = describe_doubt(machine.record, stored.step)
     return api.PinnedState(checkpoint, location, credential, ancestors, warning)
 
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
-    name = request.match_info["name"]
-
-    def remove_pin() -> None:
-        commands.unpin_step(machine, name)
-        if name not in machine.pin_timers.released_names:
-            machine.writer.record_unpin(name)
-
-    apply_job_command(active, request, machine, remove_pin)
-    has_lifetime = name in machine.pin_timers.released_names
-    return await confirm_and_report(active, machine, needs_two_hosts=not has_lifetime)
+    command = partial(commands.unpin_step, machine, request.match_info["name"])
+    apply_job_command(active, request, machine, command)
+    return await confirm_and_report(active, machine)
 
 
 async def list_nodes(active: ActiveController, request: web.Request) -> object:

@@ -3,17 +3,12 @@
 from collections.abc import Set
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
-
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.phases import Restart
-from soapstone.controller.job.preparation import PendingCommit
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import schedule_backup
-from soapstone.controller.restore.lost_history import list_branch_points
-from soapstone.controller.restore.manifests import adopt_deferred_pins
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.record import StoredCheckpoint
@@ -25,24 +20,23 @@ if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
 
 
-def handle_stored_step(machine: "JobMachine", run: Run, pending: PendingCommit) -> Restart | None:
-    """Commit the `pending` step of `run`. Return the restart that is due after it, if any."""
-    step, checkpoint = pending.step, pending.checkpoint
+def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Restart | None:
+    """Commit the `step` of `run`. Return the restart that is due after it, if any."""
     planning = machine.specification.planning
     machine.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
     machine.policy.reset()
     if not step.metrics.is_skipped:
         machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
-        _avoid_slow_disks(machine, run, pending)
+        _avoid_slow_disks(machine, run, step)
     if machine.record.is_recomputing:
         step_count = machine.recomputer.current.last_step - step.metrics.step
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
-    stored = StoredCheckpoint(checkpoint, machine.writer.add_blob(run.encoded_placement))
+    stored = build_checkpoint(machine.context, machine.job, machine.job_hash, run, step)
     is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
     has_disk = is_due and _has_disk(machine.context, run)
     written_keys = machine.backups.list_unconfirmed_keys()
     commit_step(machine.context, machine.job, stored, has_disk, written_keys)
-    _record_workers(machine, run, step, checkpoint.row)
+    _record_workers(machine, run, step, stored.checkpoint.row)
     if not step.metrics.is_skipped:
         run.throughput.add_step(step.seconds, step.metrics.target_tokens)
     key = StateKey(step.metrics.step, run.generation)
@@ -52,11 +46,10 @@ def handle_stored_step(machine: "JobMachine", run: Run, pending: PendingCommit) 
     return _find_end(machine) or _find_move(machine, run, machine.job.last_step - key.step)
 
 
-def _avoid_slow_disks(machine: "JobMachine", run: Run, pending: PendingCommit) -> None:
+def _avoid_slow_disks(machine: "JobMachine", run: Run, step: StoredStep) -> None:
     """Avoid slow holders, except workers that the job needs or that contribute more."""
     avoidance = machine.policy.avoidance
-    step = pending.step
-    delays = avoidance.slow_disks.add_step(step.reports, pending.disk_seconds, step.seconds)
+    delays = avoidance.slow_disks.add_step(step.reports, step.seconds)
     if not delays:
         return
     workers = set(run.outline.nodes)
@@ -96,7 +89,6 @@ def _find_end(machine: "JobMachine") -> Restart | None:
     if record.step == record.last_step:
         return Restart("finished", None)
     if limit_seconds is not None and record.used_seconds >= limit_seconds:
-        machine.writer.record_end()
         return Restart("cancelled", f"the time limit of {limit_seconds:g} s was reached")
     return None
 
@@ -148,10 +140,6 @@ def build_checkpoint(
         job_hash=job_hash,
         row=row,
         skip_steps=build_ranges(list_skipped_steps(job, step.metrics.step)),
-        used_seconds=context.writer.desired.used_seconds + step.seconds,
-        branch_points=list_branch_points(
-            context.writer.desired, run.generation, context.rollback.min_generation
-        ),
     )
     return StoredCheckpoint(checkpoint, context.writer.add_blob(run.encoded_placement))
 
@@ -171,13 +159,6 @@ def commit_step(
     if latest.step in job.checkpoint.keep_steps and latest.step < job.last_step:
         pins = retention.keep_listed_step(pins, latest)
     used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds
-    deferred = tuple(
-        pin if pin.stored.step > latest.step else replace(pin, stored=latest)
-        for pin in writer.desired.deferred_pins
-        if pin.stored.step > latest.step
-        or pin.stored.checkpoint.row.digest == latest.checkpoint.row.digest
-    )
-    writer.update(latest=latest, pins=pins, deferred_pins=deferred, used_seconds=used_seconds)
-    adopt_deferred_pins(writer)
+    writer.update(latest=latest, pins=pins, used_seconds=used_seconds)
     writer.append_row(latest.checkpoint.row)
     schedule_backup(writer, job, has_disk, written_keys)

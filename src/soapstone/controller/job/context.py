@@ -8,7 +8,6 @@ from soapstone.controller.environment import Environment
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.replication.paused_steps import PausedSteps
-from soapstone.controller.restore.evidence import RollbackEvidence
 from soapstone.controller.timeouts import Timeouts
 
 
@@ -17,6 +16,7 @@ class JobContext:
     """The controller's environment and membership, and the writer of the job's record.
 
     `reserve_taken_at` has, by node, the time of the job's last copy into reserved disk space.
+    A job that `is_sealed` is of an earlier timeline: it never trains, and keeps all its files.
     """
 
     job_id: str
@@ -25,6 +25,6 @@ class JobContext:
     membership: Membership
     writer: RecordWriter
     copy_ids: Iterator[int] = field(default_factory=count)
-    rollback: RollbackEvidence = field(default_factory=RollbackEvidence)
     paused_steps: PausedSteps = field(default_factory=PausedSteps)
     reserve_taken_at: dict[str, float] = field(default_factory=dict)
+    is_sealed: bool = False

@@ -35,21 +35,12 @@ class CommittedDigests:
         """Ignore the pending answer, and ask again when a digest is needed."""
         self._request = None
 
-    def contains_row(self, row: HistoryRow) -> bool:
-        """Return whether the prepared page has the digest of `row`."""
-        committed = self.get_row(row.metrics.step)
-        return committed is not None and committed.digest == row.digest
-
-    def get_row(self, step: int) -> HistoryRow | None:
-        """Return the row of `step`, or None if the prepared page lacks it."""
-        return self._rows.get(step)
-
     def discard_page(self) -> None:
-        """Forget the prepared page, whose rows are being replaced."""
+        """Forget the prepared page."""
         self._steps, self._rows, self._request = range(0), {}, None
 
     def get_digest(self, step: int) -> str | None:
-        """Return the digest of `step`, or None if restored metadata lacks it."""
+        """Return the digest of `step`, or None if the history lacks it."""
         if step in self._rows:
             return self._rows[step].digest
         record = self._context.writer.desired

@@ -3,31 +3,23 @@
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import partial
 from typing import assert_never
 
-from soapstone.controller.job.commit import build_checkpoint, handle_stored_step
+from soapstone.controller.job.commit import handle_stored_step
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
 from soapstone.controller.job.participation import Participation
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
-from soapstone.controller.job.preparation import PendingCommit
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recomputation import Recomputer
-from soapstone.controller.job.reconciliation import (
-    adopt_remaining_changes,
-    reconcile_inventory,
-    reconcile_loss,
-)
 from soapstone.controller.job.recovery import BlockedReason, Source
-from soapstone.controller.job.run import Run
+from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
 from soapstone.controller.job.suspect_steps import start_due_verification
-from soapstone.controller.job.updates import apply_merged_update
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.backups import Backups
 from soapstone.controller.replication.replicas import Replicas
@@ -38,6 +30,7 @@ from soapstone.controller.replication.retention import (
 )
 from soapstone.protocol import messages
 from soapstone.protocol.api import Specification
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.spec.job import Job
 
@@ -70,9 +63,7 @@ class JobMachine:
         self.phase = get_initial_phase(self.record)
         self.run: Run | None = None
         self.moved_bytes = 0
-        self.replicas = Replicas(
-            context, self._count_reserved_bytes, partial(apply_merged_update, self)
-        )
+        self.replicas = Replicas(context, self._count_reserved_bytes)
         self.plans = PlanSelector(context)
         self.backups = Backups(context)
         self.pin_timers = PinTimers()
@@ -84,7 +75,7 @@ class JobMachine:
         self.startup = Startup(self, get_job)
         self._controller = controller
         self._retry_at = 0.0
-        self._pending_commit: PendingCommit | None = None
+        self._stored_step: StoredStep | None = None
         self._logged_error: str | None = None
         if self.phase is not JobPhase.ENDED:
             self._begin_generation()
@@ -126,8 +117,7 @@ class JobMachine:
         if self.is_active:
             self.policy.avoidance.probe_links(self.run.outline.nodes if self.run else ())
         self._maintain_stored_steps()
-        if self.replicas.is_verified:
-            self.startup.record_origin_digest()
+        if self.replicas.is_surveyed:
             if self.record.is_recomputing:
                 self.apply_restart(self.recomputer.advance())
             self.apply_restart(start_due_verification(self))
@@ -140,29 +130,16 @@ class JobMachine:
             self.moved_bytes += message.moved_bytes
         match message:
             case messages.Inventory():
-                self.apply_restart(reconcile_inventory(self, name, message))
-            case messages.CommitPrepared() if self._pending_commit is not None:
-                self._pending_commit.handle_answer(name, message)
-                self._handle_stored_step()
-            case messages.ManifestStored():
-                self.replicas.manifests.handle_answer(name, message)
+                self._handle_inventory(name, message)
             case messages.StoreReached():
                 self.policy.avoidance.probes.handle_answer(name, message.peer)
-            case messages.RowsStored():
-                self.replicas.rows.handle_answer(name, message)
-            case messages.RowsRead():
-                self.replicas.missing_rows.handle_rows(name, message)
-            case messages.DigestRead():
-                self.replicas.unlisted_steps.handle_digest(message)
             case messages.CopyFinished():
                 self.replicas.handle_report(name, message)
                 self.backups.handle_copy_finished(message)
             case messages.ChunksFound() | messages.ChunksDiscarded():
                 self.replicas.handle_report(name, message)
             case messages.ChunksLost():
-                if message.has_failed_replay:
-                    self.replicas.survey.failed_replays.add(message.holding.key)
-                reconcile_loss(self, name, message.holding)
+                self._handle_loss(name, message)
             case _ if self.run is not None and isinstance(message, messages.FromWorker):
                 self._handle_worker_message(self.run, name, message)
 
@@ -195,7 +172,7 @@ class JobMachine:
             self.writer.update(is_held=False)
             self.apply_restart(self.recomputer.finish(reason))
             return
-        self._pending_commit = None
+        self._stored_step = None
         if self.run is not None:
             self.run.stop(is_restarting=state == "starting")
             self.run = None
@@ -216,7 +193,6 @@ class JobMachine:
         else:
             self.restart("failed", reason)
             self.writer.update(is_input_error=is_input_error)
-            self.writer.record_end()
 
     @contextmanager
     def isolate_errors(self) -> Iterator[None]:
@@ -249,10 +225,6 @@ class JobMachine:
     def _take_over(self) -> None:
         self._specifications.get_specification()  # The queue reads it outside of this job's events.
         self.queue_view.assign_planned_nodes()
-        record = self.record
-        if record.is_rebuilding:
-            self.writer.update(is_rebuilding=False)
-            self.apply_restart(self.recomputer.start("rebuild", record.start_step, record.step))
 
     def _step_phase(self) -> None:
         match self.phase:
@@ -283,10 +255,11 @@ class JobMachine:
         if membership.pause_reason is not None:
             self.show_state("paused", membership.pause_reason)
             return
-        if self.record.generation <= self.context.rollback.min_generation:
-            self._begin_generation(self.context.rollback.min_generation)
+        if self.replicas.conflict is not None:
+            self.show_state("paused", self.replicas.conflict)
+            return
         source = self.startup.find_source()
-        if isinstance(source, BlockedReason) and not self.replicas.is_verified:
+        if isinstance(source, BlockedReason) and not self.replicas.is_surveyed:
             return
         if isinstance(source, BlockedReason) and self.record.is_recomputing:
             self.apply_restart(self.recomputer.finish(source.reason))
@@ -340,14 +313,8 @@ class JobMachine:
         now = self.context.environment.get_time()
         self.writer.update(pins=self.pin_timers.remove_expired_pins(self.record.pins, now))
         is_overdue = not self.context.membership.is_awaiting_return()
-        self.replicas.fence_stores()
-        if self.replicas.survey.is_complete:
-            self.apply_restart(adopt_remaining_changes(self))
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
-        unlisted_steps = self.replicas.unlisted_steps
-        if self.replicas.is_verified and (self.record.protected_steps or unlisted_steps.is_reading):
-            unlisted_steps.advance(self.job)
-        if self.replicas.is_verified and (find_backup_pin(self.record.pins) or self.backups.error):
+        if self.replicas.is_surveyed and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
         self.backups.abort_abandoned_uploads()
 
@@ -358,7 +325,7 @@ class JobMachine:
     def _show_blocked(self, blocked: BlockedReason) -> None:
         gives_up = blocked.is_missing_chunks and self.startup.must_end_recomputation()
         if blocked.state == "failed" or gives_up:
-            if self.replicas.is_verified:  # Otherwise the stores may know a later specification.
+            if self.replicas.is_surveyed:
                 self.fail(blocked.reason, blocked.is_input_error)
             return
         is_pausing = blocked.state == "paused" and self.record.state != "paused"
@@ -368,17 +335,40 @@ class JobMachine:
         if blocked.is_missing_chunks:
             self.phase = JobPhase.AWAITING_CHUNKS
 
+    def _handle_inventory(self, name: str, inventory: messages.Inventory) -> None:
+        """Count the copies of node `name`, and stop if its store is ahead of the record."""
+        replicas = self.replicas
+        if not replicas.survey.handle_inventory(name, inventory):
+            return
+        confirmed = inventory.confirmed
+        if confirmed is not None and confirmed.job_hash != self.job_hash:
+            if self.record.state != "failed":
+                self.restart("failed", f"node {name} stores a different job under this job's id")
+            return
+        has_new_conflict = replicas.detect_conflict(name, confirmed)
+        if has_new_conflict or inventory.store_generation > replicas.survey.generation:
+            state = "starting" if self.record.state == "running" else self.record.state
+            self.restart(state, self.record.reason, inventory.store_generation)
+
+    def _handle_loss(self, name: str, loss: messages.ChunksLost) -> None:
+        """Stop counting a copy, and end a run whose uncommitted step it belongs to."""
+        key = loss.holding.key
+        if loss.has_failed_replay:
+            self.replicas.survey.failed_replays.add(key)
+        self.replicas.survey.remove_holding(name, loss.holding)
+        if self.run is not None and key > StateKey(self.record.step, self.run.generation):
+            self.run.report_fault(Fault("store", f"node {name} lost step {key.step}", (name,)))
+
     def _handle_worker_message(self, run: Run, name: str, message: messages.FromWorker) -> None:
         step = run.handle_message(name, message)
         if run.is_running:
             self.phase = JobPhase.RUNNING
         if step is not None:
-            stored = build_checkpoint(self.context, self.job, self.job_hash, run, step)
-            self._pending_commit = PendingCommit(self.context, run, step, stored.checkpoint)
+            self._stored_step = step
             self._handle_stored_step()
 
     def _handle_stored_step(self) -> None:
-        """A step waits until it is prepared, or if it is recomputed, for the committed digest."""
+        """Commit the stored step. A recomputed one waits for the committed digest."""
         run = self.run
         if run is None:
             return
@@ -386,9 +376,9 @@ class JobMachine:
             return
         if any(name in run.outline.nodes for name in self.context.membership.quarantines):
             return  # The node's suspect steps end with the last commit.
-        if (pending := self._pending_commit) is not None and pending.is_prepared:
-            self._pending_commit = None
-            self.apply_restart(handle_stored_step(self, run, pending))
+        if (step := self._stored_step) is not None:
+            self._stored_step = None
+            self.apply_restart(handle_stored_step(self, run, step))
 
     def _supervise_run(self) -> None:
         run = self.run

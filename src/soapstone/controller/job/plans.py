@@ -369,8 +369,7 @@ class PlanSelector:
         if is_background in self._awaited:
             return
         writer = self._context.writer
-        specification_id, latest = writer.desired.specification_id, writer.desired.latest
-        committed_at = latest.checkpoint.row.committed_at if latest else 0.0
+        specification_id = writer.desired.specification_id
         request = PlanRequest(
             job_id=self._context.job_id,
             specification=writer.blobs[specification_id],
@@ -379,7 +378,6 @@ class PlanSelector:
             is_background=is_background,
             speeds=self._get_speeds([node.name for node in cluster.nodes]),
             running=self.current.outline.plan if is_background and self.current else None,
-            has_trained=committed_at > writer.desired.updated_at,
         )
         self._awaited[is_background] = request
         self._link_version = self._context.membership.link_version

@@ -8,8 +8,6 @@ from soapstone.protocol.record import Pin
 
 MAX_REASON_LENGTH = 4000
 MAX_PINNED_LOSS_COUNT = 16
-MAX_UNPINNED_NAME_COUNT = 16
-MAX_DEFERRED_PIN_COUNT = 256
 
 
 def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
@@ -23,12 +21,6 @@ def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
         )
     if "pins" in changes:
         bounded["pins"] = tuple(map(_bound_pin, changes["pins"]))
-    if "deferred_pins" in changes:
-        pins = {(pin.name, pin.stored.checkpoint.key): pin for pin in changes["deferred_pins"]}
-        bounded["deferred_pins"] = tuple(pins.values())[-MAX_DEFERRED_PIN_COUNT:]
-    if "unpinned_names" in changes:
-        entries = sorted(set(changes["unpinned_names"]))
-        bounded["unpinned_names"] = tuple(entries[-MAX_UNPINNED_NAME_COUNT:])
     return bounded
 
 

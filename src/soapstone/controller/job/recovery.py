@@ -146,7 +146,7 @@ class Recovery:
         if partners is None:
             return self._wait_for_nodes("no other host can store a second copy")
         is_fenced = survey.fence(sorted({*outline.nodes, *partners.values()}))
-        if not (is_fenced and self.replicas.is_verified):
+        if not (is_fenced and self.replicas.is_surveyed):
             if survey.unanswered and self.context.writer.desired.state == "paused":
                 return BlockedReason("paused", _describe_unanswered(survey.unanswered))
             return None

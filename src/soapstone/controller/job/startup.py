@@ -4,7 +4,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from soapstone.controller.job.ancestry import get_origin_digest, infer_origin_digest
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
 from soapstone.controller.job.run import Run
@@ -56,7 +55,7 @@ class Startup:
             return None
         parent = self._get_job(record.origin.job_id)
         if parent is not None and parent.record.find_checkpoint(record.start_step):
-            digest = get_origin_digest(record, self._machine.job, parent)
+            digest = record.origin_digest
             if origin := parent.record.find_checkpoint(record.start_step, digest):
                 return Source(parent.replicas.survey, origin)
             reason = describe_other_digest(record.origin.job_id, record.start_step, digest)
@@ -90,21 +89,10 @@ class Startup:
         parent = self._get_job(record.origin.job_id) if record.origin else None
         name = ORIGIN_PIN_PREFIX + record.job_id
         if parent is not None and all(pin.name != name for pin in parent.record.pins):
-            digest = get_origin_digest(record, self._machine.job, parent)
             with suppress(InputError):  # The step is gone, or the parent has no room for a pin.
-                pins = add_pin(parent.record, name, record.start_step, None, digest)
+                pins = add_pin(parent.record, name, record.start_step, None, record.origin_digest)
                 parent.writer.update(pins=pins)
                 parent.writer.flush()
-
-    def record_origin_digest(self) -> None:
-        """Add `origin_digest` to a record of version 1 or 2, and to its manifests."""
-        record = self._machine.record
-        if record.origin is None or record.origin_digest is not None:
-            return
-        parent = self._get_job(record.origin.job_id)
-        if parent is not None and (digest := infer_origin_digest(record, parent.record)):
-            self._machine.writer.update(origin_digest=digest)
-            self._machine.writer.add_version("pins")
 
     def start_run(self, source: Source | None) -> Run | BlockedReason | None:
         """Start workers from `source`. Return None while an answer is awaited."""

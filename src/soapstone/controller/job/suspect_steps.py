@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING
 
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.recovery import BlockedReason
-from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.protocol.registry import Quarantine, SuspectSteps
 
 if TYPE_CHECKING:
@@ -60,31 +59,6 @@ def record_suspect_steps(
             machine.writer.update(
                 unrelated_quarantines=(*record.unrelated_quarantines, quarantine_id)
             )
-
-
-def reopen_quarantines(
-    machine: "JobMachine", previous: JobRecord, manifest: Manifest | None = None
-) -> None:
-    """Have the quarantines examined again for the states that were adopted since `previous`.
-
-    An examination covers only the steps that the record, or the merged `manifest`, had by then.
-    """
-    record = machine.record
-    known_digests = {item.checkpoint.row.digest for item in previous.list_checkpoints()}
-    rows = [item.checkpoint.row for item in record.list_checkpoints()]
-    commit_times = [row.committed_at for row in rows if row.digest not in known_digests]
-    if not commit_times:
-        return
-    stored = manifest.record if manifest else None
-    examined_ids = stored.quarantine_ids + stored.unrelated_quarantines if stored else ()
-
-    def is_examined(quarantine_id: tuple[str, float]) -> bool:
-        return quarantine_id in examined_ids or quarantine_id[1] < min(commit_times)
-
-    machine.writer.update(
-        quarantine_ids=tuple(filter(is_examined, record.quarantine_ids)),
-        unrelated_quarantines=tuple(filter(is_examined, record.unrelated_quarantines)),
-    )
 
 
 def start_due_verification(machine: "JobMachine") -> Restart | None:

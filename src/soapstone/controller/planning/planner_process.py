@@ -42,9 +42,7 @@ from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
 
-def choose_plan(
-    specification: Specification, cluster: Cluster, previous: Plan | None, has_trained: bool = False
-) -> Plan:
+def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
     """Plan as the user asked. A given plan that has lost nodes is repaired like any other.
 
     If nothing fits all nodes, the smaller ones are left out, as they were in the job's sizing.
@@ -55,8 +53,7 @@ def choose_plan(
             plan = try_node_sets(job, cluster, partial(adapt_plan, job, plan=planning.plan))
             return msgspec.structs.replace(plan, may_reassign=planning.plan.may_reassign)
         except InputError:
-            has_lost_nodes = has_trained and len(cluster.nodes) < len(planning.plan.nodes)
-            if previous is None and not has_lost_nodes:
+            if previous is None:
                 raise
 
     def plan_on_nodes(nodes: Cluster) -> Plan:
@@ -139,7 +136,7 @@ def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanF
                 specification, cluster, decompress_broadcast(request.running, Plan)
             )
         previous = decompress_broadcast(request.previous, Plan) if request.previous else None
-        plan = choose_plan(specification, cluster, previous, request.has_trained)
+        plan = choose_plan(specification, cluster, previous)
         return outline_plan(specification.job, plan)
     except InputError as error:
         return PlanFailure(str(error), is_input_error=True)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.protocol.identity import OPERATOR, hash_token
-from soapstone.protocol.lineage import choose_version
 from soapstone.protocol.record import FINAL_STATES
 from soapstone.protocol.registry import (
     MAX_ACCOUNT_COUNT,
@@ -17,8 +16,6 @@ from soapstone.protocol.registry import (
     Registry,
 )
 from soapstone.spec.errors import InputError
-
-MAX_VERSION_COUNT = 2 * MAX_ACCOUNT_COUNT
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}")
 
@@ -84,25 +81,21 @@ def find_account(coordinator: Coordinator, name: str) -> Account:
 
 
 def _store_account(coordinator: Coordinator, name: str, account: Account | None) -> None:
-    """Create, replace or (with None) remove the account `name`, in a new version."""
+    """Create, replace or (with None) remove the account `name`."""
     registry = coordinator.queue.registry
     accounts = {key: item for key, item in registry.accounts.items() if key != name}
     if account is not None:
         if any(item.token_hash == account.token_hash for item in accounts.values()):
             raise InputError("another account has the same token")
         accounts[name] = account
-    versions = dict(registry.account_versions)
-    unix_time = coordinator.environment.get_unix_time()
-    versions[name] = choose_version(max(versions.values(), default=0), unix_time)
     account_ids = registry.account_ids
     if name not in registry.accounts:
-        account_ids = account_ids | {name: versions[name]}
-    if len(versions) > MAX_VERSION_COUNT:
-        del versions[min(versions.keys() - accounts.keys(), key=versions.__getitem__)]
+        # A time differs from the ids of removed accounts, and from those of a lost timeline.
+        unix_microseconds = int(coordinator.environment.get_unix_time() * 1e6)
+        account_ids = account_ids | {name: unix_microseconds + registry.sequence}
     coordinator.queue.update_registry(
         accounts=accounts,
         account_ids={key: value for key, value in account_ids.items() if key in accounts},
-        account_versions=versions,
     )
 
 

@@ -13,7 +13,6 @@ from soapstone.controller.queue import admission
 from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.scheduler import Grant, Scheduler
 from soapstone.protocol.registry import Registry
-from soapstone.protocol.registry_versions import add_setting_versions
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Resources
 from soapstone.spec.node_orders import SIZE_CLASS_RATIO
@@ -59,20 +58,12 @@ class JobQueue:
         self._clock_offset_seconds: float | None = None
         membership.apply_registry(registry)
 
-    def update_registry(self, renewed_keys: Collection[str] = (), /, **changes: object) -> None:
-        """Change fields of the registry, and bring its usage figures up to date.
-
-        The settings `renewed_keys` get a new version even if they are unchanged.
-        """
+    def update_registry(self, **changes: object) -> None:
+        """Change fields of the registry, and bring its usage figures up to date."""
         scheduler, sequence = self.scheduler, self.registry.sequence + 1
         changes = {"usages": scheduler.usages, "charged_at": scheduler.charged_at} | changes
         changes["blocked_seconds"] = scheduler.aging.select_longest_waits()
-        registry = replace(self.registry, sequence=sequence, **changes)
-        if "setting_versions" not in changes:
-            unix_time = self._environment.get_unix_time()
-            versions = add_setting_versions(self.registry, registry, unix_time, renewed_keys)
-            registry = replace(registry, setting_versions=versions)
-        self.registry = registry
+        self.registry = replace(self.registry, sequence=sequence, **changes)
         self._membership.apply_registry(self.registry)
 
     def has_unrecorded_usage(self) -> bool:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from soapstone.controller.coordinator import Coordinator
-from soapstone.controller.queue.accounts import check_new_entry, find_account, is_valid_name
+from soapstone.controller.queue.accounts import check_new_entry, find_account
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.registry import (
     MAX_RESERVATION_COUNT,
@@ -32,27 +32,21 @@ def set_reservation(coordinator: Coordinator, name: str, reservation: Reservatio
                 f"with reservation {name}, {count} nodes would be reserved at once, but the "
                 f"cluster has {node_count}"
             )
-    coordinator.queue.update_registry([f"reservation/{name}"], reservations=reservations)
+    coordinator.queue.update_registry(reservations=reservations)
 
 
 def remove_reservation(coordinator: Coordinator, name: str) -> None:
-    """Remove the reservation `name`, also if only the copy of an absent node has it."""
-    keys = [f"reservation/{name}"] if is_valid_name(name) else []
-    coordinator.queue.update_registry(
-        keys, reservations=_list_other_reservations(coordinator, name)
-    )
+    """Remove the reservation `name`."""
+    coordinator.queue.update_registry(reservations=_list_other_reservations(coordinator, name))
 
 
 def set_drained(coordinator: Coordinator, names: Iterable[str], is_drained: bool) -> None:
     """Take the nodes `names` out of service, or return them to it."""
     selected, drained = set(names), set(coordinator.queue.registry.drained_nodes)
-    if unknown := selected - drained - coordinator.restoration.get_node_hosts().keys():
+    if unknown := selected - drained - coordinator.membership.known.keys():
         raise InputError(f"there is no node named {min(unknown)!r}")
-    coordinator.restoration.set_abandoned(selected, is_drained)
     drained = drained | selected if is_drained else drained - selected
-    # A restored registry may lack the opposite command, which this one must outrank.
-    keys = [f"drain/{name}" for name in selected]
-    coordinator.queue.update_registry(keys, drained_nodes=tuple(sorted(drained)))
+    coordinator.queue.update_registry(drained_nodes=tuple(sorted(drained)))
 
 
 def _list_other_reservations(coordinator: Coordinator, name: str) -> dict[str, Reservation]:

@@ -1,18 +1,14 @@
 """Which steps wait for a backup, and which were due and have none."""
 
-from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable, Set
-
-from msgspec.structs import replace
 
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.replication.retention import (
     BACKUP_PREFIX,
     list_backup_pins,
-    list_known_names,
 )
-from soapstone.protocol.checkpoint import HistoryRow, StateKey
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import (
     FINAL_STATES,
     JobRecord,
@@ -46,38 +42,6 @@ def schedule_backup(
         limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1, written_keys)
 
 
-def schedule_adopted_backup(writer: RecordWriter, job: Job) -> None:
-    """Pin an adopted latest step that is due, or that the update of an ended job has missed."""
-    record = writer.desired
-    is_final = record.visible_state in FINAL_STATES and job.checkpoint.backup_url is not None
-    if is_final and record.latest and record.latest.checkpoint.row.committed_at < record.updated_at:
-        _pin_for_backup(writer, record.latest)
-    schedule_backup(writer, job, has_disk=True)
-
-
-def schedule_missing_backup(writer: RecordWriter, row: HistoryRow) -> None:
-    """Back up the step of `row` if it is missing, and has a lasting pin with metrics."""
-    record, step = writer.desired, row.metrics.step
-    if _is_missing(record, step) and f"{BACKUP_PREFIX}{step}" not in list_known_names(record):
-        for pin in record.list_lasting_pins():
-            own_row = pin.stored.checkpoint.row
-            if (pin.stored.step, own_row.digest) == (step, row.digest) and own_row.node_count:
-                _pin_for_backup(writer, pin.stored)
-
-
-def report_unknown_backups(writer: RecordWriter, job: Job, previous_step: int) -> None:
-    """Count the due steps after `previous_step`, which no manifest describes, as missing.
-
-    `list_uncertain_steps` has them already until a job of the first release is checked or updated.
-    """
-    record, missing = writer.desired, writer.desired.missing_backups
-    is_unrecorded = record.submission_hash is None and record.unrecorded_backups is None
-    if job.checkpoint.backup_url is not None and not is_unrecorded:
-        steps = _list_multiples(get_backup_interval(job), previous_step, record.step)
-        ranges = missing.ranges + _encode_ranges([steps])
-        _set_missing_backups(writer, ranges, missing.count - _count_steps(missing.ranges))
-
-
 def limit_waiting_steps(
     writer: RecordWriter,
     max_count: int = MAX_WAITING_STEP_COUNT,
@@ -106,47 +70,24 @@ def abandon_backups(writer: RecordWriter, pins: list[Pin]) -> None:
         record_missing_backup(writer, pin.stored.step)
 
 
-def reschedule_backups(
-    writer: RecordWriter, previous: Job, job: Job, applied: JobRecord | None = None
-) -> None:
+def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
     """Back up the stored steps that are due at a new `backup_url`, after an update of `previous`.
 
-    A job that has ended also gets a backup of its latest step. The record `applied` has had the
-    update already, and accounts for the backups up to its own step and of its deferred pins.
+    A job that has ended also gets a backup of its latest step.
     """
     record = writer.desired
     settings = job.checkpoint
-    if record.submission_hash is None and record.unrecorded_backups is None:
-        steps = _list_unrecorded_steps(record, previous)
-        writer.update(unrecorded_backups=(steps.start, steps.stop, steps.step))
     if settings.backup_url is None:
-        deferred = record.deferred_missing_backups and ()
-        writer.update(missing_backups=MissingBackups(), deferred_missing_backups=deferred)
+        writer.update(missing_backups=MissingBackups())
     if get_backup_root(job) in (None, get_backup_root(previous)):
         return
-    applied_step = applied.step if applied else record.start_step
+    if previous.checkpoint.backup_url is None and settings.backup_every:
+        steps = list_multiples(settings.backup_every, record.start_step, record.step)
+        writer.update(missing_backups=build_missing(len(steps), [steps]))
     last_step = record.step if record.visible_state in FINAL_STATES else None
-    later = [stored for stored in record.list_checkpoints() if stored.step > applied_step]
-    due = [stored for stored in later if _is_due(job, stored.step) or stored.step == last_step]
-    if previous.checkpoint.backup_url is None:
-        missing = applied.missing_backups if applied else MissingBackups()
-        if interval := settings.backup_every:
-            steps = _list_multiples(interval, applied_step, record.step)
-            spans = [*(range(*fields) for fields in missing.ranges), steps]
-            missing = _build_missing(missing.count + len(steps), spans)
-            is_applied = applied is not None and applied.deferred_missing_backups is not None
-            if record.deferred_missing_backups is not None and not is_applied:
-                steps = _list_multiples(interval, record.step, record.last_step)
-                writer.update(deferred_missing_backups=_encode_ranges([steps]))
-        writer.update(missing_backups=missing)
-    for stored in reversed(due):
-        _pin_for_backup(writer, stored)
-    deferred_backups = (
-        Pin(f"{BACKUP_PREFIX}{pin.stored.step}", pin.stored)
-        for pin in record.deferred_pins
-        if _is_due(job, pin.stored.step) and not (applied and pin in applied.deferred_pins)
-    )
-    writer.update(deferred_pins=(*deferred_backups, *record.deferred_pins))
+    for stored in reversed(record.list_checkpoints()):
+        if _is_due(job, stored.step) or stored.step == last_step:
+            _pin_for_backup(writer, stored)
 
 
 def record_missing_backup(writer: RecordWriter, step: int) -> None:
@@ -156,78 +97,11 @@ def record_missing_backup(writer: RecordWriter, step: int) -> None:
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
     _append_step(spans, step)
-    writer.update(missing_backups=_build_missing(missing.count + 1, spans))
-
-
-def merge_missing_backups(writer: RecordWriter, stored: JobRecord, is_descendant: bool) -> None:
-    """Add the missing backups of the record `stored`, whose pins `writer` has merged.
-
-    Only a descendant proves that a step is no longer missing, and only up to its own step.
-    """
-    record = writer.desired
-    own, other = record.missing_backups, stored.missing_backups
-    if is_descendant:
-        later_ranges = _slice_ranges(own.ranges, stored.step, record.last_step)
-        own = MissingBackups(_count_steps(later_ranges), later_ranges)
-    unlisted_count = max(item.count - _count_steps(item.ranges) for item in (own, other))
-    _set_missing_backups(writer, own.ranges + other.ranges, unlisted_count)
-    deferred = (record.deferred_missing_backups, stored.deferred_missing_backups)
-    if deferred != (None, None):
-        ranges = tuple(sorted({fields for item in deferred for fields in item or ()}))
-        ranges = _slice_ranges(ranges, max(record.step, stored.step), record.last_step)
-        writer.update(deferred_missing_backups=ranges[-MAX_MISSING_RANGE_COUNT:])
-
-
-def defer_missing_backups(stored: JobRecord, step: int) -> JobRecord:
-    """Return `stored` with its missing backups beyond `step` in `deferred_missing_backups`."""
-    missing, last_step = stored.missing_backups, stored.last_step
-    later_ranges = _slice_ranges(missing.ranges, step, last_step)
-    deferred = _slice_ranges(stored.deferred_missing_backups or (), stored.step, last_step)
-    count = missing.count - _count_steps(later_ranges)
-    return replace(
-        stored,
-        missing_backups=MissingBackups(count, _slice_ranges(missing.ranges, 0, step)),
-        deferred_missing_backups=later_ranges + deferred,
-    )
-
-
-def adopt_missing_backups(writer: RecordWriter, previous_step: int) -> None:
-    """Report the deferred missing backups of the steps adopted after `previous_step`."""
-    record = writer.desired
-    if ranges := _slice_ranges(record.deferred_missing_backups or (), previous_step, record.step):
-        own = record.missing_backups
-        _set_missing_backups(writer, own.ranges + ranges, own.count - _count_steps(own.ranges))
-
-
-def remove_pending_steps(writer: RecordWriter) -> None:
-    """Remove the pending backups from the missing ones, unless the record `has_unchecked_pins`."""
-    if not writer.desired.has_unchecked_pins:
-        for pin in list_backup_pins(writer.desired.pins):
-            remove_missing_backup(writer, pin.stored.step)
-
-
-def is_backup_unpinned(record: JobRecord, step: int) -> bool:
-    """Return whether the backup of `step` is missing after an `unpin` command."""
-    names = {name for _, name in record.unpinned_names}
-    return _is_missing(record, step) and f"{BACKUP_PREFIX}{step}" in names
+    writer.update(missing_backups=build_missing(missing.count + 1, spans))
 
 
 def _is_missing(record: JobRecord, step: int) -> bool:
     return any(step in range(*fields) for fields in record.missing_backups.ranges)
-
-
-def _set_missing_backups(writer: RecordWriter, ranges: StepRanges, unlisted_count: int) -> None:
-    """List each step of `ranges` once, unless its backup is pending and it is not yet listed.
-
-    An adopted pin may have another digest, so a listed step stays until `remove_pending_steps`.
-    """
-    steps = {step for fields in ranges for step in range(*fields)}
-    pending_steps = {pin.stored.step for pin in list_backup_pins(writer.desired.pins)}
-    steps -= {step for step in pending_steps if not _is_missing(writer.desired, step)}
-    spans: list[range] = []
-    for step in sorted(steps):
-        _append_step(spans, step)
-    writer.update(missing_backups=_build_missing(unlisted_count + len(steps), spans))
 
 
 def _append_step(spans: list[range], step: int) -> None:
@@ -240,30 +114,17 @@ def _append_step(spans: list[range], step: int) -> None:
         spans.append(range(step, step + 1))
 
 
-def list_uncertain_steps(record: JobRecord, job: Job) -> tuple[int, ...]:
-    """Return the newest steps for which only the destination can tell whether a backup is missing.
-
-    A step may have been backed up before `backup_url` was unset. The first release, whose records
-    have no `submission_hash`, skipped backups without recording that.
-    """
-    missing = record.missing_backups
-    steps = set(list_missing_steps(missing))
-    # Older steps that have dropped out of the ranges are already counted.
-    if record.submission_hash is None and len(missing.ranges) < MAX_MISSING_RANGE_COUNT:
-        steps.update(_list_unrecorded_steps(record, job)[-MAX_LISTED_STEP_COUNT:])
-    steps -= {pin.stored.step for pin in list_backup_pins(record.pins)}
-    return tuple(sorted(steps)[-MAX_LISTED_STEP_COUNT:])
+def list_uncertain_steps(record: JobRecord) -> tuple[int, ...]:
+    """Return the newest missing steps without a pending backup. The destination may have them."""
+    pending_steps = {pin.stored.step for pin in list_backup_pins(record.pins)}
+    steps = list_missing_steps(record.missing_backups)
+    return tuple(step for step in steps if step not in pending_steps)
 
 
 def correct_missing_backups(
     writer: RecordWriter, checked_steps: Iterable[int], absent_steps: Set[int]
 ) -> None:
-    """Make exactly the `absent_steps` of the `checked_steps` missing, unless they are pending.
-
-    A job of the first release then has no unrecorded steps left to look for at a new `backup_url`.
-    """
-    if writer.desired.submission_hash is None:
-        writer.update(unrecorded_backups=(0, 0, 1))
+    """Make exactly the `absent_steps` of the `checked_steps` missing, unless they are pending."""
     pending_steps = {pin.stored.step for pin in list_backup_pins(writer.desired.pins)}
     listed_spans = [range(*fields) for fields in writer.desired.missing_backups.ranges]
     for step in checked_steps:
@@ -281,16 +142,7 @@ def list_missing_steps(missing: MissingBackups) -> tuple[int, ...]:
     return tuple(sorted(steps))
 
 
-def _list_unrecorded_steps(record: JobRecord, job: Job) -> range:
-    """Return the steps that were due before the first update of a job of the first release."""
-    if record.unrecorded_backups is not None:
-        return range(*record.unrecorded_backups)
-    if job.checkpoint.backup_url is None:
-        return range(0)
-    return _list_multiples(get_backup_interval(job), record.start_step, record.step)
-
-
-def _list_multiples(interval: int, start_step: int, last_step: int) -> range:
+def list_multiples(interval: int, start_step: int, last_step: int) -> range:
     """Return the multiples of `interval` after `start_step`, up to and including `last_step`."""
     return range((start_step // interval + 1) * interval, last_step + 1, interval)
 
@@ -312,7 +164,7 @@ def remove_missing_backup(writer: RecordWriter, step: int) -> None:
     spans = [range(*fields) for fields in missing.ranges]
     if any(step in span for span in spans):
         spans = _remove_step(spans, step)
-        writer.update(missing_backups=_build_missing(missing.count - 1, spans))
+        writer.update(missing_backups=build_missing(missing.count - 1, spans))
 
 
 def _remove_step(spans: Iterable[range], step: int) -> list[range]:
@@ -323,21 +175,9 @@ def _remove_step(spans: Iterable[range], step: int) -> list[range]:
     return list(filter(None, parts))
 
 
-def _build_missing(count: int, spans: Iterable[range]) -> MissingBackups:
+def build_missing(count: int, spans: Iterable[range]) -> MissingBackups:
     return MissingBackups(count, _encode_ranges(spans)[-MAX_MISSING_RANGE_COUNT:])
 
 
 def _encode_ranges(spans: Iterable[range]) -> StepRanges:
     return tuple((span.start, span.stop, span.step) for span in spans if span)
-
-
-def _slice_ranges(ranges: StepRanges, start_step: int, last_step: int) -> StepRanges:
-    """Return the steps of `ranges` after `start_step`, up to and including `last_step`."""
-    spans = (range(*fields) for fields in ranges)
-    return _encode_ranges(
-        span[bisect_right(span, start_step) : bisect_right(span, last_step)] for span in spans
-    )
-
-
-def _count_steps(ranges: StepRanges) -> int:
-    return sum(len(range(*fields)) for fields in ranges)

@@ -57,8 +57,8 @@ class Backups:
         self._visibilities: dict[StateKey, BackupVisibility] = {}
         self._unshared_hosts: set[str] = set()  # They may lack the mount, and are tried last.
         self._checked_steps: tuple[int, ...] = ()
-        self._attempted_settings_version: int | None = None
-        self._checked_settings_version: int | None = None
+        self._is_check_due = True
+        self._is_checking = False
         self._url = self._last_writer = self._last_host = ""
         self._backup_url: str | None = None
         self._attempted_backup_url: str | None = None
@@ -136,7 +136,8 @@ class Backups:
 
     def schedule_check(self) -> None:
         """Have the next backup look for the missing ones, also if a check is under way."""
-        self._checked_settings_version = self._attempted_settings_version = None
+        self._is_check_due = True
+        self._is_checking = False
 
     def forget_node(self, name: str) -> None:
         """Let another node write the backup of node `name`, whose session has ended."""
@@ -192,10 +193,10 @@ class Backups:
                 abbreviate_list(sorted(hosts)),
             )
             self._unshared_hosts |= hosts
-        if self._checked_settings_version != self._attempted_settings_version:
+        if self._is_checking:
             absent_steps = set(self._checked_steps) - visibility.found_steps
             correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
-        self._checked_settings_version = self._attempted_settings_version
+            self._is_check_due = False
         self._remove_pin(pin)
         remove_missing_backup(self._context.writer, pin.stored.step)  # A commit may have listed it.
         self._unfinished_uploads -= {(self._backup_url, pin.stored.step)}
@@ -280,10 +281,9 @@ class Backups:
         writer = members[failure_count % len(members)]
         target = writer.node.name
         timeout_seconds = context.timeouts.stall_seconds * _get_backoff_factor(failure_count)
-        self._attempted_settings_version = record.get_settings_version()
-        is_checked = record.get_settings_version() == self._checked_settings_version
+        self._is_checking = self._is_check_due
         desired = context.writer.desired  # `record` may lack steps that were just given up.
-        self._checked_steps = () if is_checked else list_uncertain_steps(desired, job)
+        self._checked_steps = list_uncertain_steps(desired) if self._is_checking else ()
         own_steps = (pin.stored.step,) if self._is_check_only else ()
         message = WriteBackup(
             job_id=context.job_id,
@@ -295,7 +295,7 @@ class Backups:
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
             url=self._build_step_url(url, pin.stored.step),
             user=record.user,
-            ancestors=extend_ancestors(record, job, pin.stored.step),
+            ancestors=extend_ancestors(record, pin.stored.step),
             account_id=record.account_id,
             checked_steps=(*self._checked_steps, *own_steps),
             reserved_bytes=RESERVED_STEP_COUNT * step_bytes[writer.disk_name],

@@ -4,12 +4,10 @@ from collections.abc import Iterator, Sequence
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.membership import Member, Membership
+from soapstone.controller.membership import Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
-from soapstone.controller.restore.stored_copies import can_add_copy
 from soapstone.protocol.api import DrainBlocker
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.lineage import get_version
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 
 
@@ -32,36 +30,19 @@ def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBloc
         yield DrainBlocker("the controller is counting the copies")
     for job_id in coordinator.deleting:
         yield DrainBlocker(f"job {job_id} is being deleted")
-    if coordinator.restoration.deletion_publisher.lacks_copies:
-        yield DrainBlocker("the list of deleted jobs is being copied")
+    if name in membership.needed_witnesses:
+        yield DrainBlocker(membership.log_problem or "its copy of the metadata is being moved")
     for job_id, machine in coordinator.jobs.items():
         if not is_working or job_id in stored_ids:
             yield from _iterate_job_blockers(machine, name)
     for job_id in archive.redundancy.degraded_ids:
         entry = archive.index.entries[job_id]
-        if entry.has_only_manifest and archive.redundancy.can_repair(entry):
-            yield _build_manifest_blocker(job_id)
         for group in entry.groups:
             holders = [item.node.name for item in archive.redundancy.list_holders(entry, group)]
             subject = f"step {group.steps[0]} of job {job_id}"
             if name in holders or not is_working:
                 recorded = [name] if job_id in stored_ids else group.holders or [name]
                 yield _check_shard(membership, name, subject, holders, recorded)
-    if _lacks_block_copies(membership, name):
-        yield DrainBlocker(f"tokenizer files do not have {COPY_COUNT} copies on other hosts yet")
-    if (mirror := coordinator.restoration.registry_mirror) and mirror.lacks_copies():
-        yield DrainBlocker("the accounts and usage figures are being copied")
-
-
-def _lacks_block_copies(membership: Membership, name: str) -> bool:
-    """Check the blocks that node `name` may hold. For a disconnected node, that is every block."""
-    members = membership.members
-    block_ids = members[name].block_ids if name in members else membership.collect_block_ids()
-    holders: dict[str, list[Member]] = {block_id: [] for block_id in block_ids}
-    for member in members.values():
-        for block_id in (member.block_ids & block_ids) - member.pending_block_ids:
-            holders[block_id].append(member)
-    return any(can_add_copy(group, membership.list_writable) for group in holders.values())
 
 
 def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlocker | None]:
@@ -79,13 +60,6 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
         yield DrainBlocker(f"job {record.job_id} is releasing a step")
     if not survey.is_complete:
         yield DrainBlocker(f"the controller is counting the copies of job {record.job_id}")
-    if not machine.replicas.rows.is_idle:
-        yield DrainBlocker(f"the history of job {record.job_id} is being copied")
-    has_only_manifest = record.latest is None and machine.replicas.is_verified
-    if has_only_manifest and machine.replicas.manifests.copies.lacks_copies(
-        get_version(record.lineage)
-    ):
-        yield _build_manifest_blocker(record.job_id)
     for stored in record.list_checkpoints():
         subject = f"step {stored.step} of job {record.job_id}"
         for shard in survey.get_placement(stored.checkpoint):
@@ -95,13 +69,9 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
 
 
 def _list_possible_holders(machine: JobMachine, stored: StoredCheckpoint, name: str) -> list[str]:
-    """A step that a restore has adopted has no recorded holders, so node `name` may be one."""
+    """A step adopted from the stores has no recorded holders, so node `name` may be one."""
     shards = machine.replicas.survey.list_missing_shards(stored)
     return [holder for shard in shards for holder in shard.holders or [name]]
-
-
-def _build_manifest_blocker(job_id: str) -> DrainBlocker:
-    return DrainBlocker(f"the manifest of job {job_id} is being copied")
 
 
 def _check_shard(

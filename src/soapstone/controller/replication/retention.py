@@ -85,26 +85,6 @@ def keep_listed_step(pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[P
     return (*(pin for pin in pins if pin.name != name), Pin(name, stored))
 
 
-def list_known_names(record: JobRecord) -> set[str]:
-    """Return the names of the pins of `record`, and of the `unpin` commands that it remembers."""
-    return {pin.name for pin in record.pins} | {name for _, name in record.unpinned_names}
-
-
-def lacks_listed_pin(job: Job, record: JobRecord, step: int) -> bool:
-    """Return whether `step` is in `keep_steps`, and `record` has neither pinned nor unpinned it."""
-    is_listed = step in job.checkpoint.keep_steps and step < job.last_step
-    return is_listed and f"{LISTED_PREFIX}{step}" not in list_known_names(record)
-
-
-def pin_adopted_steps(job: Job, record: JobRecord, previous_step: int) -> tuple[Pin, ...]:
-    """Return the record's pins with the stored `keep_steps` after `previous_step`."""
-    pins = record.pins
-    for stored in reversed(record.list_checkpoints()):
-        if stored.step > previous_step and lacks_listed_pin(job, record, stored.step):
-            pins = keep_listed_step(pins, stored)
-    return pins
-
-
 def check_added_steps(previous: Job, job: Job, record: JobRecord) -> None:
     """Refuse new `keep_steps` that are no longer stored, or that exceed `MAX_LISTED_STEPS`."""
     stored_steps = {stored.step for stored in record.list_checkpoints()}
@@ -114,7 +94,7 @@ def check_added_steps(previous: Job, job: Job, record: JobRecord) -> None:
                 f"checkpoint.keep_steps lists step {step}, which job {record.job_id} has committed "
                 f"and no longer stores; stored steps: {sorted(stored_steps)}"
             )
-    pins = pin_listed_steps(previous, job, record, record.start_step)
+    pins = pin_listed_steps(previous, job, record)
     check_listed_steps(job, replace(record, pins=pins))
 
 
@@ -129,14 +109,12 @@ def check_listed_steps(job: Job, record: JobRecord) -> None:
         )
 
 
-def pin_listed_steps(
-    previous: Job, job: Job, record: JobRecord, applied_step: int
-) -> tuple[Pin, ...]:
-    """Return the record's pins with the stored steps after `applied_step` that `job` adds."""
+def pin_listed_steps(previous: Job, job: Job, record: JobRecord) -> tuple[Pin, ...]:
+    """Return the record's pins with the stored steps that `job` adds."""
     pins = record.pins
     stored_steps = {stored.step: stored for stored in reversed(record.list_checkpoints())}
     for step in _list_added_steps(previous, job, record):
-        if step > applied_step and step in stored_steps:
+        if step in stored_steps:
             pins = keep_listed_step(pins, stored_steps[step])
     return pins
 
@@ -240,12 +218,6 @@ class PinTimers:
 
     def __init__(self) -> None:
         self._renewed_at: dict[str, float] = {}
-        self.released_names: list[str] = []
-
-    def record_release(self, pin: Pin) -> None:
-        """Keep in `released_names` the last unpinned names whose pins had a lifetime."""
-        names = [name for name in self.released_names if name != pin.name][-MAX_PIN_COUNT:]
-        self.released_names = [*names, pin.name] if pin.lifetime_seconds else names
 
     def renew_pin(self, name: str, now: float) -> None:
         """Start the lifetime of the pin `name` again."""

@@ -6,7 +6,6 @@ from collections.abc import Iterable, Mapping
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import abbreviate_list
 from soapstone.controller.replication.placement import (
-    COPY_COUNT,
     build_placement,
     count_hosts,
     get_missing_chunks,
@@ -14,7 +13,7 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey, StateLocation
 from soapstone.protocol.encoding import decompress_value
-from soapstone.protocol.messages import Fence, Holding, Inventory, PrepareCommit
+from soapstone.protocol.messages import Fence, Holding, Inventory
 from soapstone.protocol.ranges import ChunkRanges, format_ranges, merge_ranges, subtract_ranges
 from soapstone.protocol.record import StoredCheckpoint
 
@@ -27,7 +26,6 @@ class Survey:
     `fenced` are the nodes whose stores have fsynced the generation. `version` rises whenever
     an inventory or a loss changes what is known. A copy of each state in `failed_replays` has
     failed replay, and `has_confirmed_step` is true if any store has been told of a commit.
-    `prepared` are the checkpoints whose commit a store expected, and has not heard of.
     `unanswered` are the nodes that were asked and have sent no inventory, also after the timeout.
     """
 
@@ -38,10 +36,6 @@ class Survey:
         self.version = 0
         self.failed_replays: set[StateKey] = set()
         self.has_confirmed_step = False
-        self.prepared: dict[StateKey, Checkpoint] = {}
-        self._prepared_steps: dict[str, int] = {}
-        self._preparing: set[str] = set()
-        self._fenced_for_preparation: set[str] = set()
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -64,11 +58,6 @@ class Survey:
     def is_current(self) -> bool:
         """Whether every member that may hold chunks has been asked."""
         return self._membership_version == self._context.membership.version
-
-    @property
-    def is_preparing(self) -> bool:
-        """Whether a store has yet to answer `replicate_prepared`."""
-        return not self._awaited.isdisjoint(self._preparing | self._fenced_for_preparation)
 
     def advance(self) -> None:
         """Fence the members that hold the job, and repeat the fences that have not succeeded."""
@@ -94,38 +83,6 @@ class Survey:
         self._send_fences(unasked)
         return not unfenced
 
-    def replicate_prepared(self, checkpoint: Checkpoint) -> None:
-        """Ask a second host to prepare `checkpoint`, if only one has. Each store is asked once.
-
-        A store answers in order, so the inventory for a further fence shows the result.
-        """
-        context, known = self._context, self._context.membership.known
-        steps = self._prepared_steps.items()
-        hosts = {known[name].host for name, step in steps if step >= checkpoint.key.step}
-        names = sorted(n for n in self.fenced - self._preparing if known[n].host not in hosts)[:1]
-        if len(hosts) >= COPY_COUNT or self.is_preparing:
-            return
-        if not names:
-            self._fence_further_host(hosts)
-        else:
-            request = PrepareCommit(
-                job_id=context.job_id, generation=self.generation, checkpoint=checkpoint
-            )
-            context.environment.send(names, request)
-            self._preparing.update(names)
-            self.fenced.difference_update(names)
-            self.fence(names)
-
-    def _fence_further_host(self, hosts: set[str]) -> None:
-        """Fence one healthy member outside `hosts` that does not have the job yet."""
-        membership = self._context.membership
-        asked = self._fenced_for_preparation | self._preparing | self.unanswered
-        for name in sorted(membership.members.keys() - asked):
-            if membership.known[name].host not in hosts and membership.get_problem(name) is None:
-                self._fenced_for_preparation.add(name)
-                self.fence([name])
-                return
-
     def handle_inventory(self, name: str, inventory: Inventory) -> bool:
         """Replace the holdings of node `name`. Return False for an inventory that is a repeat."""
         if inventory.generation != self.generation or name not in self._fence_sent_at:
@@ -140,9 +97,6 @@ class Survey:
             self._context.membership.exclude(name, UNFENCED_REASON)
         self._remove_holdings(name)
         self.has_confirmed_step |= inventory.confirmed is not None
-        if inventory.prepared is not None:
-            self.prepared[inventory.prepared.key] = inventory.prepared
-            self._prepared_steps[name] = inventory.prepared.key.step
         for holding in inventory.holdings:
             self.add_holding(name, holding)
         return True
@@ -153,9 +107,6 @@ class Survey:
         self.unanswered.discard(name)
         self._awaited.discard(name)
         self._new_stores.discard(name)
-        self._preparing.discard(name)
-        self._fenced_for_preparation.discard(name)
-        self._prepared_steps.pop(name, None)
         self._fence_sent_at.pop(name, None)
         self._remove_holdings(name)
 
@@ -175,10 +126,6 @@ class Survey:
         """Note that node `name` has no chunk of `holding.key` outside `holding`."""
         lost = subtract_ranges(self._holdings[holding.key].get(name, ()), holding.chunks)
         self.remove_holding(name, Holding(holding.key, lost))
-
-    def list_keys(self) -> list[StateKey]:
-        """Return the states of which any chunk is stored, in order."""
-        return sorted(key for key, holdings in self._holdings.items() if any(holdings.values()))
 
     def list_holdings(self, step: int) -> dict[StateKey, dict[str, ChunkRanges]]:
         """Return the chunks on each node of every stored state of `step`."""
@@ -282,8 +229,6 @@ class Survey:
             generation=self.generation,
             job_hash=job_hash,
             latest=latest.checkpoint if latest else None,
-            lineage=context.writer.desired.lineage,
-            min_generation=context.rollback.min_generation,
         )
         context.environment.send(names, fence)
 

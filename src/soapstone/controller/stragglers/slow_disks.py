@@ -23,19 +23,15 @@ class SlowDiskDetector:
     def add_step(
         self,
         reports: Mapping[str, StepStored],
-        prepare_seconds: Mapping[str, float],
         step_seconds: float,
     ) -> dict[str, float]:
-        """Add one step's `reports` and `prepare_seconds`, by node.
+        """Add one step's `reports`, by node.
 
         At the end of a window, return each slow node's delay as a fraction of the window.
         """
         self._seconds += step_seconds
         self._step_count += 1
         delays = _compute_write_delays(reports)
-        usual_seconds = median_low(prepare_seconds.values() or [0.0])
-        for name, seconds in prepare_seconds.items():
-            delays[name] += _compute_excess(seconds, usual_seconds)
         for name, seconds in delays.items():
             if seconds > max(MIN_DELAY_SECONDS, MIN_STORE_DELAY_FRACTION * step_seconds):
                 self._delay_seconds[name] = self._delay_seconds.get(name, 0.0) + seconds

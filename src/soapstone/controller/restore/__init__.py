@@ -1,1 +1,0 @@
-"""Brings restored or lost metadata up to date from what the nodes store."""
