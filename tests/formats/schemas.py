@@ -13,10 +13,10 @@ from tests.formats.fixture_job import get_current_versions
 
 SCHEMAS_PATH = Path(__file__).parent / "recorded_schemas"
 RELEASED_VERSIONS = {
-    "Messages": 2,
-    "Chunk store": 2,
-    "Metadata": 2,
-    "Full-state export": 2,
+    "Messages": 3,
+    "Chunk store": 3,
+    "Metadata": 3,
+    "Full-state export": 3,
     "Plan file": 1,
 }
 

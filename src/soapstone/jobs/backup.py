@@ -53,7 +53,7 @@ class Manifest(msgspec.Struct, frozen=True):
     digest: str
     job: Job
     gradient_exponent: GradientExponent = 0
-    version: Literal[1, 2, 3] = 3
+    version: Literal[1, 2, 3, 4] = 4
     user: str | None = None
     ancestors: tuple[Ancestor, ...] = ()
     account_id: int | None = None

@@ -90,10 +90,10 @@ def test_a_corrupt_version_in_an_sqlite_file_is_repaired(tmp_path):
     path = tmp_path / "metadata.sqlite"
     with contextlib.closing(SqliteStore(path)) as store:
         upgrade_store(store)
-    assert flip_file_byte(path, append_checksum(b"version", b"3"), mask=3) == 1
+    assert flip_file_byte(path, append_checksum(b"version", b"4"), mask=3) == 1
     with contextlib.closing(SqliteStore(path)) as store:
         upgrade_store(store)
-        assert store.read_value("version") == b"3"
+        assert store.read_value("version") == b"4"
 
 
 def test_an_unreadable_sqlite_file_is_left_as_it_is_with_advice(tmp_path):
@@ -133,7 +133,7 @@ def version_1_values(store):
     values |= {"term": b"term", "empty": b""}
     for key, value in (values | {"version": b"1"}).items():
         store.apply_stored(Transaction(puts={key: value}))
-    return values | {"version": b"3"}
+    return values | {"version": b"4"}
 
 
 def read_all_values(store):
@@ -148,7 +148,7 @@ def test_a_migration_that_crashes_after_every_batch_completes(open_store, versio
     crash_count = 0
     set_failpoint("metadata.batch_migrated", crash_process)
     try:
-        while open_store().read_value("version") != b"3":
+        while open_store().read_value("version") != b"4":
             try:
                 upgrade_store(open_store())
             except SystemExit:
@@ -177,10 +177,10 @@ def test_a_migration_that_another_controller_overtakes_changes_nothing(
     assert read_all_values(other) == version_1_values
 
 
-def test_version_2_becomes_version_3_with_its_values(store):
+def test_version_2_becomes_the_current_version_with_its_values(store):
     store.apply(Transaction(puts={"version": b"2", "blobs/1": b"blob"}))
     upgrade_store(store)
-    assert read_all_values(store).items() >= {"version": b"3", "blobs/1": b"blob"}.items()
+    assert read_all_values(store).items() >= {"version": b"4", "blobs/1": b"blob"}.items()
 
 
 def test_no_running_controller_of_version_2_writes_after_the_migration(store):
@@ -194,12 +194,12 @@ def test_no_running_controller_of_version_2_writes_after_the_migration(store):
         assert encode(decode(stored, type=old_type)) != stored
         assert metadata.begin_term(metadata.read_leadership(), "new") is not None
     with pytest.raises(DeposedError, match="a later release"):
-        metadata.begin_term(Leadership(Term(10, "later", "token", 4), None), "new")
+        metadata.begin_term(Leadership(Term(10, "later", "token", 5), None), "new")
 
 
 @pytest.mark.parametrize("stored", [b"99", append_checksum(b"version", b"99")])
 def test_another_metadata_version_is_refused(store, stored):
     store.apply_stored(Transaction(puts={"version": stored}))
-    with pytest.raises(InputError, match="has version 99, expected version 3"):
+    with pytest.raises(InputError, match="has version 99, expected version 4"):
         upgrade_store(store)
     assert store.read_stored([ALL_KEYS])[0] == [("version", stored)]

@@ -1,6 +1,6 @@
 """The metadata version, and the migration from version 1, whose values have no checksums.
 
-Version 3 only adds fields and keys to version 2, whose values therefore stay as they are.
+Later versions only add fields and keys to version 2, whose values therefore stay as they are.
 
 The first write replaces the version by a marker, which version 1 refuses and which tells every
 controller to continue the migration. Each batch is conditional on that marker and on the values
@@ -39,7 +39,7 @@ BATCHES_PER_COMPACTION = 100
 _KEY = "version"
 _CURRENT = str(METADATA_VERSION).encode()
 _MIGRATING = b"1-to-2"
-_VERSION_2 = b"2"
+_CHECKSUMMED_VERSIONS = (b"2", b"3")
 
 
 def upgrade_store(store: ChecksummedStore) -> None:
@@ -53,18 +53,18 @@ def upgrade_store(store: ChecksummedStore) -> None:
     version = outcome.values.get(_KEY) or _CURRENT
     if version == _MIGRATING:
         _add_checksums(store)
-    elif version == _VERSION_2:
-        _migrate_version_2(store)
+    elif version in _CHECKSUMMED_VERSIONS:
+        _raise_version(store, version)
     elif version != _CURRENT:
         raise _build_refusal(version)
 
 
-def _migrate_version_2(store: ChecksummedStore) -> None:
-    """Mark the term too, which deposes a running controller of version 2 and bars its standbys."""
+def _raise_version(store: ChecksummedStore, version: bytes) -> None:
+    """Mark the term too, which deposes a running controller of `version` and bars its standbys."""
     stored = store.read_value("term")
     term = Term(0, "") if stored is None else decode(stored, type=Term)
     puts = {_KEY: _CURRENT, "term": encode(replace(term, metadata_version=METADATA_VERSION))}
-    if not store.apply(Transaction({_KEY: _VERSION_2, "term": stored}, puts)).is_applied:
+    if not store.apply(Transaction({_KEY: version, "term": stored}, puts)).is_applied:
         raise MetadataUnavailableError("another controller is migrating or using the metadata")
 
 
