@@ -12,7 +12,7 @@ from functools import partial
 
 import numpy as np
 
-from soapstone.graph.batch import MicroBatch, PassContext
+from soapstone.graph.batch import MicroBatch, PassContext, Sample
 from soapstone.graph.dimension import build_dimension, build_head_dimension
 from soapstone.graph.operator import Matrix, Operator
 from soapstone.graph.operators.attention import Attention
@@ -44,7 +44,9 @@ def allocate_matrix(row_count: int, column_count: int) -> Matrix:
 
 def bind_passes(operator: Operator, lengths: list[int]) -> list[Callable[[], None]]:
     """Return the passes of the whole operator, bound to generated arrays."""
-    batch = MicroBatch([(0, i, np.arange(length + 1)) for i, length in enumerate(lengths)], 256)
+    batch = MicroBatch(
+        [Sample(0, i, np.arange(length + 1)) for i, length in enumerate(lengths)], 256
+    )
     passes = operator.list_passes(operator.get_whole_shard(batch.row_count))
     tensors = {access.tensor for work in passes for access in work.reads + work.writes}
     arrays = {tensor: allocate_matrix(batch.row_count, tensor.features.size) for tensor in tensors}

@@ -13,7 +13,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId, SampleSchedule
-from soapstone.graph.batch import MicroBatch, PassContext, PassResults, get_block_limit
+from soapstone.graph.batch import MicroBatch, PassContext, PassResults, Sample, get_block_limit
 from soapstone.graph.dimension import TreePath, count_merges
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import Access, Matrix, Operator, Pass
@@ -27,7 +27,8 @@ from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
-from soapstone.optimizer.step import StepTotals, build_totals, run_step
+from soapstone.optimizer.step import run_step
+from soapstone.optimizer.totals import StepTotals, build_totals
 from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
@@ -196,7 +197,7 @@ class _BufferMeter(_GraphWalker):
 def estimate_memory_bytes(job: Job, graph: Graph, max_rows: int, thread_count: int) -> int:
     """Return a bound on the memory that training needs with micro-batches of `max_rows` tokens."""
     meter = _BufferMeter(graph, max_rows)
-    batch = MicroBatch([(0, 0, np.zeros(max_rows + 1, np.int64))], job.token_block)
+    batch = MicroBatch([Sample(0, 0, np.zeros(max_rows + 1, np.int64))], job.token_block)
     meter.run_micro_batch(PassContext(batch, job.seed, True, 1.0))
     parameter_count = sum(parameter.region.element_count for parameter in graph.parameters)
     return (
@@ -288,7 +289,8 @@ class ReferenceTrainer:
         arrays = ((self.gradients[c.number], self._accumulators[c.number]) for c in chunks)
         square_sums = adamw.convert_gradients(arrays, totals.target_tokens, scale.exponent)
         self._square_sums.update(zip(chunks, square_sums, strict=True))
-        return totals.add_gradients(self.graph, list(self._square_sums.items()), scale.exponent)
+        chunk_sums = list(self._square_sums.items())
+        return totals.add_gradients(self.graph, chunk_sums, totals.target_tokens, scale.exponent)
 
     def apply_update(self, metrics: StepMetrics) -> None:
         """Run AdamW on `states`, unless the step is skipped."""
@@ -337,11 +339,9 @@ class ReferenceTrainer:
         job = self._job
         reader = self._reader if training else self._validation_reader
         inspector = PassInspector(job, step, scale) if scale.is_inspected else None
-        target_tokens = 0
         results = PassResults()
         for sample_ids in batches:
             lengths = reader.get_input_counts(sample_ids)
-            target_tokens += sum(lengths)
             block_count = sum(-(-length // job.token_block) for length in lengths)
             block_limit = get_block_limit(block_count, self.graph.max_use_count)
             for group in _group_samples(lengths, self._max_rows):
@@ -350,8 +350,8 @@ class ReferenceTrainer:
                 self._walker.run_micro_batch(context, inspector)
                 results.add_results(context)
                 if context.overflow:
-                    return build_totals(self.graph, target_tokens, results)
-        return build_totals(self.graph, target_tokens, results)
+                    return build_totals(self.graph, results)
+        return build_totals(self.graph, results)
 
 
 def _group_samples(lengths: Sequence[int], max_rows: int) -> Iterator[slice]:

@@ -1,7 +1,7 @@
 """An operator and its kernels that the package does not know: `source * (1 + source @ weight)`.
 
 It has a parameter, sums over a dimension that plans may cut, and private tensors, one of which the
-backward pass reads.
+backward pass reads. It logs the share of tokens whose gate is positive.
 """
 
 import numpy as np
@@ -9,10 +9,11 @@ import numpy as np
 from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.operator import Cost, Operator, ParameterShard, Pass, build_access
 from soapstone.graph.tensor import Region, Tensor
+from soapstone.graph.totals import Total
 from soapstone.kernels import simd
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array
 from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
-from soapstone.kernels.threadpool.pool import kernel
+from soapstone.kernels.threadpool.pool import kernel, submit_launch
 from soapstone.spec.plan import Phase
 
 ONE, ZERO = np.float32(1), np.float32(0)
@@ -75,6 +76,7 @@ class LinearGate(Operator):
         self.name, self.inputs, self.parameters = name, (source,), (weight,)
         self.dimensions = (source.features,)
         self.output = Tensor(name, source.features)
+        self.totals = (Total("positive_gates", 1, lambda sums, count: sums[0] / count),)
         self._gate = Tensor(f"{name}.gate", build_uncut_dimension("gate", 1))
         self._weight_terms = Tensor(f"{name}.weight_terms", source.features)
 
@@ -105,6 +107,14 @@ class LinearGate(Operator):
         def apply_gate(_, values, gates, result):
             _apply_gate.run(len(result), result, values, gates)
 
+        def count_gates(context, gates):
+            def add_count():
+                context.add_total(self.totals[0], [np.count_nonzero(gates > 0)])
+                return 0
+
+            if features.start == 0:
+                submit_launch(add_count)
+
         def compute_gradients(_, *arrays):
             _compute_gradients.run(len(arrays[0]), *arrays)
 
@@ -124,6 +134,7 @@ class LinearGate(Operator):
         return [
             build_pass(forward, compute_gate, (source,), weights=weight, writes=(partial_gate,)),
             build_pass(forward, apply_gate, (source, gate), writes=(output,)),
+            build_pass(forward, count_gates, (gate,)),
             build_pass(backward, sum_products, (gradient, source), writes=(partial_gradient,)),
             build_pass(
                 backward,

@@ -62,6 +62,12 @@ def test_every_cut_of_the_operator_gives_the_reference_digests(job):
     assert min(counts[key] for key in ("tokens", "features", "recomputed")) >= 3, counts
 
 
+def test_its_totals_are_logged_in_the_order_of_the_graph(job):
+    ((name, shares),) = run_reference(job)[0][0].statistics
+    assert name == "positive_gates"
+    assert len(set(shares)) == 3 and all(0 < share < 1 for share in shares)
+
+
 def test_its_gradient_equals_a_finite_difference_of_the_loss(job):
     """The first gate's gradient has passed through the backward passes of all later gates."""
 

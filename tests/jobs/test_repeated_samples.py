@@ -71,7 +71,7 @@ def read_targets(job, last_step):
     contents = JobReader(job, training=True).read_samples(samples)
     return [
         (label[0], token)
-        for label, (_, _, tokens) in zip(schedule.list_labels(samples), contents, strict=True)
+        for label, (_, _, tokens, _) in zip(schedule.list_labels(samples), contents, strict=True)
         for token in tokens[1:].tolist()
     ]
 

@@ -9,7 +9,11 @@ from msgspec.structs import replace
 from soapstone.graph.batch import get_block_limit
 from soapstone.jobs.resolve import resolve_job
 from soapstone.kernels.constants import FIXED_POINT_BITS
-from soapstone.optimizer.resolution import changes_updates, compute_refinement_tolerance
+from soapstone.optimizer.resolution import (
+    TokenCounts,
+    changes_updates,
+    compute_refinement_tolerance,
+)
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
@@ -124,7 +128,11 @@ def test_the_tolerance_excludes_the_omission_of_one_token(tmp_path, token_count)
     graph = ReferenceTrainer(job, 1).graph
     block_limit = get_block_limit(token_count // job.token_block, graph.max_use_count)
     omitted = block_limit / job.token_block / token_count * 2.0**-FIXED_POINT_BITS
-    assert 0 < compute_refinement_tolerance(job, graph, token_count, 16, 0) < omitted / 2
+    assert (
+        0
+        < compute_refinement_tolerance(job, graph, TokenCounts(token_count, token_count), 16, 0)
+        < omitted / 2
+    )
 
 
 def test_a_skipped_non_finite_gradient_ends_the_refinement_in_every_plan(tmp_path):
@@ -148,7 +156,7 @@ def test_a_skipped_non_finite_gradient_ends_the_refinement_in_every_plan(tmp_pat
 def test_a_spike_is_refined_although_it_dominates_every_matrix(tmp_path):
     job = build_spike_job(tmp_path)
     assert changes_updates(
-        job, magnitude_bits=40, target_tokens=128, exponent=32, clipping_factor=1
+        job, magnitude_bits=40, tokens=TokenCounts(128, 128), exponent=32, clipping_factor=1
     )
 
 

@@ -16,10 +16,10 @@ from soapstone.kernels.threadpool import pool
 from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.plan import Phase
-from tests.runtime.test_random_strategies import draw_case
 from tests.support.bit_flips import flip_random_bit
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
+from tests.support.random_cases import draw_case
 
 EXPONENT_BIT = 30
 STEP_FAILPOINTS = ("engine.before_passes", "engine.after_passes", "engine.before_update")

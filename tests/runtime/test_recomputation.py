@@ -12,10 +12,10 @@ from soapstone.planner.planning import plan_job
 from soapstone.runtime.integrity import recomputation, slices
 from soapstone.runtime.integrity.cores import diagnose_mismatch
 from soapstone.spec.errors import CorruptionError, MiscomputationError
-from tests.runtime.test_random_strategies import draw_case
 from tests.support.bit_flips import flip_random_bit
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
+from tests.support.random_cases import draw_case
 from tests.support.sharding import use_threads
 
 

@@ -8,6 +8,7 @@ from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
 from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.graph.totals import LOSS
 from tests.support.rowwise import generate_matrix
 from tests.support.sharding import build_batch, hash_arrays, run_shards
 
@@ -113,4 +114,4 @@ def compute_digests():
     llama3 = RotarySettings(5e5, 5000, "llama3", 32.0, 1.0, 4.0, 1024)
     digests["rotary"] = hash_arrays(run_rotary(80, llama3))
     context, *gradients = run_loss(generate_loss_inputs())
-    return digests | {"loss": context.loss_sum, "loss_gradients": hash_arrays(gradients)}
+    return digests | {"loss": context.get_total(LOSS)[0], "loss_gradients": hash_arrays(gradients)}

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from soapstone.graph.batch import MicroBatch, PassContext
+from soapstone.graph.batch import MicroBatch, PassContext, Sample
 from soapstone.graph.dimension import build_dimension, count_merges
 from soapstone.graph.operator import Operator, Shard
 from soapstone.graph.operators.activation import Activation, GatedActivation
@@ -88,7 +88,7 @@ def build_case(name, feature_count=333, lengths=(100, 1, 64, 37)):
     for index, length in enumerate(lengths):
         fractions = np.abs(generate_matrix(index, (length + 1,), 1.0))
         tokens = (fractions * fractions * (VOCABULARY_SIZE - 1)).astype(np.int64)
-        samples.append((index % 2, 10 * index, tokens))
+        samples.append(Sample(index % 2, 10 * index, tokens))
     batch = MicroBatch(samples, TOKEN_BLOCK)
     tensors = (*operator.inputs, operator.output.gradient)
     shapes = dict.fromkeys(tensors, (batch.row_count, feature_count))

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from soapstone.graph.batch import MicroBatch
+from soapstone.graph.batch import MicroBatch, Sample
 from soapstone.graph.operator import Shard
 from soapstone.kernels.threadpool import pool
 
@@ -15,7 +15,7 @@ from soapstone.kernels.threadpool import pool
 def build_batch(lengths, token_block=8, vocabulary_size=100):
     """Return a micro-batch of samples with `lengths` rows of generated tokens."""
     samples = [
-        (1, 10 + index, np.random.PCG64(index).random_raw(length + 1) % vocabulary_size)
+        Sample(1, 10 + index, np.random.PCG64(index).random_raw(length + 1) % vocabulary_size)
         for index, length in enumerate(lengths)
     ]
     return MicroBatch(samples, token_block)

@@ -10,12 +10,17 @@ from soapstone.data.sources import (
     get_mixture,
     get_source_dataset,
 )
-from soapstone.data.token_source import Tokens
+from soapstone.graph.batch import Sample
 from soapstone.spec.job import Job
 
 
 class JobReader:
-    """Reads the training or the validation samples of `job`. It raises as `SampleReader` does."""
+    """Reads the training or the validation samples of `job`. It raises as `SampleReader` does.
+
+    `has_loss_masks` is whether any of them can have a `Sample.token_mask`.
+    """
+
+    has_loss_masks = False
 
     def __init__(self, job: Job, training: bool) -> None:
         self._readers: list[SampleReader] = []
@@ -29,7 +34,7 @@ class JobReader:
             self._readers.append(SampleReader(dataset, cache))
 
     def get_input_counts(self, sample_ids: Iterable[SampleId]) -> list[int]:
-        """Return the number of inputs of each sample, which is also its number of targets."""
+        """Return the number of inputs of each sample."""
         return [
             self._readers[source_index].get_input_counts([index])[0]
             for source_index, _, index in sample_ids
@@ -39,9 +44,9 @@ class JobReader:
         """Return the URL of the file in which a sample starts, and its token offset there."""
         return self._readers[sample_id.source_index].locate_sample(sample_id.index)
 
-    def read_samples(self, sample_ids: Iterable[SampleId]) -> list[tuple[int, int, Tokens]]:
-        """Return the (epoch key, index, tokens) of each sample, as `MicroBatch` takes them."""
+    def read_samples(self, sample_ids: Iterable[SampleId]) -> list[Sample]:
+        """Return the samples, as `MicroBatch` takes them."""
         return [
-            (s.epoch_key, s.index, self._readers[s.source_index].read_tokens(s.index))
+            Sample(s.epoch_key, s.index, self._readers[s.source_index].read_tokens(s.index))
             for s in sample_ids
         ]

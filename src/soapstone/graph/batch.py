@@ -2,36 +2,61 @@
 
 import copy
 from bisect import bisect_left
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
 from soapstone.graph.tensor import Parameter
+from soapstone.graph.totals import Total
 from soapstone.kernels.constants import OVERFLOW_MASK
 
 Indices = NDArray[np.int64]
+
+
+class Sample(NamedTuple):
+    """The inputs of a sample, followed by its last target.
+
+    `token_mask` has one element for each of `tokens`, which is false if predicting that token is no
+    part of the loss. None masks no token.
+    """
+
+    epoch: int
+    sample_index: int
+    tokens: NDArray[np.integer]
+    token_mask: NDArray[np.bool_] | None = None
+
+    def compute_checksum(self) -> int:
+        """Return a hash of `tokens` and `token_mask`."""
+        hasher = xxhash.xxh3_64(self.tokens.data)
+        if self.token_mask is not None:
+            hasher.update(self.token_mask.data)
+        return hasher.intdigest()
 
 
 class MicroBatch:
     """Whole samples, one after the other, with one row per input token.
 
     Regions address rows of the plan's token budget. `get_row` maps those to actual rows, which
-    are always token-block boundaries.
+    are always token-block boundaries. `loss_mask` is 1 in the rows whose target counts, else 0.
     """
 
-    def __init__(
-        self, samples: Sequence[tuple[int, int, NDArray[np.integer]]], token_block: int
-    ) -> None:
-        """Build from (epoch, sample index, tokens) triples; n + 1 tokens give n rows."""
-        lengths = [len(tokens) - 1 for _, _, tokens in samples]
-        self.inputs: Indices = np.concatenate([s[2][:-1] for s in samples]).astype(np.int64)
-        self.targets: Indices = np.concatenate([s[2][1:] for s in samples]).astype(np.int64)
+    def __init__(self, samples: Sequence[Sample], token_block: int) -> None:
+        """Build from `samples`, in which n + 1 tokens give n rows."""
+        lengths = [len(sample.tokens) - 1 for sample in samples]
+        masks = [
+            np.ones(length, bool) if sample.token_mask is None else sample.token_mask[1:]
+            for sample, length in zip(samples, lengths, strict=True)
+        ]
+        self.inputs: Indices = np.concatenate([s.tokens[:-1] for s in samples]).astype(np.int64)
+        self.targets: Indices = np.concatenate([s.tokens[1:] for s in samples]).astype(np.int64)
+        self.loss_mask: Indices = np.concatenate(masks).astype(np.int64)
         self.positions: Indices = np.concatenate([np.arange(length) for length in lengths])
-        self.epochs: Indices = np.repeat([epoch for epoch, _, _ in samples], lengths)
-        self.sample_indices: Indices = np.repeat([index for _, index, _ in samples], lengths)
+        self.epochs: Indices = np.repeat([sample.epoch for sample in samples], lengths)
+        self.sample_indices: Indices = np.repeat([s.sample_index for s in samples], lengths)
         self.sample_boundaries: Indices = np.cumsum([0, *lengths])
         self.row_count = len(self.inputs)
         block_starts = np.flatnonzero(self.positions % token_block == 0)
@@ -77,13 +102,13 @@ class MicroBatch:
 class PassResults:
     """The scalars that passes report.
 
-    They add their blocks' fixed-point losses to `loss_sum`, and the results of their accumulating
-    kernels to `headroom_mask` (`kernels/headroom.py`). In a refinement of a step,
+    They add to the `totals` that their operators declare, and include the results of their
+    accumulating kernels in `headroom_mask` (`kernels/headroom.py`). In a refinement of a step,
     `large_parameters` have too little headroom for a further one, and with `has_failed_refinement`
     a gradient that was to be refined has overflowed.
     """
 
-    loss_sum: int = 0
+    totals: dict[Total, list[int]] = field(default_factory=dict)
     headroom_mask: int = 0
     has_non_finite_loss: bool = False
     large_parameters: frozenset[Parameter] = frozenset()
@@ -94,9 +119,19 @@ class PassResults:
         """Whether a loss or gradient was not finite, or a gradient reached the block limit."""
         return bool(self.headroom_mask & OVERFLOW_MASK)
 
+    def get_total(self, total: Total) -> list[int]:
+        """Return the sums of `total` so far."""
+        return self.totals.get(total) or [0] * total.size
+
+    def add_total(self, total: Total, terms: Iterable[int]) -> None:
+        """Add one of `terms` to each sum of `total`. Passes call this in `pool.submit_launch`."""
+        pairs = zip(self.get_total(total), terms, strict=True)
+        self.totals[total] = [value + int(term) for value, term in pairs]
+
     def add_results(self, other: "PassResults") -> None:
         """Include the results of `other`."""
-        self.loss_sum += other.loss_sum
+        for total, terms in other.totals.items():
+            self.add_total(total, terms)
         self.headroom_mask |= other.headroom_mask
         self.has_non_finite_loss |= other.has_non_finite_loss
         self.large_parameters |= other.large_parameters

@@ -28,6 +28,7 @@ class Graph:
         self.max_use_count = max(self.use_counts.values(), default=1)
         self.term_counts: Counter[Parameter] = Counter()
         self.parameters = tuple(self.use_counts)
+        self.totals = tuple(dict.fromkeys(t for operator in operators for t in operator.totals))
         self.parameter_count = sum(p.region.element_count for p in self.parameters)
         self._consumers: dict[Tensor, list[Operator]] = defaultdict(list)
         for operator in operators:

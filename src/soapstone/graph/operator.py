@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from soapstone.graph.dimension import Dimension, Subtree, TreePath
 from soapstone.graph.tensor import Parameter, Region, Tensor
+from soapstone.graph.totals import Total
 from soapstone.spec.plan import Phase
 
 Matrix = NDArray[np.float32]
@@ -105,6 +106,9 @@ class Operator(ABC):
 
     Each token block adds `term_count` fixed-point terms to each element of an accumulator, over all
     shards. If there are several, each may reach only that fraction of the block limit.
+
+    Passes add to `totals` with `PassContext.add_total`. A forward pass that does so has no writes,
+    because a plan that recomputes the operator repeats the forward passes that have any.
     """
 
     name: str
@@ -114,6 +118,7 @@ class Operator(ABC):
     dimensions: tuple[Dimension, ...] = ()
     tile_tokens: int | None = None
     term_count: int = 1
+    totals: tuple[Total, ...] = ()
     rounded_values: tuple[Tensor | Parameter, ...] = ()
 
     @abstractmethod

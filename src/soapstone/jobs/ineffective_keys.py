@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from soapstone.data.fingerprints import get_content_hash, has_full_fingerprint
 from soapstone.data.sources import get_mixture
-from soapstone.optimizer.resolution import MIN_EPSILON_RATIO, estimate_rounding_error
+from soapstone.optimizer.resolution import MIN_EPSILON_RATIO, TokenCounts, estimate_rounding_error
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT, get_kept_interval
 from soapstone.spec.errors import warn_user
 from soapstone.spec.job import InputFile, Job
@@ -119,7 +119,7 @@ def _check_epsilon(job: Job) -> Iterator[_Finding]:
     """Compare `epsilon` with the standard deviation of the mean gradient's rounding error."""
     job = apply_planned_size(job)
     token_count = job.global_batch_size * job.data.mean_sample_tokens
-    rounding_error = estimate_rounding_error(job, token_count)
+    rounding_error = estimate_rounding_error(job, TokenCounts(token_count, token_count))
     min_epsilon = MIN_EPSILON_RATIO * rounding_error
     if job.optimizer.epsilon < min_epsilon:
         effect = (

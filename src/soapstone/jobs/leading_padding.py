@@ -29,7 +29,7 @@ def check_leading_padding(job: Job) -> None:
         return
     reader = JobReader(job, training=True)
     for sample_id in SampleSchedule(job).get_step(1):
-        ((_, _, tokens),) = reader.read_samples([sample_id])
+        tokens = reader.read_samples([sample_id])[0].tokens
         if tokens[0] == model.padding_index:
             raise InputError(
                 f"a sample of step 1 starts with pad_token_id = {model.padding_index}, whose "

@@ -94,8 +94,9 @@ def _run_cross_entropy(z_loss: float) -> list[np.ndarray]:
     maxima, sums = np.zeros((40, 1), np.float32), np.zeros((40, 2), np.float32)
     cross_entropy.compute_row_maxima(maxima, logits)
     cross_entropy.sum_exponentials(sums, logits, maxima, targets, *_TREE)
-    loss = cross_entropy.sum_losses(maxima, sums, _BLOCKS)
-    cross_entropy.convert_logits_to_gradient(logits, maxima, sums, targets, 1.0, z_loss)
+    mask = np.ones(40, np.int64)
+    loss = cross_entropy.sum_losses(maxima, sums, mask, _BLOCKS)
+    cross_entropy.convert_logits_to_gradient(logits, maxima, sums, targets, mask, 1.0, z_loss)
     return [np.array(loss), logits]
 
 

@@ -48,9 +48,9 @@ def convert_gradients(
 
     The accumulators are scaled by 2 ** -`exponent`. Return each gradient's scaled sum of squares,
     which is a term of the `square_sum` of `build_metrics`. A third element of a chunk receives
-    the checksums of `convert_fixed_point`.
+    the checksums of `convert_fixed_point`. With `target_tokens` of 0, no update uses the result.
     """
-    scale = math.ldexp(1 / target_tokens, exponent - FIXED_POINT_BITS)
+    scale = math.ldexp(1 / max(1, target_tokens), exponent - FIXED_POINT_BITS)
     stream = LaunchStream()
     sums = []
     for gradient, accumulator, *checksums in chunks:

@@ -6,6 +6,7 @@ ordinary step, and that of a key's bias is always zero but for rounding.
 
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from soapstone.graph.batch import get_block_limit
 from soapstone.graph.graph import Chunk, Graph
@@ -21,6 +22,13 @@ MIN_EPSILON_RATIO = 100
 """With an `epsilon` of this many rounding errors, rounding changes an update by about 1%."""
 
 _MAX_MAGNITUDE_BITS = 64
+
+
+class TokenCounts(NamedTuple):
+    """A step's `inputs`, whose blocks are rounded, and its `targets`, which divide the sums."""
+
+    inputs: float
+    targets: float
 
 
 def find_smallest_magnitude(
@@ -41,25 +49,27 @@ def find_smallest_magnitude(
     return max(0, (min(square_bits, default=2 * _MAX_MAGNITUDE_BITS) + 1) // 2)
 
 
-def estimate_rounding_error(job: Job, token_count: float, exponent: int = 0) -> float:
-    """Return the standard deviation of the rounding error of a mean over `token_count` tokens."""
-    block_count = _estimate_block_count(job, token_count)
-    return math.ldexp(math.sqrt(block_count / 12) / token_count, exponent - FIXED_POINT_BITS)
+def estimate_rounding_error(job: Job, tokens: TokenCounts, exponent: int = 0) -> float:
+    """Return the standard deviation of the rounding error of a mean gradient."""
+    block_count = _estimate_block_count(job, tokens.inputs)
+    return math.ldexp(math.sqrt(block_count / 12) / tokens.targets, exponent - FIXED_POINT_BITS)
 
 
 def compute_refinement_tolerance(
-    job: Job, graph: Graph, token_count: int, exponent: int, lower_exponent: int
+    job: Job, graph: Graph, tokens: TokenCounts, exponent: int, lower_exponent: int
 ) -> float:
     """Return by how much a mean gradient at `exponent` may change at `lower_exponent`.
 
-    An embedding rounds each token's term, so the mean can err by a unit for each use. In a large
-    batch, the tolerance stays below one term that overflows at `lower_exponent`.
+    An embedding rounds each token's term, so the sum can err by a unit for each use and input. In
+    a large batch, the tolerance stays below one term that overflows at `lower_exponent`.
     """
-    block_count = math.ceil(_estimate_block_count(job, token_count))
+    block_count = math.ceil(_estimate_block_count(job, tokens.inputs))
     term_limit = get_block_limit(block_count, graph.max_use_count) / job.token_block
     return min(
-        math.ldexp(graph.max_use_count, exponent - FIXED_POINT_BITS),
-        math.ldexp(term_limit / token_count / 4, lower_exponent - FIXED_POINT_BITS),
+        math.ldexp(
+            graph.max_use_count * tokens.inputs / tokens.targets, exponent - FIXED_POINT_BITS
+        ),
+        math.ldexp(term_limit / tokens.targets / 4, lower_exponent - FIXED_POINT_BITS),
     )
 
 
@@ -68,30 +78,30 @@ def _estimate_block_count(job: Job, token_count: float) -> float:
     return token_count / sample_tokens * math.ceil(sample_tokens / job.token_block)
 
 
-def compute_resolution(job: Job, magnitude_bits: int, target_tokens: int, exponent: int) -> float:
+def compute_resolution(job: Job, magnitude_bits: int, tokens: TokenCounts, exponent: int) -> float:
     """Return the tolerated rounding error of a step over its actual one. Below 1, it is too large.
 
     `magnitude_bits` is the least result of `find_smallest_magnitude` on any node.
     """
-    gradient = _estimate_gradient(magnitude_bits, target_tokens, exponent)
+    gradient = _estimate_gradient(magnitude_bits, tokens.targets, exponent)
     tolerance = min(gradient / MIN_GRADIENT_RATIO, job.optimizer.epsilon / MIN_EPSILON_RATIO)
-    return tolerance / estimate_rounding_error(job, target_tokens, exponent)
+    return tolerance / estimate_rounding_error(job, tokens, exponent)
 
 
 def changes_updates(
-    job: Job, magnitude_bits: int, target_tokens: int, exponent: int, clipping_factor: float
+    job: Job, magnitude_bits: int, tokens: TokenCounts, exponent: int, clipping_factor: float
 ) -> bool:
     """Return whether the rounding error is too large for both a gradient and `epsilon`.
 
     A spike can dominate every chunk's root mean square, so above the exponents of ordinary steps
     only `epsilon` counts.
     """
-    error = estimate_rounding_error(job, target_tokens, exponent)
-    gradient = _estimate_gradient(magnitude_bits, target_tokens, exponent)
+    error = estimate_rounding_error(job, tokens, exponent)
+    gradient = _estimate_gradient(magnitude_bits, tokens.targets, exponent)
     exceeds_epsilon = error * clipping_factor > job.optimizer.epsilon / MIN_EPSILON_RATIO
     is_spike = exponent > EXPONENT_INCREMENT
     return exceeds_epsilon and (is_spike or error > gradient / MIN_GRADIENT_RATIO)
 
 
-def _estimate_gradient(magnitude_bits: int, target_tokens: int, exponent: int) -> float:
+def _estimate_gradient(magnitude_bits: int, target_tokens: float, exponent: int) -> float:
     return math.ldexp(1 / target_tokens, magnitude_bits - 1 + exponent - FIXED_POINT_BITS)

@@ -4,21 +4,17 @@ Every decision depends only on the job and on exact totals, so all nodes of any 
 """
 
 import logging
-from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from msgspec.structs import replace
 
-from soapstone.graph.batch import PassResults
-from soapstone.graph.graph import Chunk, Graph
+from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Parameter
-from soapstone.kernels.constants import MAX_HEADROOM_BITS
 from soapstone.optimizer import adamw
 from soapstone.optimizer.resolution import (
     changes_updates,
     compute_refinement_tolerance,
     compute_resolution,
-    find_smallest_magnitude,
 )
 from soapstone.optimizer.scale import (
     MARGIN_BITS,
@@ -28,89 +24,14 @@ from soapstone.optimizer.scale import (
     find_lowest_exponent,
 )
 from soapstone.optimizer.schedule import get_learning_rate
+from soapstone.optimizer.totals import StepTotals
 from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, MIN_EXPONENT, Dataset, Job
 from soapstone.spec.metrics import StepMetrics
 
 logger = logging.getLogger(__name__)
 
-_HISTOGRAM_DIGIT_BITS = 16
 _EXCESS_RESOLUTION = 2.0 ** (EXPONENT_INCREMENT + MARGIN_BITS)
 """A negative exponent rises again if that leaves the resolution a wide margin."""
-
-
-class StepTotals(NamedTuple):
-    """Exact integer sums over the samples and chunks of one node, or of all nodes.
-
-    `loss_sum` is in fixed point, and `square_sum` is scaled by 2 ** `adamw.SQUARE_SUM_BITS`. Digit
-    h of `headroom_histogram` counts the nodes whose largest value has headroom h, and digit
-    m of `magnitude_histogram` those for which `find_smallest_magnitude` gives m. After an overflow,
-    the loss and the gradient are meaningless. Digit p of `large_parameter_counts` counts the nodes
-    whose `PassResults.large_parameters` have the graph's parameter p. `failed_refinement_count`
-    counts those with `PassResults.has_failed_refinement`.
-    """
-
-    target_tokens: int = 0
-    loss_sum: int = 0
-    square_sum: int = 0
-    headroom_histogram: int = 0
-    non_finite_loss_count: int = 0
-    magnitude_histogram: int = 0
-    large_parameter_counts: int = 0
-    failed_refinement_count: int = 0
-
-    @property
-    def headroom(self) -> int:
-        """The headroom of the largest value of any token block."""
-        return _find_lowest_bit(self.headroom_histogram) // _HISTOGRAM_DIGIT_BITS
-
-    @property
-    def has_overflow(self) -> bool:
-        """Whether a loss or a gradient was not finite, or reached the fixed-point limit."""
-        return self.headroom == 0
-
-    @property
-    def magnitude_bits(self) -> int:
-        """The least result of `find_smallest_magnitude` on any node."""
-        return _find_lowest_bit(self.magnitude_histogram) // _HISTOGRAM_DIGIT_BITS
-
-    def list_large_parameters(self, graph: Graph) -> list[Parameter]:
-        """Return the parameters whose digits of `large_parameter_counts` are not zero."""
-        counts, base = self.large_parameter_counts, 1 << _HISTOGRAM_DIGIT_BITS
-        numbered = enumerate(graph.parameters)
-        return [
-            item for index, item in numbered if (counts >> _HISTOGRAM_DIGIT_BITS * index) % base
-        ]
-
-    def add_gradients(
-        self, graph: Graph, square_sums: Sequence[tuple[Chunk, int]], exponent: int
-    ) -> "StepTotals":
-        """Return the totals of one node, given its chunks' results of `adamw.convert_gradients`."""
-        magnitude = find_smallest_magnitude(graph, square_sums, self.target_tokens, exponent)
-        return self._replace(
-            square_sum=sum(square_sum for _, square_sum in square_sums),
-            magnitude_histogram=1 << _HISTOGRAM_DIGIT_BITS * magnitude,
-        )
-
-
-def build_totals(graph: Graph, target_tokens: int, results: PassResults) -> StepTotals:
-    """Return the totals of one node, without `square_sum`, from the `results` of its passes."""
-    headroom = _find_lowest_bit(results.headroom_mask | 1 << MAX_HEADROOM_BITS)
-    return StepTotals(
-        target_tokens=target_tokens,
-        loss_sum=results.loss_sum,
-        headroom_histogram=1 << _HISTOGRAM_DIGIT_BITS * headroom,
-        non_finite_loss_count=int(results.has_non_finite_loss),
-        large_parameter_counts=sum(
-            1 << _HISTOGRAM_DIGIT_BITS * index
-            for index, parameter in enumerate(graph.parameters if results.large_parameters else ())
-            if parameter in results.large_parameters
-        ),
-        failed_refinement_count=int(results.has_failed_refinement),
-    )
-
-
-def _find_lowest_bit(value: int) -> int:
-    return (value & -value).bit_length() - 1
 
 
 class StepBackend(Protocol):
@@ -139,19 +60,37 @@ def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMe
 
     `exponent` is the `next_gradient_exponent` of the previous step.
     """
-    if step in job.skip_steps or not backend.has_samples(step):
-        metrics = StepMetrics(step, None, None, get_learning_rate(job, step), 0)
-        next_exponent = exponent
-    else:
-        exponent, totals = _compute_scaled_gradients(job, backend, step, exponent)
-        square_sum = _refine_gradients(job, backend, step, exponent, totals).square_sum
-        metrics = adamw.build_metrics(job, step, totals.loss_sum, square_sum, totals.target_tokens)
-        next_exponent = _choose_exponent(exponent, totals, _get_resolution(job, exponent, totals))
-    metrics = replace(metrics, gradient_exponent=exponent, next_gradient_exponent=next_exponent)
+    metrics = _compute_metrics(job, backend, step, exponent)
     backend.apply_update(metrics)
     if job.validation is None or not job.is_validation_step(step):
         return metrics
     return _add_validation_losses(job.validation, backend, metrics)
+
+
+def _compute_metrics(job: Job, backend: StepBackend, step: int, start_exponent: int) -> StepMetrics:
+    """Return the training metrics of `step`, whose gradient `backend` then has.
+
+    A step is skipped if the job lists it, or if it has no unmasked target.
+    """
+    skipped = replace(
+        StepMetrics(step, None, None, get_learning_rate(job, step), 0),
+        gradient_exponent=start_exponent,
+        next_gradient_exponent=start_exponent,
+    )
+    if step in job.skip_steps or not backend.has_samples(step):
+        return skipped
+    exponent, totals = _compute_scaled_gradients(job, backend, step, start_exponent)
+    if not totals.target_tokens:
+        return replace(skipped, masked_tokens=totals.masked_tokens)
+    square_sum = _refine_gradients(job, backend, step, exponent, totals).square_sum
+    resolution = _get_resolution(job, exponent, totals)
+    return replace(
+        adamw.build_metrics(job, step, totals.loss_sum, square_sum, totals.target_tokens),
+        gradient_exponent=exponent,
+        next_gradient_exponent=_choose_exponent(exponent, totals, resolution),
+        masked_tokens=totals.masked_tokens,
+        statistics=totals.compute_statistics(),
+    )
 
 
 def _get_resolution(job: Job, exponent: int, totals: StepTotals) -> float:
@@ -161,7 +100,7 @@ def _get_resolution(job: Job, exponent: int, totals: StepTotals) -> float:
     """
     if job.gradient_version == 1:
         return 1.0
-    resolution = compute_resolution(job, totals.magnitude_bits, totals.target_tokens, exponent)
+    resolution = compute_resolution(job, totals.magnitude_bits, totals.tokens, exponent)
     return resolution * 2.0 ** max(exponent, 0)
 
 
@@ -184,6 +123,8 @@ def _compute_scaled_gradients(
     """
     while True:
         exponent, totals = _compute_without_overflow(backend, step, start_exponent)
+        if not totals.target_tokens:
+            return exponent, totals
         resolution = _get_resolution(job, exponent, totals)
         lower_exponent = _choose_exponent(exponent, totals, resolution)
         tolerated_decrement = 0 if resolution < 1 else EXPONENT_INCREMENT
@@ -213,7 +154,7 @@ def _refine_gradients(
         final_parameters = final_parameters.union(totals.list_large_parameters(graph))
         lower_exponent = max(exponent - REFINEMENT_BITS, MIN_REFINED_EXPONENT)
         tolerance = compute_refinement_tolerance(
-            job, graph, totals.target_tokens, exponent, lower_exponent
+            job, graph, totals.tokens, exponent, lower_exponent
         )
         scale = StepScale(lower_exponent, True, False, final_parameters, tolerance)
         totals = backend.compute_gradients(step, scale)
@@ -233,9 +174,7 @@ def _needs_refinement(job: Job, exponent: int, totals: StepTotals) -> bool:
     if job.gradient_version == 1 or exponent == MIN_REFINED_EXPONENT:
         return False
     clipping_factor = adamw.compute_clipping_factor(job, adamw.get_norm(totals.square_sum))
-    return changes_updates(
-        job, totals.magnitude_bits, totals.target_tokens, exponent, clipping_factor
-    )
+    return changes_updates(job, totals.magnitude_bits, totals.tokens, exponent, clipping_factor)
 
 
 def _compute_without_overflow(
@@ -278,9 +217,13 @@ def _add_validation_losses(
             return metrics
         loss_sums.append(totals.loss_sum)
         token_counts.append(totals.target_tokens)
-    losses = tuple(map(adamw.get_mean_loss, loss_sums, token_counts))
+    losses = tuple(map(_get_validation_loss, loss_sums, token_counts))
     return replace(
         metrics,
-        validation_loss=adamw.get_mean_loss(sum(loss_sums), sum(token_counts)),
+        validation_loss=_get_validation_loss(sum(loss_sums), sum(token_counts)),
         validation_losses=losses if validation.parts else (),
     )
+
+
+def _get_validation_loss(loss_sum: int, target_tokens: int) -> float | None:
+    return adamw.get_mean_loss(loss_sum, target_tokens) if target_tokens else None

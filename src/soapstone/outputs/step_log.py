@@ -41,6 +41,8 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     next_gradient_exponent: int = 0
     learning_rate: float
     target_tokens: int
+    masked_tokens: int = 0
+    statistics: dict[str, tuple[float, ...]] = {}
     samples: list[tuple[int | str, ...]]
     digest: str
     node_count: int
@@ -51,7 +53,7 @@ def name_validation_losses(job: Job, metrics: StepMetrics) -> dict[str, float]:
     """Return the validation loss of each source, by name."""
     parts = job.validation.parts if job.validation else ()
     losses = zip(parts, metrics.validation_losses, strict=False)
-    return {part.name: loss for part, loss in losses if part.name}
+    return {part.name: loss for part, loss in losses if part.name and loss is not None}
 
 
 def build_step_lines(
@@ -69,6 +71,7 @@ def build_step_lines(
         for row, samples in zip(group, step_samples, strict=True):
             metrics = msgspec.structs.asdict(row.metrics)
             metrics["validation_losses"] = name_validation_losses(job, row.metrics)
+            metrics["statistics"] = dict(row.metrics.statistics)
             yield StepLine(
                 **metrics,
                 samples=list(schedule.list_labels(samples)),
@@ -88,8 +91,9 @@ def check_logged_skip_steps(directory: OutputDirectory, job: Job) -> None:
     with directory.steps_path.open("rb") as file:
         for line in _iterate_intact_lines(file, job.start_step):
             last_step = line.step
-            # A step without samples has no loss, whether or not it is listed.
-            if line.loss is None and (line.samples or line.step in job.skip_steps):
+            # A step without samples or targets has no loss, whether or not it is listed.
+            needs_listing = line.samples and not line.masked_tokens
+            if line.loss is None and (needs_listing or line.step in job.skip_steps):
                 skipped_steps.append(line.step)
     check_skip_steps(msgspec.structs.replace(job, skip_steps=tuple(skipped_steps)), job, last_step)
 
@@ -179,6 +183,10 @@ class StepLog:
                 event.summary.value.add(tag=name, simple_value=value)
         for name, loss in line.validation_losses.items():
             event.summary.value.add(tag=f"validation_losses/{name}", simple_value=loss)
+        for name, values in line.statistics.items():
+            for index, value in enumerate(values):
+                tag = f"{name}/{index}" if len(values) > 1 else name
+                event.summary.value.add(tag=tag, simple_value=value)
         self._events.write(event.SerializeToString())
         self.last_step = line.step
         self._digest_hashes.append(hash(line.digest))

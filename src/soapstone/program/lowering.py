@@ -114,7 +114,11 @@ class _Lowerer:
                 for tensor in self._list_forward_writes(producer):
                     del self._recomputed_by[tensor]
                     self._dataflow.discard_tensor(tensor)
-                forward = self._select_rounds(producer, [Phase.FORWARD])
+                forward = [
+                    shards
+                    for shards in self._select_rounds(producer, [Phase.FORWARD])
+                    if shards[0][1].writes or shards[0][1].modifies_first_read
+                ]
                 self._emit_operator(stage, producer, forward, phase)
 
     def _emit_operator(self, stage: int, operator: int, rounds: list[_Round], phase: Phase) -> None:

@@ -7,8 +7,6 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import NamedTuple
 
-import xxhash
-
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId
 from soapstone.failpoints import reach_failpoint
@@ -38,9 +36,10 @@ class Batch:
 
     Each of `runs` maps a micro-batch's number in the schedule to its number in the batch. `filled`
     are the non-empty micro-batches of all nodes, and `read_micro_batch` returns any of them.
+    `target_tokens` is None if loss masks make it unknown until all micro-batches have been read.
     """
 
-    target_tokens: int
+    target_tokens: int | None
     coverage: Coverage
     runs: list[dict[int, int]]
     filled: list[int]
@@ -117,7 +116,8 @@ class BatchLoader:
         prefetcher = _Prefetcher(read_micro_batch, numbers, window_size, self._thread)
         filled = [number for number, positions in enumerate(packed) if positions]
         coverage = get_step_coverage(sample_ids, lengths, self._token_block)
-        return Batch(sum(lengths), coverage, runs, filled, prefetcher.pop_micro_batch)
+        target_tokens = None if self._reader.has_loss_masks else sum(lengths)
+        return Batch(target_tokens, coverage, runs, filled, prefetcher.pop_micro_batch)
 
     def _compute_fill(self, lengths: list[int]) -> float:
         return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost
@@ -128,10 +128,10 @@ class BatchLoader:
         for sample_id in sample_ids:
             with self._lock:  # This step's samples and the next step's have separate threads.
                 samples += self._reader.read_samples([sample_id])
-            sample_checksums.append(xxhash.xxh3_64_intdigest(samples[-1][2].data))
-        reach_failpoint("samples.read", arrays=[tokens for _, _, tokens in samples])
+            sample_checksums.append(samples[-1].compute_checksum())
+        reach_failpoint("samples.read", arrays=[sample.tokens for sample in samples])
         batch = MicroBatch(samples, self._token_block)
         checksum = batch.compute_checksum()
-        if [xxhash.xxh3_64_intdigest(tokens.data) for _, _, tokens in samples] != sample_checksums:
+        if [sample.compute_checksum() for sample in samples] != sample_checksums:
             raise CorruptionError("the tokens of a sample changed in memory")
         return batch, checksum

@@ -17,7 +17,8 @@ from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.optimizer import adamw
 from soapstone.optimizer.scale import StepScale
-from soapstone.optimizer.step import StepTotals, build_totals, run_step
+from soapstone.optimizer.step import run_step
+from soapstone.optimizer.totals import StepTotals, build_totals
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
@@ -41,6 +42,7 @@ from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.work_meter import WorkMeter
+from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan, Schedule
@@ -195,17 +197,20 @@ class Engine:
         self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
         results = self._run_batch(step, scale, batch, training=True)
         self._reach_failpoint("engine.after_passes", step)
+        totals = build_totals(self.graph, results)
+        target_tokens = batch.target_tokens
+        if target_tokens is None:
+            (target_tokens,) = self._all_reduce.sum_integers([totals.target_tokens])
         self._hooks.before_overwrite()
         # The backward pass completes the last chunks first.
         collector = self._parameters.collector
         numbers = list(reversed(self.gradients))
         sums = ((n, collector.wait_for_chunk(step, n, batch.coverage)) for n in numbers)
-        square_sums = self.chunk_check.convert_gradients(sums, batch.target_tokens, scale)
+        square_sums = self.chunk_check.convert_gradients(sums, target_tokens, scale)
         collector.check_step_end()
         offered = self._get_ready_assignment()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
-        totals = build_totals(self.graph, batch.target_tokens, results)
-        totals = totals.add_gradients(self.graph, chunk_sums, scale.exponent)
+        totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
         totals, votes = self._sum_over_nodes(totals, offered.number, offered.number**2)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
@@ -214,6 +219,11 @@ class Engine:
         if totals.has_overflow:
             self._verify_weights(totals)
             self.overflow_count += 1
+        elif totals.target_tokens != target_tokens:
+            raise CorruptionError(
+                f"step {step} has a loss of {totals.target_tokens} targets, but its gradient "
+                f"was divided by {target_tokens}"
+            )
         # The nodes' numbers are all equal exactly if their variance is zero.
         if offered is not self._assignment and votes[0] ** 2 == self._node_count * votes[1]:
             self._assignment = offered
@@ -224,7 +234,8 @@ class Engine:
     def apply_update(self, metrics: StepMetrics) -> None:
         """Run AdamW on `states`, and publish each chunk's weights as soon as it is updated."""
         if metrics.is_skipped:
-            self._sum_over_nodes(StepTotals())  # No node still fetches the previous step's weights.
+            # After this barrier, no node still fetches the previous step's weights.
+            self._sum_over_nodes(build_totals(self.graph, PassResults()))
             self._step_end_time = None
             self.work = StepWork()
         self._hooks.before_update()
@@ -242,12 +253,10 @@ class Engine:
     def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
         """Return the totals of one part of `Job.validation` for the weights of `step`."""
         results = PassResults()
-        target_tokens = 0
         for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
             batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
             results.add_results(self._run_batch(step, scale, batch, training=False))
-            target_tokens += batch.target_tokens
-        totals, _ = self._sum_over_nodes(build_totals(self.graph, target_tokens, results))
+        totals, _ = self._sum_over_nodes(build_totals(self.graph, results))
         self._verify_weights(totals)
         return totals
 
@@ -334,10 +343,9 @@ class Engine:
         self._parameters.wait_for_transfers()
         for check in self._checks:
             check.verify_batch()
-        if self._node_index:  # Each node has counted the targets of all nodes.
-            totals = totals._replace(target_tokens=0)
-        sums = self._all_reduce.sum_integers([*totals, *votes])
-        return StepTotals(*sums[: len(totals)]), sums[len(totals) :]
+        integers = totals.list_integers()
+        sums = self._all_reduce.sum_integers([*integers, *votes])
+        return totals.replace_integers(sums[: len(integers)]), sums[len(integers) :]
 
     def _prepare_step_after(self, step: int) -> None:
         self._prefetch_batch(step + 1)

@@ -8,7 +8,9 @@ class StepMetrics(msgspec.Struct, frozen=True, omit_defaults=True):
 
     A skipped step has no `loss`, no `gradient_norm` and no `target_tokens`. The step's gradient was
     computed at scale 2 ** -`gradient_exponent`. `next_gradient_exponent` is part of the training
-    state: the next step starts with it. `validation_losses` are those of `Job.validation.parts`.
+    state: the next step starts with it. `validation_losses` are those of `Job.validation.parts`,
+    with None for a part without targets. `masked_tokens` counts the targets that a loss mask
+    excluded. `statistics` has the (name, values) of each statistic that the model's operators log.
     """
 
     step: int
@@ -19,7 +21,9 @@ class StepMetrics(msgspec.Struct, frozen=True, omit_defaults=True):
     validation_loss: float | None = None
     gradient_exponent: int = 0
     next_gradient_exponent: int = 0
-    validation_losses: tuple[float, ...] = ()
+    validation_losses: tuple[float | None, ...] = ()
+    masked_tokens: int = 0
+    statistics: tuple[tuple[str, tuple[float, ...]], ...] = ()
 
     @property
     def is_skipped(self) -> bool:

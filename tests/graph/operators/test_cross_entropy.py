@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import torch
 
+from soapstone.graph.totals import LOSS
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from tests.support.attention import generate_loss_inputs, run_loss
 from tests.support.sharding import (
@@ -25,7 +26,7 @@ def test_results_match_float64(vocabulary_size, magnitude, tolerance):
     loss = torch.nn.functional.cross_entropy(source @ weight.T, targets, reduction="sum")
     loss.backward()
     assert not context.overflow
-    assert context.loss_sum / 2**FIXED_POINT_BITS == pytest.approx(loss.item(), rel=2e-7)
+    assert context.get_total(LOSS)[0] / 2**FIXED_POINT_BITS == pytest.approx(loss.item(), rel=2e-7)
     assert get_relative_error(gradient, source.grad.numpy()) < tolerance
     assert get_relative_error(accumulator / 2**FIXED_POINT_BITS, weight.grad.numpy()) < tolerance
 
@@ -39,14 +40,14 @@ def test_bits_do_not_depend_on_cuts_or_threads(token_cuts, degree, thread_count,
     expected_context, *expected = run_loss(generate_loss_inputs(), bfloat16=bfloat16)
     with use_threads(thread_count):
         context, *arrays = run_loss(generate_loss_inputs(), token_cuts, degree, bfloat16=bfloat16)
-    assert context.loss_sum == expected_context.loss_sum
+    assert context.totals == expected_context.totals
     assert hash_arrays(arrays) == hash_arrays(expected)
 
 
 @pytest.mark.parametrize("degree", [1, 3])
 def test_validation_computes_only_the_loss(degree):
     context, gradient, accumulator = run_loss(generate_loss_inputs(), degree=degree, training=False)
-    assert context.loss_sum == run_loss(generate_loss_inputs())[0].loss_sum
+    assert context.totals == run_loss(generate_loss_inputs())[0].totals
     assert gradient is None and not accumulator.any()
 
 
@@ -61,4 +62,4 @@ def test_non_finite_logit_is_flagged(value, degree):
 def test_the_loss_has_no_fixed_point_limit():
     context = run_loss(generate_loss_inputs(), training=False, limit=2.0**FIXED_POINT_BITS * 50)[0]
     assert not context.overflow
-    assert context.loss_sum == run_loss(generate_loss_inputs())[0].loss_sum
+    assert context.totals == run_loss(generate_loss_inputs())[0].totals

@@ -41,9 +41,10 @@ def _shorten_reason(reason: str | None) -> str | None:
 
 
 def _bound_pin(pin: Pin) -> Pin:
-    """The job's history has the losses by source."""
+    """Return `pin` without statistics or a long list of losses, which the job's history has."""
     checkpoint = pin.stored.checkpoint
-    if len(checkpoint.row.metrics.validation_losses) <= MAX_PINNED_LOSS_COUNT:
-        return pin
-    row = replace(checkpoint.row, metrics=replace(checkpoint.row.metrics, validation_losses=()))
+    metrics = replace(checkpoint.row.metrics, statistics=())
+    if len(metrics.validation_losses) > MAX_PINNED_LOSS_COUNT:
+        metrics = replace(metrics, validation_losses=())
+    row = replace(checkpoint.row, metrics=metrics)
     return replace(pin, stored=replace(pin.stored, checkpoint=replace(checkpoint, row=row)))

@@ -7,6 +7,7 @@ from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.graph.totals import LOSS, TOKENS
 from soapstone.kernels.constants import OVERFLOW_MASK
 from soapstone.spec.plan import Phase
 
@@ -20,7 +21,10 @@ class LinearCrossEntropy(Operator):
     The one dimension is the vocabulary, which is `weight.rows`. The gradients of the summed loss
     are computed in the forward phase, so only one tile of logits exists at a time. They include
     those of `z_loss` * log(sum of exp(logit)) ** 2 for each token, which the reported loss omits.
+    A masked target adds nothing to the loss or to any gradient.
     """
+
+    totals = (LOSS, TOKENS)
 
     def __init__(
         self,
@@ -68,6 +72,9 @@ class LinearCrossEntropy(Operator):
         def get_targets(context: PassContext) -> Indices:
             return context.batch.targets[context.batch.get_rows(tokens)] - vocabulary.start
 
+        def get_mask(context: PassContext) -> Indices:
+            return context.batch.loss_mask[context.batch.get_rows(tokens)]
+
         def run_maxima(_: PassContext, logits: Matrix, maxima: Matrix) -> None:
             from soapstone.kernels.rowwise.cross_entropy import compute_row_maxima
 
@@ -83,11 +90,14 @@ class LinearCrossEntropy(Operator):
             from soapstone.kernels.threadpool.pool import submit_launch
 
             def add_loss() -> int:
-                loss_sum = sum_losses(maxima, sums, context.batch.get_block_boundaries(tokens))
+                mask = get_mask(context)
+                context.add_total(TOKENS, (len(mask), mask.sum()))
+                blocks = context.batch.get_block_boundaries(tokens)
+                loss_sum = sum_losses(maxima, sums, mask, blocks)
                 if loss_sum is None:
                     context.has_non_finite_loss = True
                     return OVERFLOW_MASK
-                context.loss_sum += loss_sum
+                context.add_total(LOSS, (loss_sum,))
                 return 0
 
             if vocabulary.start == 0:
@@ -100,7 +110,13 @@ class LinearCrossEntropy(Operator):
 
             targets = get_targets(context)
             convert_logits_to_gradient(
-                logits, maxima, sums, targets, context.gradient_scale, self._z_loss
+                logits,
+                maxima,
+                sums,
+                targets,
+                get_mask(context),
+                context.gradient_scale,
+                self._z_loss,
             )
 
         def run_fused(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
@@ -112,6 +128,7 @@ class LinearCrossEntropy(Operator):
                 sums,
                 logits,
                 targets,
+                get_mask(context),
                 *tree,
                 convert=context.training,
                 scale=context.gradient_scale,

@@ -1,0 +1,51 @@
+"""Seeded random jobs, each with a random plan."""
+
+import random
+
+from soapstone.planner.planning import plan_job
+from tests.support.engines import build_cluster
+from tests.support.jobs import build_tiny_job
+
+
+def draw_config(generator, family):
+    layer_count, vocabulary_size = generator.randint(1, 3), generator.randint(20, 130)
+    config = {"vocab_size": vocabulary_size, "tie_word_embeddings": generator.random() < 0.5}
+    head_size, group_count = generator.choice([4, 6, 16]), generator.randint(1, 3)
+    head_count = group_count * generator.randint(1, 3)
+    if family == "gpt2":
+        return config | {
+            "n_embd": head_count * head_size,
+            "n_head": head_count,
+            "n_layer": layer_count,
+        }
+    return config | {
+        "hidden_size": head_count * head_size,
+        "intermediate_size": generator.randint(10, 90),
+        "num_hidden_layers": layer_count,
+        "num_attention_heads": head_count,
+        "num_key_value_heads": group_count,
+        "attention_dropout": generator.choice([0.0, 0.1]),
+    }
+
+
+def draw_case(directory, seed):
+    generator = random.Random(seed)
+    family = generator.choice(["gpt2", "llama", "mistral", "qwen2"])
+    batch_size = generator.randint(1, 9)
+    job = build_tiny_job(
+        directory / str(seed),
+        family,
+        config=draw_config(generator, family),
+        sequence_length=generator.choice([7, 24, 37, 80]),
+        packing=generator.choice(["concatenate", "document"]),
+        token_count=1000,
+        validation_token_count=generator.choice([0, 300]),
+        validate_every=2,
+        last_step=3,
+        global_batch_size=batch_size,
+        stop_position=generator.randint(2 * batch_size + 1, 3 * batch_size),
+        token_block=generator.choice([5, 8, 16]),
+        feature_block=generator.choice([8, 16]),
+        precision=generator.choice(["fp32", "fp32", "bf16"]),
+    )
+    return job, plan_job(job, build_cluster(generator.randint(2, 7)), "random", seed)
