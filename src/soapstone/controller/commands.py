@@ -15,6 +15,8 @@ from soapstone.controller.queue import admission
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import record_missing_backup
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
+from soapstone.controller.shared_calls import InProgressError
+from soapstone.controller.succession import SEALED_REASON, find_newest_id
 from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
@@ -62,7 +64,9 @@ def submit_job(
 ) -> JobMachine:
     """Create the job of `submission`, unless `user` has used its idempotency key before."""
     registry = coordinator.queue.registry
-    job_id = derive_job_id(submission.idempotency_key, registry.get_owner(user))
+    base_id = derive_job_id(submission.idempotency_key, registry.get_owner(user))
+    if (job_id := find_newest_id(coordinator, base_id)) is None:
+        raise InProgressError("the archive is being read; repeat the request")
     job = submission.specification.job
     if job_id in coordinator.deleted:
         raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
@@ -97,7 +101,7 @@ def submit_job(
     else:
         machine = coordinator.jobs[job_id]
         check_repetition(submission, machine.record, machine.job)
-        if machine.record.origin and machine.record.latest is None:
+        if submission.origin == machine.record.origin is not None and not machine.record.latest:
             # The first controller may have written the job, and failed before the pin.
             _pin_origin(coordinator, job_id, machine.job, machine.record.origin)
     return coordinator.jobs[job_id]
@@ -188,6 +192,13 @@ def resume_job(machine: JobMachine) -> None:
     record = machine.record
     if record.wrong_step is not None:
         raise InputError(f"job {record.job_id} cannot continue: {record.stop_reason}")
+    if machine.context.is_sealed and record.visible_state != "finished":
+        remedy = (
+            f"job {record.successor_job_id} continues it"
+            if record.successor_job_id
+            else f"`submit --resume-from {record.job_id}` continues it"
+        )
+        raise InputError(f"job {record.job_id} was {SEALED_REASON}; {remedy}")
     if record.is_recomputing:
         machine.recomputer.resume_afterwards()
     if not machine.is_active and record.state != "finished":
@@ -199,6 +210,7 @@ def resume_job(machine: JobMachine) -> None:
 
 def cancel_job(machine: JobMachine) -> None:
     """End the job at its last committed step."""
+    machine.writer.update(is_successor_due=False)
     if machine.record.state not in FINAL_STATES:
         machine.restart("cancelled", "cancelled by a user")
 
@@ -296,8 +308,10 @@ def _check_ancestors(
     if origin is not None:
         parent = find_job(coordinator, origin.job_id)
         coordinator.verdicts.update_job(parent)
-        ancestors = ancestry.extend_ancestors(parent.record, origin.step)
-    if reason := ancestry.describe_wrong_ancestor(ancestors, coordinator.verdicts.by_job_id):
+        ancestors = ancestry.extend_ancestors(
+            parent.record, origin.step, coordinator.membership.cluster_id
+        )
+    if reason := coordinator.verdicts.judge_ancestors(ancestors).error:
         key = "--resume-from" if job.start_step else "model.init_from"
         raise InputError(f"{key}: the job would have wrong weights, because {reason}")
     return ancestors

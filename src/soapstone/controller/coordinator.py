@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from itertools import count
 
+from soapstone.controller import succession
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.environment import (
     Environment,
@@ -88,6 +89,8 @@ class Coordinator:
         self._running_jobs: list[JobMachine] = []
         self._rejoined: set[str] = set()
         self._departed: set[str] = set()
+        if timeline not in (0, *registry.timelines):
+            self.queue.update_registry(timelines=(*registry.timelines, timeline))
 
     def add_job(self, record: JobRecord, blobs: Mapping[str, bytes], is_new: bool) -> None:
         """Take over a job from its stored record, or create it."""
@@ -118,6 +121,8 @@ class Coordinator:
         ):
             later.append(self.jobs.popitem())
         self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
+        if context.is_sealed:
+            succession.seal_job(self.jobs[record.job_id])
         self.jobs.update(reversed(later))
         self.listing_version += not is_new
         self._rotation.wake_jobs([record.job_id])
@@ -129,7 +134,7 @@ class Coordinator:
         writer = self.deleted[job_id] = machine.writer
         with machine.isolate_errors():
             writer.update(deleted_steps=machine.participation.summarize_steps())
-        writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
+        writer.update(is_deleted=True, is_successor_due=False, latest=None, pins=(), plan_id=None)
         machine.backups.abort_abandoned_uploads()
         self.verdicts.publish_verdict(writer.desired)
         self.verdicts.update_deleted_job(writer.desired)
@@ -139,6 +144,14 @@ class Coordinator:
         self.listing_version += 1
         if self.jobs.pop(job_id, None) is None:
             del self.deleted[job_id]
+
+    def list_successors(self) -> dict[str, str] | None:
+        """Return the successor's id of each resident sealed job, or None until they exist."""
+        sealed = [machine for machine in self.jobs.values() if machine.context.is_sealed]
+        if not all(map(succession.is_settled, sealed)):
+            return None
+        records = (machine.record for machine in sealed)
+        return {item.job_id: item.successor_job_id for item in records if item.successor_job_id}
 
     def get_cluster(self) -> Cluster:
         """Return the nodes that can run workers."""
@@ -271,6 +284,7 @@ class Coordinator:
 
     def handle_history(self, request: HistoryRequest, rows: list[HistoryRow]) -> None:
         """Pass history `rows` to the job that asked for them."""
+        self.verdicts.lost_steps.handle_history(request, rows)
         if (job := self.jobs.get(request.job_id)) is not None:
             job.recomputer.digests.handle_history(request, rows)
             job.backups.digests.handle_history(request, rows)
@@ -298,7 +312,11 @@ class Coordinator:
             self._rotation.wake_jobs(key for key, grant in self.queue.grants.items() if grant.nodes)
         jobs = self._rotation.select_jobs(self.jobs, self.environment.get_time())
         for job in jobs:
-            self._release_origins(job)
+            if job.context.is_sealed:
+                with job.isolate_errors():
+                    succession.advance_sealed_job(self, job)
+            if not job.record.is_successor_due:
+                self._release_origins(job)
             if self._load_parent(job):
                 with job.isolate_errors():
                     job.advance()

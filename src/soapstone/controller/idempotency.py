@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from soapstone.protocol.api import Submission
-from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.identity import hash_bytes, replace_timeline
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
@@ -40,7 +40,10 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
     specification = replace(submission.specification, job=repeated)
     submission = replace(submission, specification=specification)
     fingerprint = compute_job_fingerprint(repeated)
-    if (fingerprint, submission.origin) != (compute_job_fingerprint(job), record.origin):
+    origin_id = replace_timeline(record.origin.job_id, 0) if record.origin else None
+    is_successor = origin_id == replace_timeline(record.job_id, 0)
+    has_same_origin = is_successor or submission.origin == record.origin
+    if fingerprint != compute_job_fingerprint(job) or not has_same_origin:
         difference = "another model, data, starting point or training settings"
     elif record.submission_hash not in (
         None,

@@ -123,6 +123,7 @@ class Membership:
         self.speeds = SpeedTracker()
         self.step_bytes: dict[str, dict[str, int]] = {}
         self.needed_witnesses: frozenset[str] = frozenset()
+        self.cluster_id: str | None = None
         self.log_problem: str | None = None
         self.version = self.link_version = 0
         self.may_start_workers = True
@@ -174,6 +175,7 @@ class Membership:
     def apply_registry(self, registry: Registry) -> None:
         """Drain the nodes that `registry` lists as drained or quarantined, and no others."""
         previous = self.drained
+        self.cluster_id = registry.cluster_id
         self.quarantines = registry.quarantines
         self.drained_by_operator = frozenset(registry.drained_nodes)
         self.drained = frozenset((*registry.drained_nodes, *registry.quarantines))

@@ -14,6 +14,7 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
     """
     record = machine.record
     survey = machine.replicas.survey
+    resumes_job = resumes_job and not machine.context.is_sealed
     checkpoints = [record.latest] + [pin.stored for pin in record.pins if pin.name != PROGRESS_PIN]
     lost_steps = [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
     if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:

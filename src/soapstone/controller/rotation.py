@@ -58,6 +58,8 @@ class JobRotation:
         record = machine.record
         if machine.run is not None or machine.queue_view.grant.nodes or record.state == "starting":
             return True
+        if record.is_successor_due:
+            return True
         if not machine.replicas.is_surveyed:
             return self._membership.has_started() and machine.replicas.is_generation_confirmed
         return record.latest is not None and not machine.replicas.survey.is_complete

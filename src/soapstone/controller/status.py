@@ -42,11 +42,17 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     suspect_bounds = (*(record.suspect_steps or ()), *(inherited.steps if inherited else ()))
     if record.is_recomputing:  # It trains nothing meanwhile.
         recent = StepTotals()
+    state = record.visible_state
+    reason = record.reason
+    log_problem = machine.context.membership.log_problem
+    if log_problem is not None and state in ("starting", "running") and record.plan_id is not None:
+        state = "paused"  # No write can record this.
+        reason = log_problem
     priority = 0
     remaining_seconds = None
     with machine.isolate_errors():
         priority = machine.job.resources.priority
-        if row is not None and record.state == "running" and not record.is_recomputing:
+        if row is not None and state == "running" and not record.is_recomputing:
             if run is not None:
                 interval = machine.job.validate_every if machine.job.validation else None
                 recent = run.throughput.sum_recent_steps(interval or 1) or recent
@@ -56,8 +62,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         name=record.name,
         user=record.user,
         priority=priority,
-        state=record.visible_state,
-        reason=record.reason,
+        state=state,
+        reason=reason,
         is_input_error=record.is_input_error,
         submitted_at=record.submitted_at,
         generation=record.generation,
@@ -87,6 +93,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         is_awaiting_verification=record.is_awaiting_verification
         or (inherited is not None and inherited.is_awaiting_verification),
         inherited_suspicion=inherited,
+        successor_job_id=record.successor_job_id,
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),

@@ -3,9 +3,9 @@
 Everything here follows from the registry and the records, so a failover repeats it.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.msgpack import decode
 
@@ -15,9 +15,10 @@ from soapstone.controller.job import ancestry
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import find_verified_pin
 from soapstone.controller.job.suspect_steps import record_suspect_steps
+from soapstone.controller.lost_steps import LostSteps
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry
-from soapstone.protocol.record import JobRecord, get_origin_step
+from soapstone.protocol.record import InheritedSuspicion, JobRecord, get_origin_step
 from soapstone.protocol.registry import Registry, Verdict, limit_verdicts
 from soapstone.spec.job import Ancestor
 
@@ -28,6 +29,13 @@ ENTRIES_PER_ADVANCE = 500
 MAX_LOADING_JOB_COUNT = 64
 
 
+class Judgement(NamedTuple):
+    """Why a state with some ancestors is wrong, or else which of them is suspect."""
+
+    error: str | None = None
+    suspicion: InheritedSuspicion | None = None
+
+
 class VerdictTracker:
     """Keeps the verdicts `by_job_id` equal to the records', and applies them to descendants.
 
@@ -36,6 +44,7 @@ class VerdictTracker:
     """
 
     def __init__(self, coordinator: "Coordinator") -> None:
+        self.lost_steps = LostSteps(coordinator)
         self._coordinator = coordinator
         self._applied: tuple[object, ...] | None = None
         self._examined_quarantines: tuple[object, ...] | None = None
@@ -62,9 +71,31 @@ class VerdictTracker:
         with machine.isolate_errors():
             quarantines = self._registry.list_quarantines(machine.record.submitted_at)
             record_suspect_steps(machine, quarantines)
-            ancestry.inherit_verdicts(machine, self.by_job_id)
+            record = machine.record
+            if record.ancestors and not record.has_wrong_origin:
+                error, suspicion = self.judge_ancestors(
+                    record.ancestors, record.inherited_suspicion
+                )
+                if error is not None:
+                    ancestry.fail_descendant(machine, error)
+                else:
+                    machine.writer.update(inherited_suspicion=suspicion)
         machine.writer.flush()
         self.publish_verdict(machine.record)
+
+    def judge_ancestors(
+        self, ancestors: Sequence[Ancestor], known: InheritedSuspicion | None = None
+    ) -> Judgement:
+        """Return the verdict so far on `ancestors`. Only a verdict ends a `known` suspicion."""
+        if not (self.by_job_id or self._coordinator.timeline):
+            return Judgement(None, known)
+        resolution = self.lost_steps.resolve_ancestors(ancestors)
+        if error := ancestry.describe_wrong_ancestor(resolution.ancestors, self.by_job_id):
+            return Judgement(error)
+        suspicion = ancestry.find_inherited_suspicion(resolution.ancestors, self.by_job_id, known)
+        if resolution.is_pending:
+            return Judgement(None, suspicion or known)
+        return Judgement(None, suspicion or resolution.suspicion)
 
     def update_with_ancestors(self, machine: JobMachine) -> bool:
         """Return whether the job's record now has the verdicts of all its ancestors."""
@@ -77,8 +108,9 @@ class VerdictTracker:
         coordinator = self._coordinator
         is_archive_current = self._unexamined_ids == [] and not self._loading_ids
         is_archive_current &= self._applied == self._get_notices()
-        is_current = True
-        for ancestor in ancestors:
+        resolution = self.lost_steps.resolve_ancestors(ancestors)
+        is_current = not resolution.is_pending
+        for ancestor in resolution.ancestors:
             if (other := coordinator.jobs.get(ancestor.job_id)) is not None:
                 self.update_job(other)
             elif not is_archive_current:
@@ -164,9 +196,7 @@ class VerdictTracker:
             for name, quarantine in registry.list_quarantines(status.submitted_at)
         ):
             return True
-        if not (verdicts and entry.ancestors):
-            return False
-        if ancestry.describe_wrong_ancestor(entry.ancestors, verdicts) is not None:
+        error, suspicion = self.judge_ancestors(entry.ancestors, status.inherited_suspicion)
+        if error is not None:
             return status.wrong_step != get_origin_step(status.start_step)
-        known = status.inherited_suspicion
-        return ancestry.find_inherited_suspicion(entry.ancestors, verdicts, known) != known
+        return suspicion != status.inherited_suspicion

@@ -86,6 +86,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     The steps in the inclusive range `suspect_steps` may be wrong, and no `verify` has confirmed
     them. While `is_awaiting_verification`, one is running or about to start. They include
     the `inherited_suspicion`, which is about a job that this one descends from.
+    The job `successor_job_id` continues this one, which `recover --accept-loss` has sealed.
     """
 
     job_id: str
@@ -123,6 +124,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     suspect_steps: tuple[int, int] | None = None
     is_awaiting_verification: bool = False
     inherited_suspicion: InheritedSuspicion | None = None
+    successor_job_id: str | None = None
     remaining_seconds: float | None = None
 
     @property

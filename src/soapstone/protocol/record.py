@@ -106,11 +106,15 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class InheritedSuspicion(msgspec.Struct, frozen=True):
-    """The inclusive range of `steps` of the ancestor `job_id` that may be wrong."""
+    """The inclusive range of `steps` of the ancestor `job_id` that may be wrong.
+
+    If that step `is_lost`, the metadata has no record of it, and so no verdict.
+    """
 
     job_id: str
     steps: tuple[int, int]
     is_awaiting_verification: bool
+    is_lost: bool = False
 
 
 class DeletedSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -163,8 +167,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_deleted: bool = False
     # The current or the last `rebuild` or `verify`.
     recomputation: Recomputation | None = None
-    # The job that continues this one after `recover --accept-loss`.
+    # The job that continues this sealed one, and whether that job has yet to be created.
     successor_job_id: str | None = None
+    is_successor_due: bool = False
     # The job's `RequestLog`.
     request_ids: tuple[str, ...] = ()
     request_count: int = 0

@@ -61,6 +61,11 @@ def describe_doubt(record: JobRecord, step: int) -> str | None:
 
 
 def describe_inherited_suspicion(suspicion: InheritedSuspicion) -> str:
+    if suspicion.is_lost:
+        return (
+            f"it descends from step {suspicion.steps[1]} of job {suspicion.job_id}, which `recover "
+            "--accept-loss` has lost, and which no job has committed again with the same digest"
+        )
     steps = describe_suspect_steps(
         suspicion.steps, suspicion.is_awaiting_verification, suspicion.job_id
     )

@@ -286,13 +286,16 @@ JOB_ID_PATTERN = "job-[0-9a-f]{12}(?:-[0-9a-f]{1,16})?"
 class Ancestor(msgspec.Struct, frozen=True, array_like=True):
     """A `step` of the job `job_id` that a state is or descends from.
 
-    `confirmed_at` is a Unix time at which the history of that job had the step's state.
+    The step was committed at the Unix time `committed_at` in the cluster `cluster_id`, with
+    `digest`. The job id includes the timeline. Exports of earlier releases lack the later fields.
     """
 
     job_id: Annotated[str, msgspec.Meta(max_length=64)]
     step: int
     submitted_at: float | None = None
-    confirmed_at: float | None = None
+    committed_at: float | None = None
+    cluster_id: Annotated[str, msgspec.Meta(max_length=64)] | None = None
+    digest: Annotated[str, msgspec.Meta(max_length=128)] | None = None
 
 
 class Model(msgspec.Struct, frozen=True):

@@ -20,7 +20,9 @@ def is_archivable(record: JobRecord) -> bool:
     """Return whether the job has ended, without a pending backup or a pin that expires."""
     return (
         record.state in FINAL_STATES
-        and not (record.is_recomputing or record.is_awaiting_verification)
+        and not (
+            record.is_recomputing or record.is_awaiting_verification or record.is_successor_due
+        )
         and find_backup_pin(record.pins) is None
         and all(pin.lifetime_seconds is None for pin in record.pins)
     )

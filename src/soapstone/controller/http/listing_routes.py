@@ -11,6 +11,7 @@ from soapstone.controller.commands import UnknownJobError
 from soapstone.controller.http.authorization import authenticate_user
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.listing import ListedJob
+from soapstone.controller.succession import find_newest_id
 from soapstone.protocol import api
 from soapstone.protocol.identity import derive_job_id
 from soapstone.spec.errors import InputError
@@ -48,6 +49,14 @@ async def find_listed_job(active: ActiveController, job_id: str) -> ListedJob:
     return (await select_served_jobs(active, select_job))[0]
 
 
+async def find_submission_id(active: ActiveController, idempotency_key: str, user: str) -> str:
+    """Return the id of the job that `user` has submitted, or would, with `idempotency_key`."""
+    base_id = derive_job_id(idempotency_key, active.coordinator.queue.registry.get_owner(user))
+    while (job_id := find_newest_id(active.coordinator, base_id)) is None:
+        await active.wait_for_advance()
+    return job_id
+
+
 async def list_unfinished_jobs(active: ActiveController) -> list[JobMachine]:
     """Return the jobs that have not ended, in order of submission."""
     return await select_served_jobs(active, active.listing.list_unfinished_jobs)
@@ -60,9 +69,9 @@ async def get_status(active: ActiveController, request: web.Request) -> api.JobS
 async def find_submission(active: ActiveController, request: web.Request) -> api.JobStatus | None:
     if (key := request.query.get("idempotency_key")) is None:
         raise InputError("invalid query: idempotency_key is required")
-    owner = active.coordinator.queue.registry.get_owner(authenticate_user(active, request))
+    job_id = await find_submission_id(active, key, authenticate_user(active, request))
     try:
-        return active.listing.build_status(await find_listed_job(active, derive_job_id(key, owner)))
+        return active.listing.build_status(await find_listed_job(active, job_id))
     except UnknownJobError:
         return None
 

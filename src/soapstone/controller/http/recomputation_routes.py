@@ -10,7 +10,6 @@ from soapstone.controller import quarantine, recomputation_commands
 from soapstone.controller.active import ActiveController
 from soapstone.controller.http.ordering import apply_job_command, apply_registry_command
 from soapstone.controller.http.routes import Handler, confirm_and_report, find_served_job, read_body
-from soapstone.controller.job.ancestry import describe_wrong_ancestor, find_inherited_suspicion
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol import api
 from soapstone.protocol.storage_notes import describe_inherited_suspicion
@@ -61,11 +60,10 @@ async def get_verdict(active: ActiveController, request: web.Request) -> api.Anc
     await active.wait_until(
         lambda: (
             verdicts.update_ancestors(ancestors)
-            or describe_wrong_ancestor(ancestors, verdicts.by_job_id) is not None
+            or verdicts.judge_ancestors(ancestors).error is not None
         )
     )
-    error = describe_wrong_ancestor(ancestors, verdicts.by_job_id)
-    suspicion = None if error else find_inherited_suspicion(ancestors, verdicts.by_job_id, None)
+    error, suspicion = verdicts.judge_ancestors(ancestors)
     await active.confirm_registry()
     warning = describe_inherited_suspicion(suspicion) if suspicion else None
     return api.AncestorVerdict(error, warning)

@@ -22,7 +22,7 @@ from soapstone.controller.http.authorization import (
     check_authorization,
     check_owner,
 )
-from soapstone.controller.http.listing_routes import find_listed_job
+from soapstone.controller.http.listing_routes import find_listed_job, find_submission_id
 from soapstone.controller.http.ordering import (
     apply_job_command,
     check_not_refused,
@@ -39,7 +39,6 @@ from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
 from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.file_lists import decode_specification, decode_submission
-from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.record import JobRecord, Origin
 from soapstone.protocol.request_order import REQUEST_ID_HEADER
 from soapstone.protocol.storage_notes import describe_doubt
@@ -128,8 +127,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     await _decode_body(request, check_config_sizes)
     submission = await _decode_body(request, decode_submission)
     user, sizing = authenticate_user(active, request), None
-    owner = active.coordinator.queue.registry.get_owner(user)
-    job_id = derive_job_id(submission.idempotency_key, owner)
+    job_id = await find_submission_id(active, submission.idempotency_key, user)
     await active.load_job(job_id)
     if submission.origin is not None:
         await active.load_job(submission.origin.job_id)
@@ -322,7 +320,9 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
     credential = derive_credential(
         active.options.secret, machine.record.job_id, expires_at, grant_id
     )
-    ancestors = extend_ancestors(machine.record, stored.step)
+    ancestors = extend_ancestors(
+        machine.record, stored.step, active.coordinator.membership.cluster_id
+    )
     warning = describe_doubt(machine.record, stored.step)
     return api.PinnedState(checkpoint, location, credential, ancestors, warning)
 

@@ -6,6 +6,8 @@ See journal/bugs/descendants-of-wrong-steps.md.
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from soapstone.data.roots import list_backups
 from soapstone.protocol.archive import format_sort_key
 from soapstone.protocol.record import InheritedSuspicion, JobRecord, get_origin_step
@@ -27,11 +29,12 @@ def list_backup_ancestors(job: Job) -> tuple[Ancestor, ...]:
     return state.ancestors or tuple(Ancestor(item.job_id, job.start_step) for item in backups[-1:])
 
 
-def extend_ancestors(record: JobRecord, step: int) -> tuple[Ancestor, ...]:
-    """Return the ancestors of a job that starts from `step` of the job of `record`."""
-    rows = (item.checkpoint.row for item in record.list_checkpoints() if item.step == step)
-    confirmed_at = min((row.committed_at for row in rows), default=None)
-    parent = Ancestor(record.job_id, step, record.submitted_at, confirmed_at)
+def extend_ancestors(record: JobRecord, step: int, cluster_id: str | None) -> tuple[Ancestor, ...]:
+    """Return the ancestors of a job that starts from the stored `step` of the job of `record`."""
+    parent = Ancestor(record.job_id, step, record.submitted_at, cluster_id=cluster_id)
+    if (stored := record.find_checkpoint(step)) is not None:
+        row = stored.checkpoint.row
+        parent = replace(parent, committed_at=row.committed_at, digest=row.digest)
     return (*record.ancestors, parent)[-MAX_ANCESTOR_COUNT:]
 
 
@@ -58,7 +61,7 @@ def find_inherited_suspicion(
     ancestors: Sequence[Ancestor], verdicts: Mapping[str, Verdict], known: InheritedSuspicion | None
 ) -> InheritedSuspicion | None:
     """Return the oldest suspect steps of `ancestors`. Only a verdict ends a `known` suspicion."""
-    if known is not None and known.job_id not in verdicts:
+    if known is not None and not known.is_lost and known.job_id not in verdicts:
         return known
     for ancestor, verdict in _match_verdicts(ancestors, verdicts):
         if verdict.suspect_steps is not None and verdict.suspect_steps[0] <= ancestor.step:
@@ -67,16 +70,9 @@ def find_inherited_suspicion(
     return None
 
 
-def inherit_verdicts(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> None:
-    """Fail the job if it descends from a wrong step, and mark it while a step is suspect."""
+def fail_descendant(machine: "JobMachine", reason: str) -> None:
+    """Fail the job, which descends from a wrong step."""
     record = machine.record
-    ancestors = record.ancestors
-    if not (verdicts and ancestors) or record.has_wrong_origin:
-        return
-    if (reason := describe_wrong_ancestor(ancestors, verdicts)) is None:
-        suspicion = find_inherited_suspicion(ancestors, verdicts, record.inherited_suspicion)
-        machine.writer.update(inherited_suspicion=suspicion)
-        return
     if record.is_recomputing:
         machine.recomputer.finish(reason)
     machine.writer.update(
@@ -105,8 +101,8 @@ def _match_verdicts(
 
 
 def _list_verdict_keys(ancestor: Ancestor) -> tuple[str, ...]:
-    """The verdict on steps that a restore has lost is stored under the job's sort key."""
-    if ancestor.submitted_at is None:
+    """Steps that a restore had lost before version 4 have no digest, and a verdict by sort key."""
+    if ancestor.submitted_at is None or ancestor.digest is not None:
         return (ancestor.job_id,)
     return ancestor.job_id, format_sort_key(ancestor.submitted_at, ancestor.job_id)
 

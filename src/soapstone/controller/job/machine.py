@@ -252,6 +252,8 @@ class JobMachine:
             return
         if not membership.may_start_workers:
             return
+        if self.context.is_sealed and not self.record.is_recomputing:
+            return
         if membership.pause_reason is not None:
             self.show_state("paused", membership.pause_reason)
             return

@@ -96,6 +96,9 @@ class Recomputer:
             previous = InactiveState(
                 record.state, record.reason, record.is_held, record.is_input_error
             )
+        plan = self._machine.plans.current
+        if record.participation_id is None and plan is not None:  # Only the last nodes are known.
+            self._machine.participation.add_step(record.step, plan.outline.nodes)
         recomputation = Recomputation(
             purpose=purpose,
             number=record.recomputation.number + 1 if record.recomputation else 1,

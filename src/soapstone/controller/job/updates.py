@@ -46,9 +46,9 @@ def restart_updated_job(machine: "JobMachine", is_resumed: bool) -> None:
 
 
 def queue_again(machine: "JobMachine", reason: str) -> None:
-    """Let a job that has stopped continue, unless it has a wrong step."""
+    """Let a job that has stopped continue, unless it has a wrong step or is sealed."""
     record = machine.record
-    if record.wrong_step is not None:
+    if record.wrong_step is not None or machine.context.is_sealed:
         return
     machine.forget_faults()
     machine.backups.schedule_check()

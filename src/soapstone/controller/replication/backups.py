@@ -295,7 +295,7 @@ class Backups:
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
             url=self._build_step_url(url, pin.stored.step),
             user=record.user,
-            ancestors=extend_ancestors(record, pin.stored.step),
+            ancestors=extend_ancestors(record, pin.stored.step, context.membership.cluster_id),
             account_id=record.account_id,
             checked_steps=(*self._checked_steps, *own_steps),
             reserved_bytes=RESERVED_STEP_COUNT * step_bytes[writer.disk_name],

@@ -25,7 +25,7 @@ class Survey:
 
     `fenced` are the nodes whose stores have fsynced the generation. `version` rises whenever
     an inventory or a loss changes what is known. A copy of each state in `failed_replays` has
-    failed replay, and `has_confirmed_step` is true if any store has been told of a commit.
+    failed replay. `confirmed` has the checkpoints that the stores know to be committed.
     `unanswered` are the nodes that were asked and have sent no inventory, also after the timeout.
     """
 
@@ -35,7 +35,7 @@ class Survey:
         self.unanswered: set[str] = set()
         self.version = 0
         self.failed_replays: set[StateKey] = set()
-        self.has_confirmed_step = False
+        self.confirmed: dict[StateKey, Checkpoint] = {}
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -96,7 +96,8 @@ class Survey:
         else:
             self._context.membership.exclude(name, UNFENCED_REASON)
         self._remove_holdings(name)
-        self.has_confirmed_step |= inventory.confirmed is not None
+        if inventory.confirmed is not None:
+            self.confirmed[inventory.confirmed.key] = inventory.confirmed
         for holding in inventory.holdings:
             self.add_holding(name, holding)
         return True

@@ -244,7 +244,7 @@ class Trimming:
     def _plan_trims(self) -> dict[StateKey, Trim]:
         survey = self._survey
         record = self._context.writer.desired
-        if record.latest is None and not survey.has_confirmed_step:
+        if record.latest is None and not survey.confirmed:
             # Without a commit there is no `Retain`, which deletes every other aborted step.
             return {
                 key: Trim({}, holdings)
