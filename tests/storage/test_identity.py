@@ -15,21 +15,17 @@ OLD_IDENTITY = identity.Identity(2, "0" * 32, "a-longer-name")
 NEW_IDENTITY = replace(OLD_IDENTITY, storage_version=STORAGE_VERSION, name="a")
 
 
-@pytest.mark.parametrize("may_be_foreign", [False, True])
 @pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EROFS])
-def test_an_upgrade_on_a_failing_disk_stores_the_version(
-    tmp_path, monkeypatch, error_number, may_be_foreign
-):
+def test_an_upgrade_on_a_failing_disk_stores_the_version(tmp_path, monkeypatch, error_number):
     def fail_write(path, content):
         raise OSError(error_number, "injected")
 
     identity.save_identity(tmp_path, OLD_IDENTITY)
     monkeypatch.setattr(identity, "write_atomically", fail_write)
-    store = ChunkStore(tmp_path, "a", TIMEOUT_SECONDS, lambda loss: None, may_be_foreign)
+    store = ChunkStore(tmp_path, "a", TIMEOUT_SECONDS, lambda loss: None)
     with closing(store):
-        if may_be_foreign:
-            store.check_health()
-            assert identity.read_identity(tmp_path) == OLD_IDENTITY
+        store.check_health()
+        assert identity.read_identity(tmp_path) == OLD_IDENTITY
         store.directory.claim_ownership()
         expected = NEW_IDENTITY if error_number == errno.ENOSPC else OLD_IDENTITY
         assert identity.read_identity(tmp_path) == expected

@@ -18,7 +18,6 @@ from soapstone.spec.errors import InputError
 from soapstone.storage import disk
 from soapstone.storage.errors import DiskError, StoreError
 from soapstone.storage.identity import lock_directory
-from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.segment import read_index
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
@@ -146,6 +145,8 @@ def test_a_lasting_read_error_of_one_job_is_replaced(
     inventory = served.apply_fence(2)
     assert (inventory.store_generation, len(inventory.holdings)) == (2, expected_count)
     assert len(list(served.directory.rglob("*.segment"))) == 1
+    served.store.delete_job(JOB_ID)
+    assert not list((served.directory / "jobs").iterdir())
 
 
 def test_a_stuck_disk_answers_fences_from_memory(open_store, states, monkeypatch):
@@ -305,60 +306,3 @@ def test_another_history_of_the_same_job_is_no_copy(
     fence = messages.Fence(job_id=JOB_ID, generation=2, job_hash="hash", latest=latest)
     assert bool(served.store.apply_fence(fence).holdings) != is_foreign
     assert len(list(served.directory.glob("jobs/*.foreign-*/*.segment"))) == is_foreign
-
-
-def test_a_superseded_store_keeps_pinned_states_and_no_rows(open_store, states):
-    served, pinned_key, lost_key = open_store("a", 2), StateKey(3, 2), StateKey(5, 2)
-    for key in (pinned_key, lost_key):
-        write_states([served], key, states)
-    retain = replace(build_retain(2, lost_key), pinned=(pinned_key,))
-    served.store.apply_retain(retain)
-    files = ManifestFiles(served.store)
-    files.store_row(retain)
-    request, lost_row = messages.ReadRows(job_id=JOB_ID, generation=3, page=0), retain.confirmed.row
-    assert files.read_rows(request).rows == (lost_row,)
-    row = replace(lost_row, digest="1" * 32, committed_at=lost_row.committed_at + 1)
-    latest = replace(retain.confirmed, key=StateKey(5, 1), row=row)
-    served.store.apply_fence(messages.Fence(job_id=JOB_ID, generation=3, latest=latest))
-    assert files.read_rows(request).rows == ()
-    served.store.apply_retain(replace(retain, generation=3, confirmed=latest))
-    inventory = served.store.read_inventory(JOB_ID)
-    assert inventory.confirmed == latest
-    assert [holding.key for holding in inventory.holdings] == [pinned_key]
-
-
-@pytest.mark.parametrize(
-    ("logged_digest", "confirmed_step", "stored_steps"),
-    [("1", 5, [2, 5]), ("0", 3, [2]), (None, 3, [2, 5])],
-)
-def test_the_logged_row_decides_on_a_longer_lost_history(
-    open_store, states, logged_digest, confirmed_step, stored_steps
-):
-    served, pinned_key, lost_key = open_store("a", 2), StateKey(2, 2), StateKey(5, 2)
-    files = ManifestFiles(served.store)
-
-    def build_commit(key, digest):
-        retain = build_retain(key.generation, key)
-        generation = key.generation
-        row = replace(retain.confirmed.row, digest=digest * 32, generation=generation)
-        confirmed = replace(retain.confirmed, row=replace(row, committed_at=float(generation)))
-        return replace(retain, confirmed=confirmed, pinned=(pinned_key,))
-
-    for key in (pinned_key, lost_key):
-        write_states([served], key, states)
-    if logged := logged_digest and build_commit(StateKey(3, 2), logged_digest):
-        files.store_row(logged)
-    served.store.apply_retain(build_commit(lost_key, "5"))
-    files.store_row(build_commit(lost_key, "5"))
-    retain = build_commit(StateKey(3, 9), "1")
-    fence = messages.Fence(job_id=JOB_ID, generation=9, latest=retain.confirmed, min_generation=8)
-    for _ in range(2):
-        assert served.store.apply_fence(fence).compared_row == (logged and logged.confirmed.row)
-    served.store.apply_retain(retain)
-    inventory = served.store.read_inventory(JOB_ID)
-    assert inventory.confirmed.key.step == confirmed_step
-    assert sorted(holding.key.step for holding in inventory.holdings) == stored_steps
-    rows = files.read_rows(messages.ReadRows(job_id=JOB_ID, generation=9, page=0)).rows
-    assert bool(rows) == (confirmed_step == 5)
-    served.store.apply_retain(build_commit(StateKey(6, 9), "6"))
-    assert [item.key for item in served.store.read_inventory(JOB_ID).holdings] == [pinned_key]

@@ -58,13 +58,13 @@ def receive_reply(start, *arguments):
 
 
 def test_answer_to_a_fence(served, service):
-    service.manifests.attach_manifest = add_loss(served, service.manifests.attach_manifest)
+    served.store.build_inventory = add_loss(served, served.store.build_inventory)
     inventory = receive_reply(service.submit_request, messages.Fence(job_id=JOB_ID, generation=2))
     assert inventory.holdings == (INTACT,)
 
 
 def test_inventories_of_archived_jobs(served, service):
-    service.manifests.attach_manifest = add_loss(served, service.manifests.attach_manifest)
+    served.store.build_inventory = add_loss(served, served.store.build_inventory)
     reply = receive_reply(service.start_inventory, messages.ReadInventories(job_ids=(JOB_ID,)))
     assert reply.inventories[0].holdings == (INTACT,)
 

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.messages import Fence, PrepareCommit
+from soapstone.protocol.messages import Fence
 from soapstone.spec.job_file import MAX_SKIPPED_RANGES, MAX_VALIDATED_SOURCES
 from soapstone.storage.ledger import StoreRecord
 from soapstone.storage.record_file import RecordFile
@@ -28,7 +28,7 @@ def build_largest_record(generation):
         row=replace(CHECKPOINT.row, metrics=metrics),
         skip_steps=((2**62, 2**62 + 1),) * MAX_SKIPPED_RANGES,
     )
-    return StoreRecord(generation, checkpoint, checkpoint)
+    return StoreRecord(generation, checkpoint)
 
 
 @pytest.mark.parametrize("sizes", ["sLsLLssL", "LLs", "ssL"])
@@ -48,13 +48,9 @@ def test_a_request_is_answered_after_an_unexpected_exception(tmp_path, monkeypat
     replies = queue.SimpleQueue()
     store.apply_fence(Fence(job_id=JOB_ID, generation=1))
     monkeypatch.setattr(RecordFile, "write_record", None)
-    service.submit_request(
-        PrepareCommit(job_id=JOB_ID, generation=1, checkpoint=CHECKPOINT), replies.put
-    )
     service.submit_request(Fence(job_id=JOB_ID, generation=2), replies.put)
-    prepared, inventory = (replies.get(timeout=60) for _ in range(2))
+    inventory = replies.get(timeout=60)
     service.close()
-    assert not prepared.is_durable
     assert (inventory.generation, inventory.store_generation) == (2, 1)
 
 

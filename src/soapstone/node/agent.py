@@ -28,7 +28,6 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.cluster_identity import ClusterFile
-from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.replayer import start_interpreter
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
@@ -129,7 +128,6 @@ class _Agent:
             channel.local_host,
             host.name,
         )
-        disk_id = store.identity.disk_id
         store.disk.release_buffers()  # The profile's buffer is a third of an idle node's memory.
         while True:
             current = self._build_worker_settings(channel.local_host)
@@ -140,18 +138,13 @@ class _Agent:
                 if current.bind_host != settings.bind_host:
                     port = self._start_store_server(current.bind_host)
                 settings, store_address = current, (current.advertise_host, port)
-            if disk_id != store.identity.disk_id:
-                disk_id, self._service.manifests = store.identity.disk_id, ManifestFiles(store)
             join = messages.Join(
                 versions=VERSIONS,
                 node=node,
-                disk_id=disk_id,
+                disk_id=store.identity.disk_id,
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
-                registry=self._service.manifests.registry,
-                is_from_version_1=store.identity.is_from_version_1,
                 free_disk_bytes=store.disk.free_bytes,
-                block_ids=tuple(self._service.manifests.block_ids),
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_cluster_file=self._cluster_file.is_stored,
                 has_other_secret=self._cluster_file.has_other_secret,

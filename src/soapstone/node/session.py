@@ -59,9 +59,7 @@ class Session:
             await self._run_session(self.join)
             return
         try:
-            await self._run_session(
-                replace(self.join, job_ids=(), block_ids=(), registry=None, cluster_id=None)
-            )
+            await self._run_session(replace(self.join, job_ids=(), cluster_id=None))
         finally:
             self.cluster_file.refusal = None  # The next controller may be the directory's own.
 
@@ -132,18 +130,7 @@ class Session:
                 start_daemon("probe", lambda: self._probe_stores(message))
             case messages.Ping():
                 self.service.set_controller_time(message.unix_time)
-            case (
-                messages.PrepareCommit()
-                | messages.Retain()
-                | messages.StoreManifest()
-                | messages.StoreRegistry()
-                | messages.ReadDeletions()
-                | messages.StoreDeletions()
-                | messages.ReadRows()
-                | messages.StoreRows()
-            ):
-                self.service.submit_request(message, self.send_from_thread)
-            case messages.StoreBlock() | messages.ReadBlock() | messages.ReadDigest():
+            case messages.Retain():
                 self.service.submit_request(message, self.send_from_thread)
             case messages.Fence():
                 self.supervisor.stop_job_worker(message.job_id, message.generation - 1)

@@ -23,14 +23,10 @@ class _Format(msgspec.Struct, frozen=True):
 
 
 class Identity(_Format, frozen=True):
-    """The content of `identity.json`. `disk_id` is random and is created with the directory.
-
-    A directory that `is_from_version_1` was created by that storage version.
-    """
+    """The content of `identity.json`. `disk_id` is random and is created with the directory."""
 
     disk_id: str
     name: str
-    is_from_version_1: bool = False
 
 
 def lock_directory(directory: Path) -> BinaryIO:
@@ -62,7 +58,6 @@ def choose_identity(stored: Identity | None, name: str | None) -> Identity:
         STORAGE_VERSION,
         stored.disk_id if stored else secrets.token_hex(16),
         name or (stored.name if stored else socket.gethostname()),
-        stored is not None and (stored.storage_version == 1 or stored.is_from_version_1),
     )
 
 

@@ -6,30 +6,22 @@ The caller makes each change durable before it applies it here: a `StoreRecord` 
 
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
-from soapstone.protocol.messages import Fence, Holding, Inventory, PrepareCommit, Retain
+from soapstone.protocol.checkpoint import Checkpoint, StateKey
+from soapstone.protocol.messages import Fence, Holding, Inventory, Retain
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 
 
 class StoreRecord(msgspec.Struct, frozen=True):
-    """What a store has fsynced about a job. No fence has generation 0.
-
-    States up to `lost_generation` stay until `confirmed` reaches their step. They are of a lost
-    history, and another store may yet show that they follow from the job's.
-    If the store `has_unchecked_rows`, its log may be of a lost history, or the only copy of rows.
-    """
+    """What a store has fsynced about a job. No fence has generation 0."""
 
     generation: int = 0
     confirmed: Checkpoint | None = None
-    prepared: Checkpoint | None = None
-    lost_generation: int = 0
-    has_unchecked_rows: bool = False
 
 
 class SegmentId(NamedTuple):
@@ -54,15 +46,6 @@ class Ledger:
         self._logged_chunks: dict[SegmentId, frozenset[int]] = {}
         self._unreadable_segments: set[SegmentId] = set()
         self._segments: dict[StateKey, list[SegmentId]] = {}
-        self._compared_row: HistoryRow | None = None
-        self._superseded: Checkpoint | None = None
-        self._unchecked: Checkpoint | None = None
-
-    @property
-    def has_unchecked_rows(self) -> bool:
-        """Whether the logged rows may be of a history that a restore has lost."""
-        is_unchecked = self._unchecked is not None and self._unchecked == self.record.confirmed
-        return is_unchecked or self.record.has_unchecked_rows
 
     def accepts_generation(self, generation: int) -> bool:
         """Return whether `generation` may write, be acknowledged and delete."""
@@ -73,67 +56,24 @@ class Ledger:
         is_confirmed = self.record.confirmed == retain.confirmed
         return is_confirmed and self.accepts_generation(retain.generation)
 
-    def compare_history(
-        self, fence: Fence, read_rows: Callable[[int], Iterable[HistoryRow]]
-    ) -> None:
-        """Look up the step of `fence.latest`. `read_rows` returns at least a step's logged rows."""
-        confirmed, latest = self.record.confirmed, fence.latest
-        if confirmed is None or latest is None:
-            return
-        step = latest.key.step
-        rows = (
-            row
-            for row in (read_rows(step) if step < confirmed.key.step else [confirmed.row])
-            if row.metrics.step == step and row.generation <= confirmed.history_generation
-        )
-        self._compared_row = max(rows, key=lambda row: row.generation, default=None)
-        self._superseded = confirmed if latest.supersedes(confirmed, self._compared_row) else None
-        is_equal = self._compared_row is not None and self._compared_row.digest == latest.row.digest
-        self._unchecked = confirmed if self._may_span_restore(fence) and not is_equal else None
-
-    def is_superseded(self, latest: Checkpoint) -> bool:
-        """Return whether `latest` replaces the confirmed checkpoint, which a restore has lost."""
-        confirmed = self.record.confirmed
-        if confirmed is None or confirmed == latest:
-            return False
-        is_same_step = confirmed.key.step == latest.key.step  # Otherwise only a fence can tell.
-        return confirmed == self._superseded or (is_same_step and latest.supersedes(confirmed))
-
-    def has_lost_rows(self, fence: Fence) -> bool:
-        """Return whether the log is unmarked, although its last step now has another digest."""
-        confirmed, latest = self.record.confirmed, fence.latest
-        if confirmed is None or latest is None or confirmed.key.step != latest.key.step:
-            return False
-        return latest.supersedes(confirmed) and not self.has_unchecked_rows
-
-    def has_obsolete_rows(self, retain: Retain) -> bool:
-        """Return whether to delete the logged rows before the record for `retain` is written."""
-        if self.has_unchecked_rows:
-            return not retain.has_missing_rows
-        return self.is_superseded(retain.confirmed)
-
     def is_foreign(self, fence: Fence) -> bool:
         """Return whether the stored job is another one than that of `fence`, with the same id.
 
-        The hash excludes the skipped steps, which two histories of one job must agree on, unless
-        a restore has given their states different keys.
+        The hash excludes the skipped steps, which two histories of one job must agree on.
         """
         confirmed, latest = self.record.confirmed, fence.latest
         if confirmed is not None and fence.job_hash not in (None, confirmed.job_hash):
             return True
         if latest is None:
             return False
-        if any(
-            stored.key == latest.key and stored.row.digest != latest.row.digest
-            for stored in filter(None, (confirmed, self.record.prepared))
-        ):
+        if confirmed and confirmed.key == latest.key and confirmed.row.digest != latest.row.digest:
             return True
         last_step = min(latest.key.step, confirmed.key.step if confirmed else 0)
         stored_steps, expected_steps = (
             {step for step in iterate_chunks(item.skip_steps) if step <= last_step}
             for item in (confirmed or latest, latest)
         )
-        return stored_steps != expected_steps and not self._may_span_restore(fence)
+        return stored_steps != expected_steps
 
     def decide_fence(self, fence: Fence) -> StoreRecord | None:
         """Return the record to fsync before answering `fence`, or None if `fence` is stale."""
@@ -141,29 +81,13 @@ class Ledger:
             return None
         return replace(self.record, generation=fence.generation)
 
-    def decide_prepare(self, request: PrepareCommit) -> StoreRecord | None:
-        """Return the record to fsync before acknowledging `request`, or None to refuse it."""
-        if not self.accepts_generation(request.generation):
-            return None
-        return replace(self.record, prepared=request.checkpoint)
-
     def decide_retain(self, retain: Retain) -> StoreRecord | None:
         """Return the record to fsync before deleting for `retain`, or None to ignore `retain`."""
         confirmed = self.record.confirmed
         is_stale = confirmed is not None and retain.confirmed.key < confirmed.key
-        is_stale = is_stale and not self.is_superseded(retain.confirmed)
         if is_stale or not self.accepts_generation(retain.generation):
             return None
-        prepared = self.record.prepared
-        if prepared and (prepared.key == retain.confirmed.key or retain.is_obsolete(prepared.key)):
-            prepared = None
-        lost_generation = self.record.lost_generation
-        if confirmed and confirmed.key.step > retain.confirmed.key.step and not self._compared_row:
-            lost_generation = confirmed.key.generation
-        has_unchecked_rows = self.has_unchecked_rows and not self.has_obsolete_rows(retain)
-        return StoreRecord(
-            retain.generation, retain.confirmed, prepared, lost_generation, has_unchecked_rows
-        )
+        return StoreRecord(retain.generation, retain.confirmed)
 
     def add_segment(
         self,
@@ -189,13 +113,7 @@ class Ledger:
 
     def remove_obsolete(self, retain: Retain) -> list[SegmentId]:
         """Remove and return the segments to delete, once the record for `retain` is durable."""
-        step, lost_generation = retain.confirmed.key.step, self.record.lost_generation
-        retained = [
-            segment
-            for segment in self.valid_chunks
-            if not retain.is_obsolete(segment.key)
-            or (segment.key.step > step and segment.key.generation <= lost_generation)
-        ]
+        retained = [segment for segment in self.valid_chunks if not retain.is_obsolete(segment.key)]
         needed = self._find_needed_segments(retained)
         obsolete = [segment_id for segment_id in self.valid_chunks if segment_id not in needed]
         for segment_id in obsolete:
@@ -287,24 +205,13 @@ class Ledger:
 
     def build_inventory(self, fence: Fence) -> Inventory:
         """Return the answer to `fence`."""
-        is_compared = fence.latest not in (None, self.record.confirmed)
         return Inventory(
             job_id=fence.job_id,
             generation=fence.generation,
             store_generation=self.record.generation,
             confirmed=self.record.confirmed,
             holdings=self.list_holdings(),
-            prepared=self.record.prepared,
-            compared_step=fence.latest.key.step if fence.latest else 0,
-            compared_row=self._compared_row if is_compared else None,
         )
-
-    def _may_span_restore(self, fence: Fence) -> bool:
-        """Return whether a restore may lie between the confirmed checkpoint and `fence.latest`."""
-        confirmed, latest = self.record.confirmed, fence.latest
-        if confirmed is None or latest is None:
-            return False
-        return confirmed.may_span_restore(latest, fence.min_generation)
 
     def _get_previous_key(self, key: StateKey) -> StateKey:
         """Return the state that a gradient of `key` applies to. A generation loads only one."""

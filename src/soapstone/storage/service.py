@@ -9,43 +9,22 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from msgspec.structs import replace
-
-from soapstone.optimizer.state import sum_digests
 from soapstone.protocol.messages import (
-    BlockRead,
-    BlockStored,
-    CommitPrepared,
     CopyChunks,
     CopyFinished,
     DeleteJob,
-    DigestRead,
     DiscardChunks,
     Fence,
-    Inventory,
-    PrepareCommit,
-    ReadBlock,
-    ReadDeletions,
-    ReadDigest,
     ReadInventories,
-    ReadRows,
     Retain,
-    RowsStored,
-    StoreBlock,
-    StoreDeletions,
-    StoreManifest,
-    StoreRegistry,
-    StoreRows,
-    ToController,
     WriteBackup,
 )
-from soapstone.protocol.ranges import build_ranges, iterate_chunks
+from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage import replies
 from soapstone.storage.compaction import compact_logs
 from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
-from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.read_monitor import ReadMonitor
 from soapstone.storage.replayer import ChildFactory, start_interpreter
 from soapstone.storage.replies import Reply
@@ -61,21 +40,7 @@ MAX_CONCURRENT_COPIES = 4
 MAX_DELETION_SECONDS = 1.0  # For one request, because the commits of all jobs wait behind it.
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
-OrderedRequest = (
-    Fence
-    | PrepareCommit
-    | Retain
-    | DeleteJob
-    | StoreManifest
-    | StoreRegistry
-    | StoreBlock
-    | ReadBlock
-    | ReadDigest
-    | ReadDeletions
-    | StoreDeletions
-    | ReadRows
-    | StoreRows
-)
+OrderedRequest = Fence | Retain | DeleteJob
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
 that it added to the store."""
@@ -118,13 +83,11 @@ class StoreService:
 
     def __init__(self, store: ChunkStore, secret: str, scrub_interval_seconds: float) -> None:
         self.store = store
-        self.manifests = ManifestFiles(store)
         self._secret, self._scrub_interval_seconds = secret, scrub_interval_seconds
         self._server: StoreServer | None = None
         self._requests: queue.SimpleQueue[tuple[OrderedRequest, Reply] | None]
         self._requests = queue.SimpleQueue()
         self._latest_retains: dict[str, Retain] = {}
-        self._attempted_retains: dict[str, Retain] = {}
         self._failed_retains: dict[str, Retain] = {}
         self._stuck_job_ids: set[str] = set()
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
@@ -160,13 +123,9 @@ class StoreService:
         """Queue `request` behind the earlier ones. `reply` is called on another thread."""
         if isinstance(request, Retain):
             self._latest_retains[request.job_id] = request
-        if isinstance(request, PrepareCommit):
-            reply = partial(_send_timed_answer, reply, time.monotonic())
         if isinstance(request, Fence) and self.store.disk.is_stuck():
             self._start_unfenced_answer(request, reply)
         else:
-            if isinstance(request, Fence):
-                self.manifests.prefetch_manifest(request.job_id)
             self._requests.put((request, reply))
 
     def start_copy(self, function: CopyFunction, request: CopyChunks, reply: Reply) -> None:
@@ -197,9 +156,8 @@ class StoreService:
         """Answer `request` on a thread of its own, so that it delays no fence."""
 
         def read_inventories() -> None:
-            inventories = map(self.store.read_inventory, request.job_ids)
-            attached = [self.manifests.attach_manifest(item, None) for item in inventories]
-            replies.send_inventories(self.store, attached, reply)
+            inventories = [self.store.read_inventory(job_id) for job_id in request.job_ids]
+            replies.send_inventories(self.store, inventories, reply)
 
         start_daemon("inventory", read_inventories)
 
@@ -222,7 +180,7 @@ class StoreService:
 
         def answer_fence() -> None:
             try:
-                self._send_inventory(fence, self.store.build_inventory(fence), reply)
+                replies.send_inventory(self.store, self.store.build_inventory(fence), reply)
             finally:
                 self._stuck_job_ids.remove(fence.job_id)
 
@@ -230,27 +188,10 @@ class StoreService:
             self._stuck_job_ids.add(fence.job_id)
             start_daemon("inventory", answer_fence)
 
-    def _send_inventory(self, fence: Fence, inventory: Inventory, reply: Reply) -> None:
-        inventory = self.manifests.attach_manifest(inventory, fence.lineage)
-        replies.send_inventory(self.store, inventory, reply)
-
     def _apply_retain(self, retain: Retain) -> None:
-        if retain is self._latest_retains[retain.job_id]:
-            self._attempted_retains[retain.job_id] = retain
-            if not self.store.apply_retain(retain, MAX_DELETION_SECONDS):
-                self._failed_retains[retain.job_id] = retain
-        self.manifests.store_row(retain)
-
-    def _store_rows(self, request: StoreRows, reply: Reply) -> None:
-        """Acknowledge no log whose deletion is pending, after a skipped or failed `Retain`."""
-        job_id = request.job_id
-        job, retain = self.store.jobs.get(job_id), self._latest_retains.get(job_id)
-        if job is None or retain is None or not job.ledger.has_obsolete_rows(retain):
-            reply(self.manifests.store_rows(request))
-        elif retain is self._attempted_retains.get(job_id):
-            reply(RowsStored(job_id=job_id, generation=request.generation, last_step=None))
-        else:
-            self._requests.put((request, reply))
+        is_latest = retain is self._latest_retains[retain.job_id]
+        if is_latest and not self.store.apply_retain(retain, MAX_DELETION_SECONDS):
+            self._failed_retains[retain.job_id] = retain
 
     def _check_health(self) -> None:
         self.store.check_health()
@@ -271,75 +212,17 @@ class StoreService:
         for request, reply in iter(self._requests.get, None):
             try:
                 if isinstance(request, Fence):
-                    self._send_inventory(request, self.store.apply_fence(request), reply)
-                elif isinstance(request, PrepareCommit):
-                    reply(self.store.apply_prepare(request))
-                elif isinstance(request, StoreManifest):
-                    reply(self.manifests.store_manifest(request))
-                elif isinstance(request, StoreRegistry):
-                    reply(self.manifests.store_registry(request))
-                elif isinstance(request, StoreDeletions):
-                    reply(self.manifests.store_deletions(request))
-                elif isinstance(request, ReadDeletions):
-                    reply(self.manifests.read_deletions())
-                elif isinstance(request, StoreRows):
-                    self._store_rows(request, reply)
-                elif isinstance(request, ReadRows):
-                    reply(self.manifests.read_rows(request))
-                elif isinstance(request, StoreBlock):
-                    self._store_block(request, reply)
-                elif isinstance(request, ReadBlock):
-                    reply(self.manifests.read_block(request))
-                elif isinstance(request, ReadDigest):
-                    self._read_digest(request, reply)
+                    replies.send_inventory(self.store, self.store.apply_fence(request), reply)
                 elif isinstance(request, DeleteJob):
                     self.store.delete_job(request.job_id, MAX_DELETION_SECONDS)
                 else:
                     self._apply_retain(request)
             except Exception:
                 logger.exception("the store failed to apply %.1000r", request)
-                with suppress(Exception):
-                    self._report_failure(request, reply)
-
-    def _report_failure(self, request: OrderedRequest, reply: Reply) -> None:
-        """Answer as after a failure of the disk, so that the controller does not wait."""
-        if isinstance(request, Fence):
-            replies.send_inventory(self.store, self.store.build_inventory(request), reply)
-        elif isinstance(request, PrepareCommit):
-            reply(
-                CommitPrepared(
-                    job_id=request.job_id,
-                    generation=request.generation,
-                    key=request.checkpoint.key,
-                    is_durable=False,
-                )
-            )
-        elif isinstance(request, ReadBlock):
-            reply(BlockRead(block_id=request.block_id, compressed=None))
-        elif isinstance(request, StoreBlock):
-            reply(BlockStored(block_id=request.block_id, is_durable=False))
-
-    def _store_block(self, request: StoreBlock, reply: Reply) -> None:
-        self.manifests.store_block(request)
-        if request.compressed is not None:
-            is_durable = request.block_id in self.manifests.block_ids
-            reply(BlockStored(block_id=request.block_id, is_durable=is_durable))
-
-    def _read_digest(self, request: ReadDigest, reply: Reply) -> None:
-        job_id = request.job_id
-        holding = request.holding
-        numbers = iterate_chunks(holding.chunks)
-        chains = [self.store.find_chain(job_id, holding.key, number) for number in numbers]
-        if all(chains):
-            digest = sum_digests(chain[-1].entry.links[-1].digest for chain in chains)
-            reply(
-                DigestRead(
-                    job_id=job_id,
-                    generation=request.generation,
-                    holding=holding,
-                    partial_digest=digest,
-                )
-            )
+                if isinstance(request, Fence):  # The controller would wait for the answer.
+                    with suppress(Exception):
+                        inventory = self.store.build_inventory(request)
+                        replies.send_inventory(self.store, inventory, reply)
 
     def _repeat_check(self, check: Callable[[], None]) -> None:
         while not self._is_closed.wait(HEALTH_INTERVAL_SECONDS):
@@ -361,9 +244,3 @@ class StoreService:
             self.store.disk.release_buffers()  # Else the rare peak of concurrent use would stay.
             if self._is_closed.wait(self._scrub_interval_seconds):
                 return
-
-
-def _send_timed_answer(reply: Reply, start_time: float, answer: ToController) -> None:
-    if isinstance(answer, CommitPrepared):
-        answer = replace(answer, disk_seconds=time.monotonic() - start_time)
-    reply(answer)

@@ -9,26 +9,21 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from soapstone.atomic_files import create_directory, sync_path
-from soapstone.protocol.checkpoint import HistoryRow, StateKey
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import (
-    ROW_PAGE_STEPS,
     ChunksLost,
-    CommitPrepared,
     Fence,
     Holding,
     Inventory,
-    PrepareCommit,
     Retain,
 )
 from soapstone.protocol.ranges import subtract_ranges
 from soapstone.storage import segment
-from soapstone.storage.append_log import read_values
 from soapstone.storage.catalog import Catalog, StoredChunk
 from soapstone.storage.chunk_reader import ChunkReader
 from soapstone.storage.deletions import Deletions
@@ -114,9 +109,6 @@ class ChunkStore(Catalog):
                 with self.disk.track_write():
                     self._move_job_aside(fence.job_id, "foreign")
             job = job or self._create_job(fence.job_id)
-            job.ledger.compare_history(fence, partial(self._read_row_page, fence.job_id))
-            if job.ledger.has_lost_rows(fence):
-                self._delete_rows(job)
             if job.is_complete and (record := job.ledger.decide_fence(fence)):
                 self._write_record(job, record)
         return self.build_inventory(fence)
@@ -133,20 +125,6 @@ class ChunkStore(Catalog):
         """Return what is stored for `job_id`, without a change."""
         return self.build_inventory(Fence(job_id=job_id, generation=0))
 
-    def apply_prepare(self, request: PrepareCommit) -> CommitPrepared:
-        """Fsync the checkpoint of `request` unless it is stale or the disk fails, and answer."""
-        job = self.jobs.get(request.job_id)
-        is_durable = False
-        if job is not None and (record := job.ledger.decide_prepare(request)):
-            with suppress(DiskError):
-                is_durable = self._write_record(job, record)
-        return CommitPrepared(
-            job_id=request.job_id,
-            generation=request.generation,
-            key=request.checkpoint.key,
-            is_durable=is_durable,
-        )
-
     def apply_retain(self, retain: Retain, timeout_seconds: float = math.inf) -> bool:
         """Fsync the confirmed checkpoint of `retain`, then delete the obsolete segments.
 
@@ -156,8 +134,6 @@ class ChunkStore(Catalog):
         if job is None or (record := job.ledger.decide_retain(retain)) is None:
             return True
         try:
-            if job.ledger.has_obsolete_rows(retain):
-                self._delete_rows(job)
             self._write_record(job, record)
         except DiskError:
             return False
@@ -170,11 +146,13 @@ class ChunkStore(Catalog):
         return True
 
     def delete_job(self, job_id: str, timeout_seconds: float = math.inf) -> None:
-        """Remove everything that is stored for `job_id`."""
+        """Remove everything that is stored for `job_id`, also its damaged directories."""
         with self.lock:
             job = self.jobs.pop(job_id, None)
         if job is not None:
-            self.deletions.delete_paths([job.directory], timeout_seconds)
+            with self.disk.track_call():
+                damaged_paths = list(self._jobs_directory.glob(f"{job_id}.damaged-*"))
+            self.deletions.delete_paths([*damaged_paths, job.directory], timeout_seconds)
 
     def plan_discard(self, job_id: str, holding: Holding) -> dict[SegmentId, segment.SegmentIndex]:
         """Return the segments with discardable chunks of `holding`, and what each must keep."""
@@ -238,10 +216,6 @@ class ChunkStore(Catalog):
         """Raise StoreError unless the store is fenced at `generation`."""
         self._get_fenced_job(job_id, generation)
 
-    def get_rows_path(self, job_id: str, page: int) -> Path:
-        """Return the log of the history rows of `page`."""
-        return self._jobs_directory / job_id / f"rows-{page}"
-
     def _open_jobs(self) -> dict[str, JobFiles]:
         if not self._jobs_directory.exists():
             create_directory(self._jobs_directory)
@@ -273,17 +247,6 @@ class ChunkStore(Catalog):
             self.jobs[job_id] = reopened
         self.reader.add_job(reopened)
         return reopened
-
-    def _read_row_page(self, job_id: str, step: int) -> list[HistoryRow]:
-        with self.disk.track_call():
-            return read_values(self.get_rows_path(job_id, step // ROW_PAGE_STEPS), HistoryRow)
-
-    def _delete_rows(self, job: JobFiles) -> None:
-        """Delete `rows-complete` and the row logs, so that no restore adopts a lost history's."""
-        with self.disk.track_write(), suppress(FileNotFoundError):
-            for path in sorted(job.directory.glob("rows-*"), reverse=True):
-                path.unlink(missing_ok=True)
-            sync_path(job.directory)
 
     def _move_job_aside(self, job_id: str, reason: str) -> None:
         """Rename the directory of `job_id` to a name that is no job id, and forget the job."""
@@ -338,8 +301,8 @@ class ChunkStore(Catalog):
                 self._on_loss(ChunksLost(job_id=job_id, holding=Holding(holding.key, lost)))
         job.record_file = RecordFile(job.record_file.path)
 
-    def _write_record(self, job: JobFiles, record: StoreRecord | None) -> bool:
-        """Fsync `record`, or the present one. Return False if the old record had been deleted."""
+    def _write_record(self, job: JobFiles, record: StoreRecord | None) -> None:
+        """Fsync `record`, or the present one."""
         with job.record_lock:
             record = record or job.ledger.record
             with self.disk.track_write():
@@ -350,4 +313,3 @@ class ChunkStore(Catalog):
                 job.record_file.write_record(record)
             with self.lock:
                 job.ledger.record = record
-        return not is_deleted
