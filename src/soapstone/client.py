@@ -227,7 +227,10 @@ def _fetch_response(
 
 
 def find_channel_address(
-    addresses: Sequence[str], ca_file: Path | None = None, timeout_seconds: float = 1.0
+    addresses: Sequence[str],
+    ca_file: Path | None = None,
+    timeout_seconds: float = 1.0,
+    accepts_standby: bool = False,
 ) -> Address | None:
     """Ask each controller once, and return the active one's address for nodes, or None."""
     context = create_tls_context(ca_file)
@@ -237,7 +240,7 @@ def find_channel_address(
             controller = msgspec.json.decode(body, type=api.ControllerStatus)
         except (*CONNECTION_ERRORS, msgspec.DecodeError):
             continue
-        if controller.is_active:
+        if controller.is_active or accepts_standby:
             return str(url.hostname), controller.channel_port
     return None
 

@@ -28,6 +28,7 @@ from soapstone.local.machine import MachineShares
 from soapstone.local.member import ChildMember, Member, NodeGroup, stop_members
 from soapstone.local.quarantined_cpus import avoid_quarantined_cpus, record_cpus
 from soapstone.local.roles import ControllerRole, LocalNode, ProgramRole, Role
+from soapstone.local.scratch import find_copied_replica
 from soapstone.local.sharing import remove_cluster_file, wait_for_readers
 from soapstone.node.options import NodeOptions
 from soapstone.outputs.directory import OutputDirectory
@@ -212,6 +213,8 @@ class EmbeddedCluster:
             host=name,
             bind_host=LOOPBACK_HOST,
             store_only=index >= self._node_count,
+            replica_directory=find_copied_replica(self._directory.state_path, name),
+            replica_reserve_bytes=0,  # The metadata store is on the same disk.
         )
         node = self._shares.build_node(index, options) if self._shares else LocalNode(options)
         return replace(node, log_path=self._get_log_path(name))

@@ -22,12 +22,14 @@ from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
 from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.node.supervisor import Supervisor
+from soapstone.node.witness import WitnessService
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.legacy_files import LegacyFiles
 from soapstone.storage.replayer import start_interpreter
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
@@ -84,6 +86,10 @@ class _Agent:
             may_be_foreign=self._cluster_file.is_stored,
         )
         self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
+        self._legacy_files = LegacyFiles(self._store)
+        self._witness = WitnessService(
+            options, self._host.name, self._store, self._cluster_file, self._legacy_files
+        )
         self._backups = BackupService(self._store, options.secret)
         self._store.directory.submit_change(self._backups, self._backups.start_cleanup)
         self._miscomputations = MiscomputationFile(Path(options.directory))
@@ -99,6 +105,8 @@ class _Agent:
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with suppress(asyncio.CancelledError):
             async with asyncio.TaskGroup() as task_group:
+                for url in self._options.controllers:
+                    task_group.create_task(self._witness.run_sessions(url))
                 speed = ComputeSpeed()
                 if self._zygote is not None:
                     task_group.create_task(self._zygote.receive_replies(self._meter.set_replayers))
@@ -167,6 +175,7 @@ class _Agent:
                 self._cluster_file,
                 self._miscomputations,
                 capacity,
+                self._legacy_files,
             )
             try:
                 with closing(channel):

@@ -1,4 +1,4 @@
-"""Finds the active controller and connects to it.
+"""Finds the active controller, or any controller for a witness session, and connects to it.
 
 Each controller is polled by itself, so a frozen one delays nothing and the timeout can be long.
 It must exceed the time that a controller needs to answer every node once: otherwise all nodes give
@@ -8,12 +8,13 @@ up on their queued requests and repeat them (journal/scaling.md).
 import asyncio
 import logging
 import random
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from soapstone.client import find_channel_address
 from soapstone.node.options import NodeOptions
 from soapstone.protocol import messages
+from soapstone.protocol.witness import ToWitness
 from soapstone.transport.address import Address
 from soapstone.transport.channel import Channel, open_channel
 
@@ -27,13 +28,32 @@ CONNECT_TIMEOUT_SECONDS = 8.0
 async def connect_to_controller(options: NodeOptions) -> Channel:
     """Return a channel to the active controller, however long that takes."""
     logger.info("waiting for an active controller among %s", ", ".join(options.controllers))
-    delays, last_failure = _generate_delays(), None
+    return await _connect(options, options.controllers, is_witness=False)
+
+
+async def connect_as_witness(options: NodeOptions, url: str) -> Channel:
+    """Return a channel to the controller at `url`, active or not, however long that takes."""
+    return await _connect(options, [url], is_witness=True)
+
+
+def generate_delays() -> Iterator[float]:
+    """Yield the random, growing delays between attempts."""
+    seconds = MIN_RETRY_SECONDS
     while True:
-        address = await _find_active_controller(options)
+        yield seconds * random.uniform(0.5, 1.0)
+        seconds = min(1.3 * seconds, MAX_RETRY_SECONDS)
+
+
+async def _connect(options: NodeOptions, urls: Sequence[str], is_witness: bool) -> Channel:
+    message_type = ToWitness if is_witness else messages.ToAgent
+    delays = generate_delays()
+    last_failure = None
+    while True:
+        address = await _find_controller(options, urls, accepts_standby=is_witness)
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 return await open_channel(
-                    address, options.secret, messages.CHANNEL_LABEL, messages.ToAgent
+                    address, options.secret, messages.CHANNEL_LABEL, message_type
                 )
         except OSError as error:
             if repr(error) != last_failure:
@@ -42,9 +62,11 @@ async def connect_to_controller(options: NodeOptions) -> Channel:
         await asyncio.sleep(next(delays))
 
 
-async def _find_active_controller(options: NodeOptions) -> Address:
+async def _find_controller(
+    options: NodeOptions, urls: Sequence[str], accepts_standby: bool
+) -> Address:
     ca_file = Path(options.ca_file) if options.ca_file else None
-    polls = [asyncio.create_task(_wait_until_active(url, ca_file)) for url in options.controllers]
+    polls = [asyncio.create_task(_poll_controller(url, ca_file, accepts_standby)) for url in urls]
     try:
         finished, _ = await asyncio.wait(polls, return_when=asyncio.FIRST_COMPLETED)
         return finished.pop().result()
@@ -53,18 +75,11 @@ async def _find_active_controller(options: NodeOptions) -> Address:
             poll.cancel()
 
 
-async def _wait_until_active(url: str, ca_file: Path | None) -> Address:
-    delays = _generate_delays()
+async def _poll_controller(url: str, ca_file: Path | None, accepts_standby: bool) -> Address:
+    delays = generate_delays()
     while True:
         if address := await asyncio.to_thread(
-            find_channel_address, [url], ca_file, CONNECT_TIMEOUT_SECONDS
+            find_channel_address, [url], ca_file, CONNECT_TIMEOUT_SECONDS, accepts_standby
         ):
             return address
         await asyncio.sleep(next(delays))
-
-
-def _generate_delays() -> Iterator[float]:
-    seconds = MIN_RETRY_SECONDS
-    while True:
-        yield seconds * random.uniform(0.5, 1.0)
-        seconds = min(1.3 * seconds, MAX_RETRY_SECONDS)

@@ -32,6 +32,8 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         worker_niceness: How far the worker lowers its priority below the agent's.
         io_timeout_seconds: A disk, store or connection without progress for this long has failed.
         scrub_interval_seconds: The pause between two verifications of all stored chunks.
+        replica_directory: Holds the replica of the metadata. Defaults to `directory`.
+        replica_reserve_bytes: The space that a witness allocates for writes on a full disk.
     """
 
     directory: str
@@ -53,3 +55,5 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     worker_niceness: int = 0
     io_timeout_seconds: float = DEFAULT_IO_TIMEOUT_SECONDS
     scrub_interval_seconds: float = 600.0
+    replica_directory: str | None = None
+    replica_reserve_bytes: int = 16 << 20

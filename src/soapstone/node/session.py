@@ -6,6 +6,7 @@ import threading
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -21,12 +22,24 @@ from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.cluster_identity import ClusterFile
 from soapstone.storage.copying import copy_chunks
+from soapstone.storage.legacy_files import LegacyFiles
 from soapstone.storage.service import HEALTH_INTERVAL_SECONDS, StoreService, start_daemon
 from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
 
 JOIN_TIMEOUT_SECONDS = 10.0
+
+
+async def receive_unless_silent(channel: Channel, timeout_seconds: float) -> Any:
+    """Return the next message. The timeout is for silence, so a large message may take longer."""
+    async with asyncio.timeout(timeout_seconds) as timeout:
+
+        def extend_timeout() -> None:
+            if not timeout.expired():
+                timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)
+
+        return await channel.receive(extend_timeout)
 
 
 @dataclass
@@ -46,6 +59,7 @@ class Session:
     cluster_file: ClusterFile
     miscomputations: MiscomputationFile
     capacity: DiskCapacity
+    legacy_files: LegacyFiles
 
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -100,14 +114,7 @@ class Session:
             self._loop.call_soon_threadsafe(self.channel.send, message)
 
     async def _receive_message(self, timeout_seconds: float) -> messages.ToAgent:
-        """The timeout is for silence. A large message may take longer, and delays each `Ping`."""
-        async with asyncio.timeout(timeout_seconds) as timeout:
-
-            def extend_timeout() -> None:
-                if not timeout.expired():
-                    timeout.reschedule(self._loop.time() + timeout_seconds)
-
-            message = await self.channel.receive(extend_timeout)
+        message = await receive_unless_silent(self.channel, timeout_seconds)
         if isinstance(message, messages.Refusal):
             if message.is_foreign:
                 self.cluster_file.refusal = message.reason
@@ -161,6 +168,7 @@ class Session:
         directory.claim_ownership()
         is_recorded = cluster_id is None or self.cluster_file.record_join(cluster_id)
         directory.apply_deferred_changes()
+        self.legacy_files.delete_files()  # An active controller has completed the migration.
         while cluster_id and not is_recorded and not has_ended.wait(HEALTH_INTERVAL_SECONDS):
             is_recorded = self.cluster_file.record_join(cluster_id)
 
