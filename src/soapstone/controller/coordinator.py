@@ -172,6 +172,13 @@ class Coordinator:
             return messages.Refusal(reason=reason, is_permanent=True)
         if join.job_ids and is_foreign_directory(join, self.queue.registry):
             return build_foreign_refusal(join)
+        if join.has_legacy_jobs and not self.queue.registry.is_migrated:
+            reason = (
+                f"node {name} has jobs of an earlier release, but the metadata is new, and only "
+                "that release can restore them from the nodes. Nothing was changed: run it with "
+                "empty metadata, and then upgrade; or give the node an empty directory"
+            )
+            return messages.Refusal(reason=reason, is_permanent=True)
         disk_user = self.membership.find_disk_user(join.disk_id)
         if disk_user == (name if name in self.membership.members else None):
             return None

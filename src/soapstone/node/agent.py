@@ -152,6 +152,7 @@ class _Agent:
                 disk_id=store.identity.disk_id,
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
+                has_legacy_jobs=bool(self._legacy_files.jobs),
                 free_disk_bytes=store.disk.free_bytes,
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_cluster_file=self._cluster_file.is_stored,

@@ -75,6 +75,7 @@ class Join(Message, frozen=True, kw_only=True):
     A node whose host is not named by the operator sends its kernel's `boot_id`.
     `miscomputation` is the last report of that kind that a worker of the node has ever sent.
     `free_disk_bytes` holds until the first `Heartbeat`, and defaults to `node.disk_bytes`.
+    A directory that `has_legacy_jobs` has last been used by an earlier release.
     """
 
     versions: Versions
@@ -91,6 +92,7 @@ class Join(Message, frozen=True, kw_only=True):
     is_container: bool = False
     miscomputation: "WorkerFailed | None" = None
     free_disk_bytes: int | None = None
+    has_legacy_jobs: bool = False
 
 
 class Welcome(Message, frozen=True, kw_only=True):

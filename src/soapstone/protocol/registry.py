@@ -128,6 +128,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     `request_count` and `request_ids` are the registry's `RequestLog`. `refused_submissions` has the
     reasons of the last refusals, by a hash of the job id and the request id.
     `timelines` has the id of each timeline that `recover --accept-loss` has begun, oldest first.
+    The metadata `is_migrated` if an earlier release has created it.
     """
 
     sequence: int = 0
@@ -148,6 +149,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     refused_submissions: dict[str, str] = {}
     merged_cluster_ids: tuple[str, ...] = ()
     timelines: tuple[int, ...] = ()
+    is_migrated: bool = False
 
     def list_quarantines(self, since: float) -> list[tuple[str, Quarantine]]:
         """Return the current quarantines and the lifted ones that began `since`, by node."""

@@ -79,8 +79,8 @@ class WitnessHello(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     has_joined: bool = False  # Its directory has a cluster file, or jobs.
     has_other_secret: bool = False  # As in `Join`.
     # For the migration, from a directory of an earlier release: each job's confirmed step or -1,
-    # and the version of its manifest or 0; and the signed copy of the registry.
-    legacy_jobs: dict[str, tuple[int, int]] | None = None
+    # and the version of its manifest, if any; and the signed copy of the registry.
+    legacy_jobs: dict[str, tuple[int, int | None]] | None = None
     legacy_registry: bytes | None = None
 
 

@@ -32,12 +32,12 @@ class _Manifest(msgspec.Struct, frozen=True):
 class LegacyFiles:
     """The legacy files of `store`. `jobs` and `registry` are None if it has none.
 
-    `jobs` maps a job id to its confirmed step, or -1, and the version of its manifest, or 0.
+    `jobs` maps a job id to its confirmed step, or -1, and the version of its manifest, if any.
     """
 
     def __init__(self, store: ChunkStore) -> None:
         self._directory = store.disk.directory
-        self.jobs: dict[str, tuple[int, int]] | None = None
+        self.jobs: dict[str, tuple[int, int | None]] | None = None
         self.registry: bytes | None = None
         with suppress(OSError):
             self.registry = (self._directory / "registry").read_bytes()
@@ -61,8 +61,8 @@ class LegacyFiles:
             self.jobs = self.registry = None
 
 
-def _read_manifest_version(path: Path) -> int:
+def _read_manifest_version(path: Path) -> int | None:
     try:
         return unpack_envelope(path.read_bytes(), _Manifest).lineage[-1][1]
     except (OSError, CorruptDataError):
-        return 0
+        return None

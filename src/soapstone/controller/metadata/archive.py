@@ -98,7 +98,7 @@ class ArchiveStore:
 
     def read_entries(self, job_ids: list[str]) -> list[ArchiveEntry]:
         """Return the entries of those of `job_ids` that are archived. Any thread may call this."""
-        keys = list(map(_get_entry_key, self._read_records(job_ids)))
+        keys = list(map(get_entry_key, self._read_records(job_ids)))
         values = self._store.read_prefixes(keys) if keys else []
         return [decompress_value(value, ArchiveEntry) for _, value in values]
 
@@ -132,7 +132,7 @@ class ArchiveStore:
         ]
         if not (records or orphans):
             return RestoredJobs([], self.totals)
-        keys = list(map(_get_entry_key, records))
+        keys = list(map(get_entry_key, records))
         entries = dict(self._store.read_prefixes(keys))
         jobs = list(zip(records, read_blobs(self._store, records), strict=True))
         if len(entries) < len(keys):  # A corrupt entry reads as absent, but is in the totals.
@@ -186,7 +186,8 @@ def _get_index_key(sort_key: str) -> str:
     return f"{INDEX_PREFIX}{sort_key}/"
 
 
-def _get_entry_key(record: JobRecord) -> str:
+def get_entry_key(record: JobRecord) -> str:
+    """Return the key of the entry of the archived job of `record`."""
     return _get_index_key(format_sort_key(record.submitted_at, record.job_id))
 
 

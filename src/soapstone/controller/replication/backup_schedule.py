@@ -83,7 +83,7 @@ def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
         return
     if previous.checkpoint.backup_url is None and settings.backup_every:
         steps = list_multiples(settings.backup_every, record.start_step, record.step)
-        writer.update(missing_backups=build_missing(len(steps), [steps]))
+        writer.update(missing_backups=_build_missing(len(steps), [steps]))
     last_step = record.step if record.visible_state in FINAL_STATES else None
     for stored in reversed(record.list_checkpoints()):
         if _is_due(job, stored.step) or stored.step == last_step:
@@ -97,7 +97,19 @@ def record_missing_backup(writer: RecordWriter, step: int) -> None:
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
     _append_step(spans, step)
-    writer.update(missing_backups=build_missing(missing.count + 1, spans))
+    writer.update(missing_backups=_build_missing(missing.count + 1, spans))
+
+
+def add_missing_steps(record: JobRecord, steps: Iterable[int]) -> MissingBackups:
+    """Return the record's missing backups with those of `steps` that are not pending."""
+    missing = record.missing_backups
+    listed_steps = {step for fields in missing.ranges for step in range(*fields)}
+    pending_steps = {pin.stored.step for pin in list_backup_pins(record.pins)}
+    new_steps = set(steps) - listed_steps - pending_steps
+    spans: list[range] = []
+    for step in sorted(listed_steps | new_steps):
+        _append_step(spans, step)
+    return _build_missing(missing.count + len(new_steps), spans)
 
 
 def _is_missing(record: JobRecord, step: int) -> bool:
@@ -164,7 +176,7 @@ def remove_missing_backup(writer: RecordWriter, step: int) -> None:
     spans = [range(*fields) for fields in missing.ranges]
     if any(step in span for span in spans):
         spans = _remove_step(spans, step)
-        writer.update(missing_backups=build_missing(missing.count - 1, spans))
+        writer.update(missing_backups=_build_missing(missing.count - 1, spans))
 
 
 def _remove_step(spans: Iterable[range], step: int) -> list[range]:
@@ -175,7 +187,7 @@ def _remove_step(spans: Iterable[range], step: int) -> list[range]:
     return list(filter(None, parts))
 
 
-def build_missing(count: int, spans: Iterable[range]) -> MissingBackups:
+def _build_missing(count: int, spans: Iterable[range]) -> MissingBackups:
     return MissingBackups(count, _encode_ranges(spans)[-MAX_MISSING_RANGE_COUNT:])
 
 
