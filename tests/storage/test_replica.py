@@ -1,0 +1,213 @@
+"""A replica answers only for what it has stored, through restarts, copies and disk faults."""
+
+import random
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.protocol.witness import (
+    MAX_PAGE_BYTES,
+    Append,
+    Change,
+    LogState,
+    Page,
+    Position,
+    Progress,
+    Promise,
+    ReadPage,
+    ReadStatus,
+)
+from soapstone.storage.errors import DiskError
+from soapstone.storage.replica import Replica
+from soapstone.storage.replica_files import DATABASE_NAME, RESERVE_NAME, ReplicaFiles
+
+RESERVE_BYTES = 4 << 20
+ENTRIES = {f"jobs/{index:03}": random.Random(index).randbytes(index * 5) for index in range(150)}
+
+
+def build_state(sequence, epoch=1):
+    return LogState(log_id="log", position=Position(0, epoch, sequence))
+
+
+def build_copy(entries, sequence=1, epoch=1, **fields):
+    state = build_state(sequence, epoch)
+    return Append(epoch=epoch, state=state, change=Change(entries), **{"previous": None} | fields)
+
+
+def build_append(sequence, **change):
+    previous = Progress(build_state(sequence - 1).position)
+    return Append(epoch=1, previous=previous, state=build_state(sequence), change=Change(**change))
+
+
+def read_status(files):
+    return files.handle_request(ReadStatus(1.0))
+
+
+def read_entries(files):
+    """Return all entries, or None if the node has no replica."""
+    entries = {}
+    while isinstance(page := files.handle_request(ReadPage(max(entries, default=""))), Page):
+        if not page.entries:
+            return entries
+        entries |= page.entries
+    return None
+
+
+def open_files(directory):
+    return closing(ReplicaFiles(directory, RESERVE_BYTES))
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "replica"
+
+
+@pytest.fixture
+def files(directory):
+    with open_files(directory) as files:
+        files.handle_request(build_copy(ENTRIES))
+        yield files
+
+
+def test_a_node_creates_no_file_before_its_first_write(directory):
+    with open_files(directory) as files:
+        replica_id = read_status(files).replica_id
+        files.restore_reserve()
+        assert files.scrub_page() and read_entries(files) is None and not directory.exists()
+        assert files.handle_request(Promise(3)).replica_id == replica_id
+    with open_files(directory) as files:
+        status = files.handle_request(build_copy(ENTRIES, epoch=2))
+        assert (status.replica_id, status.promised_epoch, status.state) == (replica_id, 3, None)
+
+
+def test_changes_apply_in_order_and_without_a_gap(files):
+    puts = {"jobs/101": b"new", "jobs/\U0010ffff": b"", "registry": b"registry"}
+    change = {"puts": puts, "deleted_prefixes": ("jobs/1",), "deleted_keys": ("jobs/002", "none")}
+    assert files.handle_request(build_append(3, **change)).state == build_state(1)
+    assert read_entries(files) == ENTRIES
+    for _ in range(2):
+        assert files.handle_request(build_append(2, **change)).state == build_state(2)
+    kept = {key: ENTRIES[key] for key in ENTRIES if key < "jobs/1" and key != "jobs/002"}
+    assert read_entries(files) == kept | puts
+    files.handle_request(build_append(3, deleted_prefixes=("jobs/",)))
+    assert read_entries(files) == {"registry": b"registry"}
+
+
+def test_a_page_ends_with_the_entry_that_reaches_the_limit(files):
+    entries = {key: bytes(MAX_PAGE_BYTES // 2) for key in "abc"}
+    files.handle_request(build_copy(entries, 2))
+    assert list(files.handle_request(ReadPage("")).entries) == ["a", "b"]
+    assert read_entries(files) == entries
+
+
+@pytest.mark.parametrize("sets_aside", [False, True])
+def test_an_interrupted_copy_leaves_the_replica_whole(files, directory, sets_aside):
+    replica_id = read_status(files).replica_id
+    files.handle_request(build_copy({"abandoned": b"1"}, 7, 2, last_key="b"))
+    first = build_copy({"a": b"1"}, 9, 2, last_key="a", sets_aside=sets_aside)
+    progress = files.handle_request(first).copy
+    files.close()
+    assert (read_status(files).state, read_entries(files)) == (build_state(1), ENTRIES)
+    last = replace(first, previous=progress, change=Change({"b": b"2"}), last_key=None)
+    status = files.handle_request(last)
+    assert (status.replica_id, status.state, status.copy) == (replica_id, build_state(9, 2), None)
+    assert read_entries(files) == {"a": b"1", "b": b"2"}
+    paths = list(directory.parent.glob("replica.diverged-*"))
+    assert len(paths) == sets_aside
+    for path in paths:
+        with open_files(path) as diverged:
+            assert read_entries(diverged) == ENTRIES
+
+
+@pytest.mark.parametrize("pattern", ["*", DATABASE_NAME, "*-wal"])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_deleted_file_gives_another_id(files, directory, pattern, is_running):
+    replica_id = read_status(files).replica_id
+    if not is_running:
+        directory = shutil.copytree(directory, directory.with_name("crashed"))
+    with open_files(directory) as restarted:
+        files = files if is_running else restarted
+        for path in directory.glob(pattern):
+            path.unlink()
+        status = files.handle_request(build_append(2, puts={"key": b"value"}))
+        assert status.replica_id != replica_id and status.state is None
+        assert files.handle_request(build_copy(ENTRIES, 2)).replica_id == status.replica_id
+        assert read_entries(files) == ENTRIES
+
+
+@pytest.mark.parametrize("name", [DATABASE_NAME, f"{DATABASE_NAME}-wal"])
+def test_no_flipped_bit_gives_a_wrong_answer_under_the_same_id(files, directory, name):
+    files.close()  # The entries are now in the database, and the next change is in its log.
+    expected = files.handle_request(build_append(2, puts={"jobs/000": b"new"}))
+    generator = random.Random(0)
+    loss_count = 0
+    for _ in range(300):
+        copy_directory = shutil.copytree(directory, directory.parent / "copy/replica")
+        content = bytearray((copy_directory / name).read_bytes())
+        page_offset = generator.randrange(0, len(content), 4096)
+        offset = page_offset + generator.randrange(generator.choice([128, 4096]))
+        content[min(offset, len(content) - 1)] ^= 1 << generator.randrange(8)
+        (copy_directory / name).write_bytes(content)
+        with open_files(copy_directory) as corrupt:
+            entries = read_entries(corrupt)
+            status = read_status(corrupt)
+        if status.replica_id == expected.replica_id:
+            assert (status, entries) == (expected, ENTRIES | {"jobs/000": b"new"})
+        else:
+            assert (status.state, entries) == (None, None)
+            loss_count += 1
+        shutil.rmtree(copy_directory.parent)
+    assert loss_count > 50
+
+
+@pytest.mark.parametrize("query", ["UPDATE entries SET value = x'00'", "DELETE FROM entries"])
+def test_the_scrub_finds_a_changed_or_lost_entry(files, directory, query):
+    replica_id = read_status(files).replica_id
+    files.close()
+    with closing(sqlite3.connect(directory / DATABASE_NAME, isolation_level=None)) as connection:
+        connection.execute(f"{query} WHERE key = ?", (b"jobs/100",))
+    assert read_status(files).replica_id == replica_id
+    while not files.scrub_page():
+        pass
+    assert read_status(files).replica_id != replica_id
+    assert (directory.with_suffix(".damaged") / DATABASE_NAME).exists()
+
+
+def test_an_unreadable_replica_neither_answers_nor_changes_its_id(files, monkeypatch):
+    def fail_open(*_, **__):
+        raise OSError("Input/output error")
+
+    expected = read_status(files)
+    files.close()
+    with monkeypatch.context() as patch, pytest.raises(DiskError):
+        patch.setattr(sqlite3, "connect", fail_open)
+        read_status(files)
+    assert read_status(files) == expected
+
+
+def test_the_reserve_takes_writes_on_a_full_disk_until_it_is_used_up(files, directory, monkeypatch):
+    """SQLite's page limit stands for a disk that has no space beside the reserve."""
+
+    def write_within_capacity(replica, *arguments):
+        page_count = 1 + (capacity_bytes - reserve_path.stat().st_size) // 4096
+        replica._connection.execute(f"PRAGMA max_page_count = {page_count}")
+        write_status(replica, *arguments)
+
+    files.restore_reserve()
+    reserve_path = directory / RESERVE_NAME
+    capacity_bytes = reserve_path.stat().st_blocks * 512
+    write_status = Replica.write_status
+    monkeypatch.setattr(Replica, "write_status", write_within_capacity)
+    status = files.handle_request(build_append(2, puts={"a": bytes(RESERVE_BYTES // 2)}))
+    assert (status.state, status.error) == (build_state(2), None)
+    request = build_append(3, puts={"b": bytes(RESERVE_BYTES)})
+    status = files.handle_request(request)
+    assert status.state == build_state(2) and "full" in status.error
+    capacity_bytes *= 3
+    assert read_status(files).error is None
+    assert files.handle_request(request).state == build_state(3)
+    files.restore_reserve()
+    assert reserve_path.stat().st_size == RESERVE_BYTES
