@@ -15,6 +15,7 @@ from soapstone.node.options import NodeOptions
 from soapstone.protocol import messages
 from soapstone.protocol.api import ControllerStatus
 from soapstone.protocol.versions import VERSIONS
+from soapstone.protocol.witness import WitnessHello
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import Connection
 from tests.support.stores import SECRET
@@ -36,9 +37,9 @@ run_node(*nodes) if len(nodes) == 1 else run_nodes(nodes)
 class NodeSession:
     """The controller's end of one session, after the node's `join`."""
 
-    def __init__(self, connection):
+    def __init__(self, connection, join):
         self.connection, self.send = connection, connection.send
-        self.join = connection.receive(messages.Join)
+        self.join = join
         self.name = self.join.node.name
         self.heartbeat = None
         self.stopped_generation = 0
@@ -67,7 +68,8 @@ class ScriptedController:
     """Starts nodes with directories in `directory`, and accepts their sessions."""
 
     def __init__(self, directory):
-        self._directory, self._processes, self._sessions = directory, [], []
+        self._directory, self._processes, self._connections = directory, [], []
+        self._waiting = {messages.Join: [], WitnessHello: []}
         self._listener = open_listener("127.0.0.1")
         port = get_listener_address(self._listener)[1]
         status = msgspec.json.encode(ControllerStatus("scripted", True, port, VERSIONS))
@@ -96,23 +98,34 @@ class ScriptedController:
 
     def accept_session(self, reply=None):
         """Accept a `Join` and answer it with `reply`, which is by default a `Welcome`."""
-        while not select.select([self._listener], [], [], 0.1)[0]:
-            assert all(process.poll() is None for process in self._processes)
-        connection = Connection(self._listener.accept()[0])
-        connection.socket.settimeout(TIMEOUT_SECONDS)
-        connection.authenticate_as_server(lambda _: SECRET, messages.CHANNEL_LABEL)
-        session = NodeSession(connection)
-        self._sessions.append(session)
+        session = NodeSession(*self._accept_connection(messages.Join))
         session.send(reply or messages.Welcome(heartbeat_seconds=0.05, timeout_seconds=3600))
         return session
+
+    def accept_witness(self):
+        """Return the connection of the next witness session, and its `WitnessHello`."""
+        return self._accept_connection(WitnessHello)
+
+    def _accept_connection(self, message_type):
+        while not self._waiting[message_type]:
+            while not select.select([self._listener], [], [], 0.1)[0]:
+                assert all(process.poll() is None for process in self._processes)
+            connection = Connection(self._listener.accept()[0])
+            self._connections.append(connection)
+            connection.socket.settimeout(TIMEOUT_SECONDS)
+            with suppress(ConnectionError):  # The node has given up on this connection.
+                connection.authenticate_as_server(lambda _: SECRET, messages.CHANNEL_LABEL)
+                message = connection.receive(messages.Join | WitnessHello)
+                self._waiting[type(message)].append((connection, message))
+        return self._waiting[message_type].pop(0)
 
     def close(self):
         for process in self._processes:
             with suppress(psutil.NoSuchProcess):
                 process.kill()
             process.wait()
-        for session in self._sessions:
-            session.connection.close()
+        for connection in self._connections:
+            connection.close()
         self._http_server.shutdown()
         self._http_server.server_close()
         self._listener.close()

@@ -73,7 +73,9 @@ class Session:
             await self._run_session(self.join)
             return
         try:
-            await self._run_session(replace(self.join, job_ids=(), cluster_id=None))
+            await self._run_session(
+                replace(self.join, job_ids=(), has_legacy_jobs=False, cluster_id=None)
+            )
         finally:
             self.cluster_file.refusal = None  # The next controller may be the directory's own.
 
