@@ -58,6 +58,13 @@ def test_a_nearly_full_disk():
     assert describe_findings(judge_disks(nodes)) == ["warning: nearly full: b (1.0 MiB free)"]
 
 
+def test_files_that_a_node_has_set_aside():
+    node = NodeStatus(node=build_node("a"), is_connected=True, is_draining=False)
+    node = replace(node, free_disk_bytes=2**40, set_aside_paths=("/node/replica.diverged-2-9",))
+    (finding,) = describe_findings(judge_disks([node]))
+    assert finding.startswith("warning") and finding.endswith(": a:/node/replica.diverged-2-9")
+
+
 def test_a_disconnected_node_is_reported_unless_it_is_drained():
     nodes = [
         NodeStatus(node=build_node(name), is_connected=name == "a", is_draining=name == "c")

@@ -117,6 +117,10 @@ def test_another_job_with_the_same_id_is_moved_aside_whole(open_store, states, m
     assert (inventory.store_generation, inventory.confirmed, inventory.holdings) == (2, None, ())
     assert open_store("a").get_holdings() == {}
     assert len(list(served.directory.glob(f"jobs/{JOB_ID}.foreign-*/*.segment"))) == 1
+    served.store.delete_job(JOB_ID)
+    served.store.find_set_aside_paths()
+    (path,) = served.store.set_aside_paths
+    assert len(list(Path(path).glob("*.segment"))) == 1
 
 
 def test_a_read_only_directory_serves_its_chunks(open_store, states, monkeypatch):

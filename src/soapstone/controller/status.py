@@ -189,6 +189,7 @@ def list_nodes(coordinator: "Coordinator") -> list[api.NodeStatus]:
             memory_bytes=member.heartbeat.memory_bytes,
             free_disk_bytes=member.heartbeat.free_disk_bytes,
             total_disk_bytes=member.heartbeat.total_disk_bytes,
+            set_aside_paths=member.heartbeat.set_aside_paths,
             store_address=member.join.store_address,
             relative_compute_time=compute_times.get(name),
             speed=speeds.get(name),

@@ -221,6 +221,7 @@ class Session:
                 store_progress_count=disk.transferred_bytes,
                 entry_counts={k: counts[k] for k in counts | previous if counts[k] != previous[k]},
                 initial_entry_count=self.service.store.initial_entry_count,
+                set_aside_paths=self.service.store.set_aside_paths,
                 store_error=self.cluster_file.refusal or disk.get_error(),
             )
         )

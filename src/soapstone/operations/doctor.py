@@ -93,7 +93,7 @@ def check_ports(listeners: dict[str, Address]) -> list[Finding]:
 
 
 def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
-    """Check the free space of the connected nodes' stores."""
+    """Check the free space and the set-aside files of the connected nodes' stores."""
     connected = [node for node in nodes if node.is_connected]
     full = [
         f"{node.node.name} ({format_bytes(node.free_disk_bytes)} free)"
@@ -101,7 +101,11 @@ def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
         if node.free_disk_bytes
         < MIN_FREE_DISK_FRACTION * (node.total_disk_bytes or node.node.disk_bytes)
     ]
-    if findings := report_items("disks", "warning", "nearly full", full):
+    paths = [f"{node.node.name}:{path}" for node in connected for path in node.set_aside_paths]
+    title = "files of another history were set aside, and stay until you delete them"
+    findings = report_items("disks", "warning", "nearly full", full)
+    findings += report_items("disks", "warning", title, paths)
+    if findings:
         return findings
     least_bytes = min((node.free_disk_bytes for node in connected), default=0)
     message = f"every store has at least {format_bytes(least_bytes)} free"

@@ -221,6 +221,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `relative_compute_time` is its compute time in recent steps over the median of its job's nodes.
     `speed` is measured in steps, relative to the figures in `node`.
+    `set_aside_paths` hold files of other histories, which only an operator deletes.
     """
 
     node: Node
@@ -231,6 +232,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     memory_bytes: int = 0
     free_disk_bytes: int = 0
     total_disk_bytes: int = 0
+    set_aside_paths: tuple[str, ...] = ()
     store_address: Address | None = None
     relative_compute_time: float | None = None
     speed: Speed | None = None

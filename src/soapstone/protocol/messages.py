@@ -160,6 +160,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     entry_counts: dict[str, int] = {}
     initial_entry_count: int = 0
     store_error: str | None = None
+    set_aside_paths: tuple[str, ...] = ()  # Other histories' files, which only an operator deletes.
 
 
 class Ping(Message, frozen=True, kw_only=True):

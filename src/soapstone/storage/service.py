@@ -36,6 +36,7 @@ logger = logging.getLogger(__name__)
 
 HEALTH_INTERVAL_SECONDS = 1.0
 COMPACTION_SECONDS = 10.0  # After a write has found the disk full, and for as long as it stays so.
+SET_ASIDE_INTERVAL_SECONDS = 10.0
 MAX_CONCURRENT_COPIES = 4
 MAX_DELETION_SECONDS = 1.0  # For one request, because the commits of all jobs wait behind it.
 SCRUB_BYTES_PER_SECOND = 32 << 20
@@ -95,6 +96,7 @@ class StoreService:
         self._are_copies_cancelled = threading.Event()
         self._is_closed = threading.Event()
         start_daemon("requests", self._apply_requests)
+        self._next_listing_time = 0.0
         start_daemon("scrub", self._scrub_chunks)
         check_reads = ReadMonitor(store).check_reads
         delete_pending = store.deletions.delete_pending
@@ -195,6 +197,9 @@ class StoreService:
 
     def _check_health(self) -> None:
         self.store.check_health()
+        if time.monotonic() >= self._next_listing_time:
+            self.store.find_set_aside_paths()
+            self._next_listing_time = time.monotonic() + SET_ASIDE_INTERVAL_SECONDS
         while self._failed_retains and self.store.disk.get_error() is None:
             self._requests.put((self._failed_retains.popitem()[1], lambda message: None))
 

@@ -41,6 +41,8 @@ logger = logging.getLogger(__name__)
 JOBS_DIRECTORY_NAME = "jobs"
 
 _JOB_ID = re.compile(r"[a-z0-9-]+")
+_SET_ASIDE_PATTERNS = (f"{JOBS_DIRECTORY_NAME}/*.foreign-*", "replica.diverged-*")
+_MAX_SET_ASIDE_COUNT = 8  # Each heartbeat has them.
 
 
 class ChunkStore(Catalog):
@@ -48,7 +50,7 @@ class ChunkStore(Catalog):
 
     The `apply_` methods and `delete_job` must not overlap each other. All other methods
     may be called from any thread. Files that are not deleted within a method's `timeout_seconds`
-    are left to `deletions`.
+    are left to `deletions`. `set_aside_paths` has some of the files of other histories.
     """
 
     def __init__(
@@ -79,6 +81,7 @@ class ChunkStore(Catalog):
         self.directory.submit_change(self.disk, self.disk.delete_abandoned_files)
         self.reader = ChunkReader(self, self.disk, self.directory, on_loss)
         self.deletions = Deletions(self.disk)
+        self.set_aside_paths: tuple[str, ...] = ()
 
     @property
     def identity(self) -> Identity:
@@ -96,6 +99,13 @@ class ChunkStore(Catalog):
                 self.directory.check_lock()
                 self.directory.save_deferred_identity()
             self.disk.check_health()
+
+    def find_set_aside_paths(self) -> None:
+        """Update `set_aside_paths`. This lists all jobs, so call it rarely."""
+        directory = self.disk.directory
+        with self.disk.track_call(), suppress(OSError):
+            paths = sorted(path for item in _SET_ASIDE_PATTERNS for path in directory.glob(item))
+            self.set_aside_paths = tuple(map(str, paths[:_MAX_SET_ASIDE_COUNT]))
 
     def apply_fence(self, fence: Fence) -> Inventory:
         """Fsync the generation of `fence` unless it is stale or the disk fails, and answer."""
