@@ -50,7 +50,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [integrity](integrity.md) | Checksums without windows, computing each update twice, and finding faulty cores with small slices |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
 | [metadata-integrity](metadata-integrity.md) | Checksums, confirmed reads, and why etcd's own corruption checks cause outages |
-| [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback |
+| [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback (replaced by the log) |
+| [sealed-jobs](sealed-jobs.md) | Timelines in job ids, successors, exports of lost steps, and the migration to one history |
 | [metadata-review](metadata-review.md) | Prepared commits, late and new holders, tokenizer copies, and the start order of etcd members |
 | [concurrent-updates](concurrent-updates.md) | Conditional updates, and account ids |
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; takeovers with many jobs; the planner's timeout |
