@@ -314,15 +314,45 @@ class ControllerStatus(msgspec.Struct, frozen=True):
     reaches_metadata: bool = True
 
 
+class WitnessStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A node that keeps a replica of the metadata."""
+
+    name: str
+    host: str
+    rack: str | None = None
+    is_connected: bool = False  # With the disk that has the replica.
+    is_current: bool = False  # It receives each transaction.
+    is_retired: bool = False  # It has a new disk, or was drained while absent.
+    error: str | None = None  # Why it cannot write.
+
+
+class LogStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """The replication of the metadata."""
+
+    witnesses: tuple[WitnessStatus, ...] = ()
+    problem: str | None = None  # Why requests get status 503.
+    needed_nodes: tuple[str, ...] = ()  # The witnesses whose return would help.
+    is_restoring: bool = False  # The metadata store was rolled back, lost or corrupted.
+    diverged_nodes: tuple[str, ...] = ()  # Their replicas have changes that a restore has lost.
+    timeline: int = 0  # It is 0 until the first `recover --accept-loss`.
+
+
+class Recovery(msgspec.Struct, frozen=True, kw_only=True):
+    """What `recover --accept-loss` would do, or has done."""
+
+    problem: str | None = None  # Why it is needed, or None if it is not.
+    source_node: str | None = None  # The node with the latest replica, unless the store has it.
+    job_ids: tuple[str, ...] = ()  # The unfinished jobs, which would continue as new ones.
+    successors: dict[str, str] = {}  # Their new ids.
+
+
 class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
-    """What the active controller knows about faults of the metadata store.
+    """What the controller that has the term knows about faults of the metadata.
 
     `corrupt_members` has the evidence against each etcd member that is not used, by endpoint. The
-    values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Restored
-    metadata is not served while it `is_awaiting_nodes`, such as `awaited_nodes`. Nodes store jobs
-    `unknown_job_ids`, which have neither a record nor a manifest. `has_alarm` is true if etcd's own
-    last corruption check failed. `protected_steps` is that of the records, by job id. No listing
-    is served while there are `unconfirmed_job_ids`, which may be further on absent nodes.
+    values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Nodes store
+    jobs `unknown_job_ids`, which have no record. `has_alarm` is true if etcd's own last corruption
+    check failed.
 
     The last complete comparison of etcd's members began `comparison_age_seconds` ago. That is None
     before the first one has ended, and 0 without a second member.
@@ -333,11 +363,8 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     has_alarm: bool = False
     repaired_keys: tuple[str, ...] = ()
     lost_keys: tuple[str, ...] = ()
-    is_awaiting_nodes: bool = False
-    awaited_nodes: tuple[str, ...] = ()
     unknown_job_ids: tuple[str, ...] = ()
-    protected_steps: dict[str, tuple[int, int]] = {}
-    unconfirmed_job_ids: tuple[str, ...] = ()
+    log: LogStatus = LogStatus()
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):

@@ -37,6 +37,7 @@ class LogState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     log_id: str
     position: Position
+    released: Position = Position()  # The last transaction that was known to be released.
     witness_sets: tuple[tuple[Witness, ...], ...] = ()  # Several during a change, the newest last.
     retired_ids: tuple[str, ...] = ()  # Replicas in `witness_sets` that will not return.
     epoch_ends: tuple[Position, ...] = ()  # The last positions of the most recent epochs.

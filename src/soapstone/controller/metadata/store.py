@@ -7,7 +7,8 @@ import msgspec
 
 from soapstone.spec.errors import SoapstoneError
 
-MAX_OPERATIONS = 128
+MAX_OPERATIONS = 124
+"""etcd allows 128, and the log adds its own to each transaction."""
 MAX_VALUE_BYTES = 512 * 1024
 
 
@@ -78,4 +79,4 @@ class MetadataStore(Protocol):
 
 def get_prefix_end(prefix: str) -> str:
     """Return the least string that sorts after all keys that start with `prefix`."""
-    return prefix[:-1] + chr(ord(prefix[-1]) + 1)
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1) if prefix else "\U0010ffff"

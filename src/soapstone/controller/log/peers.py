@@ -1,0 +1,90 @@
+"""The nodes that have a witness session with this controller, and what has been sent to them."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+from soapstone.protocol.witness import (
+    LogState,
+    Page,
+    Progress,
+    ReplicaStatus,
+    ToWitness,
+    Witness,
+    WitnessHello,
+)
+
+
+class LogEnvironment(Protocol):
+    """The effects of the log, apart from the metadata store. No method blocks or calls back."""
+
+    def get_time(self) -> float:
+        """Return monotonic seconds, for timeouts."""
+
+    def get_unix_time(self) -> float:
+        """Return Unix seconds."""
+
+    def draw_number(self, limit: int) -> int:
+        """Return a random number from 0 to `limit` - 1."""
+
+    def send_to_witness(self, name: str, request: ToWitness) -> None:
+        """Send `request` if node `name` has a witness session."""
+
+
+@dataclass
+class Peer:
+    """The witness session of one node."""
+
+    hello: WitnessHello
+    status: ReplicaStatus
+    page: Page | None = None  # The last one that has arrived.
+    sent: Progress | None = None  # What it has after all requests so far, unless that is unknown.
+    due_at: float = 0.0  # A request that has had no effect by then counts as lost.
+    is_late: bool = False  # It has not answered since it missed `due_at`.
+
+    @property
+    def witness(self) -> Witness:
+        """The node as a member of a witness set."""
+        return Witness(self.hello.name, self.hello.host, self.hello.rack, self.status.replica_id)
+
+    @property
+    def is_working(self) -> bool:
+        """Whether the node answers in time, and can write."""
+        return not self.is_late and self.status.error is None
+
+    @property
+    def progress(self) -> Progress | None:
+        """That of the complete replica, if there is one."""
+        return self.status.state and Progress(self.status.state.position)
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether an `Append` has not been confirmed yet."""
+        return self.sent is not None and self.sent not in (self.progress, self.status.copy)
+
+    def get_own_state(self, reference: LogState | None) -> LogState | None:
+        """Return the state of the replica, if it competes with the `reference` of this cluster."""
+        state = self.status.state
+        if state is None or (reference and reference.log_id == state.log_id):
+            return state
+        return state if not self.hello.has_other_secret and may_replace(state, reference) else None
+
+    def is_foreign(self, reference: LogState | None) -> bool:
+        """Return whether the node's directory is another cluster's than that of `reference`."""
+        if self.get_own_state(reference):
+            return False
+        state = self.status.state
+        return self.hello.has_other_secret or (state is not None and not state.is_provisional)
+
+
+def may_replace(state: LogState, reference: LogState | None) -> bool:
+    """Return whether `reference`, which has another log id, may stand in for lost metadata."""
+    return reference is None or (reference.is_provisional and not state.is_provisional)
+
+
+def draw_later_number(environment: LogEnvironment, highest: int, ticks_per_second: int) -> int:
+    """Return an epoch or a timeline above `highest`.
+
+    Its random part makes it unique, and the clock puts it above earlier ones that are unknown.
+    """
+    tick = int(environment.get_unix_time() * ticks_per_second)
+    return max(highest, tick << 16) + 1 + environment.draw_number(1 << 16)

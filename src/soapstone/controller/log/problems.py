@@ -1,0 +1,79 @@
+"""Says which witnesses the log waits for, and what the operator can do."""
+
+from collections.abc import Collection, Mapping, Sequence
+
+from soapstone.controller.log import quorum
+from soapstone.controller.log.peers import Peer
+from soapstone.controller.log.takeover import Takeover
+from soapstone.protocol.witness import LogState, Witness
+
+Problem = tuple[str | None, tuple[str, ...]]
+"""The message, or None if nothing is awaited, and the names of the nodes that are needed."""
+
+_DRAIN_ADVICE = "If they are gone for good, `soapstone drain` them"
+_ROLLBACK = "the metadata is lost, corrupt or older than it was, and must return from its witnesses"
+_RECOVER_ADVICE = "If they are gone for good, see `soapstone recover`"
+
+
+def describe_release_problem(
+    state: LogState, working_ids: Collection[str], peers: Mapping[str, Peer]
+) -> Problem:
+    """Return why the replicas `working_ids` cannot release a transaction."""
+    if quorum.may_release(state, working_ids):
+        return None, ()
+    text, names = _describe_shortage(state, working_ids, peers, is_restore=False)
+    return f"the metadata cannot be stored on enough hosts: {text}. {_DRAIN_ADVICE}", names
+
+
+def describe_takeover_problem(
+    takeover: Takeover, state: LogState | None, peers: Mapping[str, Peer]
+) -> Problem:
+    """Return why `takeover` has not ended. `state` is the highest that is known."""
+    if takeover.is_copying and (source := takeover.find_source()):
+        return f"the metadata is being restored from its witness {source.hello.name}", ()
+    if state is None or not state.witness_sets:
+        if not takeover.is_rollback:
+            return "the controller is starting", ()
+        return f"{_ROLLBACK}, but none has connected: start the nodes. {_RECOVER_ADVICE}", ()
+    fenced_ids = {peer.status.replica_id for peer in takeover.list_fenced()}
+    text, names = _describe_shortage(state, fenced_ids, peers, takeover.is_rollback)
+    if not takeover.is_rollback:
+        return f"the controller waits for the metadata's witnesses: {text}. {_DRAIN_ADVICE}", names
+    if takeover.is_missing_released() and quorum.may_restore(state, fenced_ids):
+        text = "all that have answered lack acknowledged changes" + (
+            f": start {' or '.join(names)}" if names else ""
+        )
+    return f"{_ROLLBACK}: {text}. {_RECOVER_ADVICE}", names
+
+
+def _describe_shortage(
+    state: LogState, replica_ids: Collection[str], peers: Mapping[str, Peer], is_restore: bool
+) -> tuple[str, tuple[str, ...]]:
+    def count_needed(members: Sequence[Witness]) -> int:
+        if is_restore:
+            return quorum.count_needed_for_restore(members)
+        remaining_count = len(members) - quorum.count_members(members, state.retired_ids)
+        return min(quorum.COPY_COUNT, remaining_count) or 1
+
+    members = min(
+        state.witness_sets, key=lambda s: quorum.count_members(s, replica_ids) - count_needed(s)
+    )
+    missing = [item for item in members if item.replica_id not in replica_ids]
+    needed_count = count_needed(members)
+    text = (
+        f"{len(members) - len(missing)} of {len(members)} witnesses have answered, and "
+        f"{needed_count} {'is' if needed_count == 1 else 'are'} needed; missing: "
+        + ", ".join(_describe_missing(item, peers.get(item.name)) for item in missing)
+    )
+    return text, tuple(item.name for item in missing)
+
+
+def _describe_missing(witness: Witness, peer: Peer | None) -> str:
+    if peer is None:
+        cause = "not connected"
+    elif peer.status.replica_id != witness.replica_id:
+        cause = "its disk is new or corrupt"
+    else:
+        cause = peer.status.error or "no answer"
+    host = "" if witness.host == witness.name else f" on {witness.host}"
+    return f"{witness.name}{host} ({cause})"

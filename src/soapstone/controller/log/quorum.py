@@ -1,0 +1,116 @@
+"""Which witnesses suffice for a release, a takeover and a restore, and which hosts become ones.
+
+A released transaction is on two witnesses of each set, so all but one of a set include a holder.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+from soapstone.protocol.witness import LogState, Position, Witness
+
+COPY_COUNT = 2
+WITNESS_COUNT = 5
+
+
+class Preference(IntEnum):
+    """How suitable a node is as a witness. Avoided ones only make up for missing copies."""
+
+    USABLE = 0
+    ABSENT = 1
+    AVOIDED = 2
+    AVOIDED_AND_ABSENT = 3
+
+
+class Candidate(NamedTuple):
+    """A possible witness. Among equally suitable ones, the lowest `rank` wins."""
+
+    witness: Witness
+    preference: Preference = Preference.USABLE
+    rank: int = 0
+
+
+def get_order(state: LogState) -> tuple[bool, Position]:
+    """Return the key by which the highest of several states wins a takeover."""
+    return not state.is_provisional, state.position
+
+
+def list_witnesses(state: LogState) -> list[Witness]:
+    """Return the members of all sets of `state`."""
+    return list(dict.fromkeys(item for members in state.witness_sets for item in members))
+
+
+def count_members(members: Sequence[Witness], replica_ids: Collection[str]) -> int:
+    """Return how many of `members` are among `replica_ids`."""
+    return sum(item.replica_id in replica_ids for item in members)
+
+
+def has_write_quorum(
+    members: Sequence[Witness], replica_ids: Collection[str], retired_ids: Collection[str]
+) -> bool:
+    """Return whether `replica_ids` include two of `members`, or all that are not retired."""
+    return count_members(members, replica_ids) >= COPY_COUNT or all(
+        item.replica_id in replica_ids or item.replica_id in retired_ids for item in members
+    )
+
+
+def may_release(state: LogState, replica_ids: Collection[str]) -> bool:
+    """Return whether the transaction of `state` is released once `replica_ids` have stored it."""
+    *old_sets, newest = state.witness_sets or ((),)
+    return has_write_quorum(newest, replica_ids, ()) and all(
+        has_write_quorum(members, replica_ids, state.retired_ids) for members in old_sets
+    )
+
+
+def may_take_over(state: LogState, fenced_ids: Collection[str]) -> bool:
+    """Return whether `fenced_ids` suffice to continue from `state`, if nothing was rolled back."""
+    return all(has_write_quorum(item, fenced_ids, state.retired_ids) for item in state.witness_sets)
+
+
+def count_needed_for_restore(members: Sequence[Witness]) -> int:
+    """Return how many of `members` must answer after a rollback."""
+    return max(1, len(members) - 1)
+
+
+def may_restore(state: LogState, fenced_ids: Collection[str]) -> bool:
+    """Return whether no transaction after `state`, the highest of `fenced_ids`, was released."""
+    return bool(state.witness_sets) and all(
+        count_members(members, fenced_ids) >= count_needed_for_restore(members)
+        for members in state.witness_sets
+    )
+
+
+def is_diverged(state: LogState, position: Position) -> bool:
+    """Return whether a replica at `position` may have released transactions that `state` lacks.
+
+    The transaction after the end of an epoch was in flight, and is no evidence of a loss.
+    """
+    if position.epoch == state.position.epoch or position < min(state.epoch_ends, default=position):
+        return False
+    return not any(
+        end.epoch == position.epoch and position.sequence <= end.sequence + 1
+        for end in state.epoch_ends
+    )
+
+
+def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
+    """Return up to `WITNESS_COUNT` witnesses on different hosts, spread evenly over racks."""
+    remaining = list(candidates)
+    selected: list[Witness] = []
+    rack_counts: Counter[str | None] = Counter()
+    while remaining and len(selected) < WITNESS_COUNT:
+        witness, preference, _ = min(
+            remaining,
+            key=lambda c: (c.preference, rack_counts[c.witness.rack], c.rank, c.witness.name),
+        )
+        if preference >= Preference.AVOIDED and len(selected) >= COPY_COUNT:
+            break
+        selected.append(witness)
+        rack_counts[witness.rack] += 1
+        remaining = [
+            item
+            for item in remaining
+            if item.witness.host != witness.host and item.witness.replica_id != witness.replica_id
+        ]
+    return tuple(sorted(selected, key=lambda witness: witness.name))

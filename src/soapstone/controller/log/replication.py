@@ -1,0 +1,102 @@
+"""Sends the log's transactions to witnesses, and brings those that have missed some up to date."""
+
+from soapstone.controller.log import quorum
+from soapstone.controller.log.peers import LogEnvironment, Peer
+from soapstone.controller.log.stored_log import StoredLog
+from soapstone.controller.metadata.store import DeposedError
+from soapstone.protocol.witness import Append, Change, LogState, Position, Progress, Promise
+
+
+class Replicator:
+    """A copy's pages are read between transactions, and are sent in order with them.
+
+    So every request leaves a replica, or the part that it has of a copy, at exactly one position.
+    """
+
+    def __init__(
+        self, stored: StoredLog, environment: LogEnvironment, retry_seconds: float
+    ) -> None:
+        self._stored = stored
+        self._environment = environment
+        self._retry_seconds = retry_seconds
+
+    def send_change(self, peer: Peer, previous: Position, state: LogState, change: Change) -> None:
+        """Send the transaction from `previous` to `state`, if `peer` has been sent all before."""
+        if peer.sent is not None and peer.sent.position == previous:
+            self._send_append(peer, peer.sent, state, change, peer.sent.last_key)
+        else:
+            peer.sent = None
+
+    def check_deadline(self, peer: Peer, state: LogState) -> None:
+        """Give up the requests that `peer` has not confirmed in time, and ask for its status."""
+        now = self._environment.get_time()
+        if (peer.is_awaited or not peer.is_working) and now >= peer.due_at:
+            peer.sent = None
+            peer.is_late = True
+            peer.due_at = now + self._retry_seconds
+            self._environment.send_to_witness(peer.hello.name, Promise(state.position.epoch))
+
+    def synchronize(self, peer: Peer, state: LogState) -> bool:
+        """Send `peer` what it has missed, or its copy's next page. Return whether there was any."""
+        if not peer.is_working:
+            return False
+        if peer.sent is not None:
+            last_key = peer.sent.last_key
+            if last_key is None or not peer.status.copy or peer.status.copy.last_key != last_key:
+                return False
+            self._send_page(peer, peer.sent, state)
+            return True
+        for progress in filter(None, (peer.progress, peer.status.copy)):
+            if progress.position == state.position:
+                peer.sent = progress
+                return True
+            if change := self._stored.read_changes(progress.position, state.position):
+                self.verify_reads(state)
+                self._send_append(peer, progress, state, change, progress.last_key)
+                return True
+        self._send_page(peer, None, state)
+        return True
+
+    def verify_reads(self, state: LogState) -> None:
+        """End the term if the store has changed, or if a replica must replace corrupt entries."""
+        self._stored.verify_head()
+        self.check_corruption(state)
+
+    def check_corruption(self, state: LogState) -> None:
+        """End the term if a replica must replace corrupt entries."""
+        if state.witness_sets and (keys := self._stored.list_corrupt_keys()):
+            raise DeposedError(f"the metadata value of key {keys[0]!r} is corrupt")
+
+    def _send_page(self, peer: Peer, previous: Progress | None, state: LogState) -> None:
+        change, last_key = self._stored.read_page((previous and previous.last_key) or "")
+        self.verify_reads(state)
+        self._send_append(peer, previous, state, change, last_key)
+
+    def _send_append(
+        self,
+        peer: Peer,
+        previous: Progress | None,
+        state: LogState,
+        change: Change,
+        last_key: str | None,
+    ) -> None:
+        if not peer.is_awaited:
+            peer.due_at = self._environment.get_time() + self._retry_seconds
+        peer.sent = Progress(state.position, last_key)
+        request = Append(
+            epoch=state.position.epoch,
+            previous=previous,
+            state=state,
+            change=change,
+            last_key=last_key,
+            sets_aside=has_other_history(peer, state),
+        )
+        self._environment.send_to_witness(peer.hello.name, request)
+
+
+def has_other_history(peer: Peer, state: LogState) -> bool:
+    """Return whether the replica of `peer` may have released jobs or steps that `state` lacks."""
+    other = peer.status.state
+    if other is None or other.is_provisional:
+        return False
+    return other.log_id != state.log_id or quorum.is_diverged(state, other.position)

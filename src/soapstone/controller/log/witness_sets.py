@@ -1,0 +1,104 @@
+"""Moves the witnesses as hosts come, go and are drained."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from soapstone.controller.log import quorum
+from soapstone.controller.log.peers import Peer
+from soapstone.controller.log.quorum import Candidate, Preference
+from soapstone.controller.membership import Membership
+from soapstone.protocol.witness import LogState, Witness
+
+
+class NodeRoles(NamedTuple):
+    """What the coordinator knows about the nodes, by name."""
+
+    accepted: frozenset[str]  # They have joined, so their directories are this cluster's.
+    avoided: frozenset[str] = frozenset()  # They are drained or quarantined, or only serve a store.
+    drained: frozenset[str] = frozenset()  # The operator does not expect them to return.
+
+
+def describe_roles(membership: Membership) -> NodeRoles:
+    """Return the roles of the nodes in `membership`."""
+    draining = (name for name, member in membership.members.items() if member.is_draining)
+    avoided = membership.drained.union(draining)
+    return NodeRoles(frozenset(membership.members), avoided, membership.drained_by_operator)
+
+
+class WitnessSelector:
+    """Keeps the `desired` witness set. `roles` is None until the coordinator runs.
+
+    A single witness that fails is replaced after `grace_seconds`, because it may only be
+    restarting. `abandoned_names` are retired as soon as they are absent.
+    """
+
+    def __init__(self, peers: Mapping[str, Peer], grace_seconds: float) -> None:
+        self.desired: tuple[Witness, ...] = ()
+        self.roles: NodeRoles | None = None
+        self.abandoned_names: set[str] = set()
+        self._peers = peers
+        self._grace_seconds = grace_seconds
+        self._failed_at: dict[Witness, float] = {}
+
+    def find_retired_ids(self, state: LogState, now: float) -> set[str]:
+        """Return the witnesses of `state` that have a new disk, or were drained while absent."""
+        present_ids = {p.status.replica_id for p in self._peers.values() if p.is_working}
+        connected_ids = {peer.status.replica_id for peer in self._peers.values()}
+        drained = self.roles.drained if self.roles else frozenset()
+        return {
+            item.replica_id
+            for item in quorum.list_witnesses(state)
+            if item.replica_id not in present_ids
+            if item.replica_id in state.retired_ids
+            or item.name in self.abandoned_names
+            or (item.name in self._peers and item.replica_id not in connected_ids)
+            or (item.name in drained and self._has_failed(item, now))
+        }
+
+    def update_desired(self, state: LogState, now: float) -> None:
+        """Select the witnesses that should follow the newest set of `state`."""
+        current = state.witness_sets[-1] if state.witness_sets else ()
+        usable = {peer.witness for peer in self._peers.values() if self._is_usable(peer, state)}
+        self._failed_at = {
+            item: self._failed_at.get(item, now)
+            for item in (*quorum.list_witnesses(state), *self.desired)
+            if item not in usable
+        }
+        kept = [item for item in current if item.replica_id not in state.retired_ids]
+        if self.roles is None and len(kept) >= min(quorum.COPY_COUNT, len(current)):
+            self.desired = current
+            return
+        selected = {*kept, *(w for w in self.desired if w.name in self._peers and w not in current)}
+        if len(failed := selected - usable) == 1 and not self._has_failed(*failed, now):
+            usable |= failed
+        avoided_names = self.roles.avoided if self.roles else frozenset()
+        candidates = [
+            Candidate(
+                item,
+                Preference(2 * (item.name in avoided_names) + (item not in usable)),
+                rank=(item not in self.desired) + 2 * (item not in current),
+            )
+            for item in usable.union(kept)
+        ]
+        self.desired = quorum.select_witnesses(candidates) or current
+
+    def change_sets(self, state: LogState, is_released: bool, copied_ids: set[str]) -> LogState:
+        """Return `state` with the next step of a change. `copied_ids` have a current replica."""
+        sets = state.witness_sets[-1:] if is_released else state.witness_sets
+        current = sets[-1] if sets else ()
+        added = [item for item in self.desired if item not in current]
+        if self.desired != current and all(item.replica_id in copied_ids for item in added):
+            sets = (*(members for members in sets if members != self.desired), self.desired)
+        member_ids = {item.replica_id for members in sets for item in members}
+        retired_ids = tuple(key for key in state.retired_ids if key in member_ids)
+        return replace(state, witness_sets=sets, retired_ids=retired_ids)
+
+    def _is_usable(self, peer: Peer, state: LogState) -> bool:
+        if self.roles is None:
+            return peer.is_working and not peer.is_foreign(state)
+        return peer.is_working and peer.hello.name in self.roles.accepted
+
+    def _has_failed(self, witness: Witness, now: float) -> bool:
+        return now - self._failed_at.get(witness, now) >= self._grace_seconds
