@@ -22,11 +22,15 @@ from soapstone.optimizer import adamw
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.executor import Executor
 from soapstone.storage.client import StateReader
+from soapstone.storage.disk import BLOCK_BYTES
+from soapstone.storage.replica import Replica
+from soapstone.storage.replica_files import REPLICA_DIRECTORY_NAME, RESERVE_NAME
 from soapstone.storage.segment import SegmentWriter
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 
 POLL_SECONDS = 0.005
+MAX_REPLICA_BYTES = 1 << 40
 
 
 def _is_commit(metadata, term, write):
@@ -137,6 +141,24 @@ def install_disk_faults(node_directory: Path):
     def get_usage(original, path):
         return original(path)._replace(free=0) if full.exists() else original(path)
 
+    def write_replica(original, replica, *arguments):
+        """SQLite does not call `os`. On a full disk it gets only what the reserve frees."""
+        nonlocal capacity_bytes
+        while stuck.exists():
+            time.sleep(10 * POLL_SECONDS)
+        if failing.exists():
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        execute = replica._connection.execute
+        reserve_paths = node_directory.glob(f"{REPLICA_DIRECTORY_NAME}/{RESERVE_NAME}")
+        reserve_bytes = sum(path.stat().st_size for path in reserve_paths)
+        used_bytes = execute("PRAGMA page_count").fetchone()[0] * BLOCK_BYTES + reserve_bytes
+        capacity_bytes = min(capacity_bytes, used_bytes) if full.exists() else MAX_REPLICA_BYTES
+        page_count = max(1, (capacity_bytes - reserve_bytes) // BLOCK_BYTES)
+        execute(f"PRAGMA max_page_count = {page_count}")
+        return original(replica, *arguments)
+
+    capacity_bytes = MAX_REPLICA_BYTES
+    wrap_function(Replica, "write_status", write_replica)
     for name in ("pwrite", "preadv", "fsync", "fdatasync"):
         wrap_function(os, name, call_disk)
     wrap_function(shutil, "disk_usage", get_usage)
