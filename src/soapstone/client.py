@@ -462,6 +462,14 @@ class Client:
         """Return the faults of the metadata store that the active controller knows."""
         return self._call("GET", "/metadata", api.MetadataHealth)
 
+    def get_recovery(self) -> api.Recovery:
+        """Return whether the cluster needs `accept_loss`, and which jobs that would seal."""
+        return self._call("GET", "/recovery", api.Recovery)
+
+    def accept_loss(self) -> api.Recovery:
+        """Begin a new timeline from the latest reachable metadata, and return the successors."""
+        return self._call("POST", "/recovery", api.Recovery)
+
     def list_queue(self) -> list[api.QueueEntry]:
         """Return the jobs that have not ended, with estimated starts, in order of submission."""
         return self._call("GET", "/queue", list[api.QueueEntry])

@@ -20,6 +20,7 @@ from tests.support.commands import wait_until, wait_until_ended
 SECRET, TOKEN = "s" * 32, "t" * 32
 NODE_MEMORY_BYTES = 2 << 30
 SCRUB_INTERVAL_SECONDS = 2.0
+CLIENT_TIMEOUT_SECONDS = 180
 
 
 def send_signal(processes, signal_number):
@@ -118,7 +119,7 @@ class Cluster:
         self._cleanup = contextlib.ExitStack()
         ports = [self._reserve_port() for _ in range(controller_count)]
         self.address = ",".join(f"http://127.0.0.1:{port}" for port in ports)
-        self.client = Client(self.address, TOKEN, timeout_seconds=180)
+        self.client = Client(self.address, TOKEN, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
         self._etcd_urls = {
             f"etcd{index}": f"http://127.0.0.1:{self._reserve_port()}"
             for index in range(3 if controller_count > 1 else 0)
@@ -168,6 +169,17 @@ class Cluster:
                         return member
 
         return wait_until(find_leader)
+
+    def wait_for_witnesses(self, nodes=None, count=None):
+        """Wait until exactly `nodes`, or any `count` nodes, are witnesses with current replicas."""
+
+        def has_witnesses():
+            witnesses = self.client.get_metadata_health().log.witnesses
+            names = sorted(item.name for item in witnesses)
+            is_expected = len(names) == count or names == sorted(node.name for node in nodes or ())
+            return names and is_expected and all(item.is_current for item in witnesses)
+
+        wait_until(has_witnesses, CLIENT_TIMEOUT_SECONDS)
 
     def replace_etcd_member(self, member):
         """Remove the stopped `member`, whose directory is gone, and add it anew."""

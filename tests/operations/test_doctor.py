@@ -6,9 +6,15 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from soapstone.operations.controller_checks import Probe, judge_controllers
-from soapstone.operations.doctor import check_ports, judge_disks, judge_nodes, judge_replication
+from soapstone.operations.doctor import (
+    check_ports,
+    judge_disks,
+    judge_nodes,
+    judge_replication,
+    judge_witnesses,
+)
 from soapstone.operations.etcd_checks import MemberStatus, judge_members
-from soapstone.protocol.api import ControllerStatus, NodeStatus
+from soapstone.protocol.api import ControllerStatus, LogStatus, NodeStatus, WitnessStatus
 from soapstone.protocol.versions import VERSIONS
 from tests.simulation.world import build_node
 
@@ -38,6 +44,28 @@ def test_an_expiring_certificate_and_another_version():
     assert expiry == "warning: certificates expire: a (in 9 days)"
     assert versions.startswith("error")
     assert versions.endswith(f"b has storage version 0, expected {VERSIONS.storage}")
+
+
+def test_witnesses_that_lag_or_are_too_few():
+    current = WitnessStatus(name="a", host="a", is_connected=True, is_current=True)
+    witnesses = (
+        current,
+        replace(current, name="b"),
+        replace(current, name="c", is_current=False, error="the disk is full"),
+        WitnessStatus(name="d", host="d"),
+    )
+    logs = [
+        LogStatus(witnesses=witnesses[:2]),
+        LogStatus(witnesses=witnesses[:1]),
+        LogStatus(witnesses=witnesses),
+        LogStatus(witnesses=witnesses, problem="start d"),
+    ]
+    assert [describe_findings(judge_witnesses(log)) for log in logs] == [
+        ["ok: the metadata is replicated on a, b"],
+        ["warning: the metadata is replicated on a"],
+        ["warning: without the latest metadata: c (the disk is full), d (not connected)"],
+        ["error: start d"],
+    ]
 
 
 def test_a_closed_port():

@@ -114,7 +114,7 @@ def test_train_removes_lines_of_another_history(job, directory, losses):
 
 def test_train_submits_no_new_job_over_logged_steps(job, directory):
     with pytest.raises(InputError, match="has no job to resume"):
-        record_submission_key(build_client(job, []), directory)
+        record_submission_key(directory)
 
 
 def test_logs_stops_following_a_directory_whose_controller_is_gone(job, monkeypatch):

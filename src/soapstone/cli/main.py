@@ -21,6 +21,7 @@ from soapstone.cli import (
     plan,
     queue,
     recomputation,
+    recovery,
     reference,
     reports,
     samples,
@@ -72,6 +73,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "undrain": operators.run_undrain,
         "unquarantine": recomputation.run_unquarantine,
         "rebuild": recomputation.run_rebuild,
+        "recover": recovery.run_recover,
     },
 }
 

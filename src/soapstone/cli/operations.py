@@ -110,7 +110,7 @@ def run_doctor(
     ] = None,
     as_json: options.AsJson = False,
 ) -> None:
-    """Check etcd, controllers, versions, nodes, ports, disks and copies. Exit with 1 on errors."""
+    """Check etcd, controllers, witnesses, nodes, ports, disks and copies. Exit with 1 on errors."""
     from soapstone.operations.doctor import examine_cluster
 
     client = create_client(address, ca_file)

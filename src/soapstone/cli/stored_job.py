@@ -18,13 +18,9 @@ from soapstone.spec.job import InputFile, Job
 
 
 class _JobIdentity(msgspec.Struct, frozen=True):
-    """The content of `state/train.json`. Both fields are None before the first submission.
-
-    `idempotency_key` is None for a job that an earlier release has submitted.
-    """
+    """The content of `state/train.json`. `job_id` is None before the first submission."""
 
     job_id: str | None = None
-    idempotency_key: str | None = None
 
 
 def check_state_owner(directory: OutputDirectory) -> None:
@@ -49,11 +45,16 @@ def record_state_owner(directory: OutputDirectory) -> None:
 def find_stored_job(client: Client, directory: OutputDirectory) -> JobStatus | None:
     """Return the status of the directory's job, or None if its cluster does not have it.
 
-    Without a recorded id, it is the job of `job.json` that has the latest step.
+    A sealed job's successor replaces it. Without a recorded id, it is the job of `job.json` that
+    has the latest step.
     """
     statuses = client.list_jobs(limit=None)
     if (job_id := _read_identity(directory).job_id) is not None:
-        return next((status for status in statuses if status.job_id == job_id), None)
+        by_id = {status.job_id: status for status in statuses}
+        status = by_id.get(job_id)
+        while status is not None and status.successor_job_id in by_id:
+            status = by_id[status.successor_job_id]
+        return status
     if not statuses or (expected := directory.read_job()) is None:
         return None
     if len(statuses) == 1:  # It may have replaced the job of `job.json` just before a crash.
@@ -68,26 +69,20 @@ def find_stored_job(client: Client, directory: OutputDirectory) -> JobStatus | N
 
 
 def record_job_id(directory: OutputDirectory, job_id: str) -> None:
-    """Record the id that `find_stored_job` has returned."""
+    """Record the id of the directory's job."""
     if _read_identity(directory).job_id != job_id:
         write_json(directory.identity_path, _JobIdentity(job_id))
 
 
-def record_submission_key(client: Client, directory: OutputDirectory) -> str:
-    """Return the idempotency key of the directory's next job, once it is durable.
-
-    A job whose steps the stores have without a manifest keeps its key, and so adopts them.
-    """
-    identity = _read_identity(directory)
-    if identity.idempotency_key and identity.job_id in client.get_metadata_health().unknown_job_ids:
-        return identity.idempotency_key
+def record_submission_key(directory: OutputDirectory) -> str:
+    """Return the idempotency key of the directory's next job, once it is durable."""
     if directory.has_steps():  # A new job would remove them from `steps.jsonl`.
         raise InputError(
             f"--output {directory.path} holds results, but {directory.state_path} has no job to "
             "resume; restore that, or choose another directory"
         )
     key = uuid.uuid4().hex
-    write_json(directory.identity_path, _JobIdentity(derive_job_id(key), key))
+    write_json(directory.identity_path, _JobIdentity(derive_job_id(key)))
     return key
 
 

@@ -74,7 +74,7 @@ class Training:
             )
             try:
                 client = self._connect_client(cluster, job)
-                stored = self._find_stored_job(cluster, client)
+                stored = stored_job.find_stored_job(client, self.directory)
                 if previous is None and stored is not None and stored.step > stored.start_step:
                     started = client.get_job(stored.job_id)
                     job = self._resolve_unlogged_job(job, started, overrides, origin_options)
@@ -276,15 +276,6 @@ class Training:
             print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)
             check_backup(status)
 
-    def _find_stored_job(self, cluster: EmbeddedCluster, client: Client) -> JobStatus | None:
-        """The stores may have a job that the metadata has lost. Their start outlasts a request."""
-        is_awaiting_nodes = client.get_metadata_health().is_awaiting_nodes
-        status = None if is_awaiting_nodes else stored_job.find_stored_job(client, self.directory)
-        if status is None and (is_awaiting_nodes or cluster.has_stored_jobs()):
-            cluster.wait_for_nodes(functools.partial(print, flush=True))
-            status = stored_job.find_stored_job(client, self.directory)
-        return status
-
     def _keep_gradient_version(
         self, client: Client, status: JobStatus | None, specification: Specification
     ) -> Specification:
@@ -327,9 +318,10 @@ class Training:
         planning = specification.planning
         job_id = client.submit_job(
             specification.job,
-            idempotency_key=stored_job.record_submission_key(client, self.directory),
+            idempotency_key=stored_job.record_submission_key(self.directory),
             strategy=planning.strategy,
             search_seed=planning.search_seed,
             plan=planning.plan,
         )
+        stored_job.record_job_id(self.directory, job_id)  # A later timeline changes the id.
         return client.get_status(job_id)

@@ -13,7 +13,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from soapstone.atomic_files import write_atomically, write_json
-from soapstone.client import Client, find_channel_address
+from soapstone.client import Client, ClusterUnavailableError, find_channel_address
 from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.controller.timeouts import Timeouts
 from soapstone.local.etcd import (
@@ -38,6 +38,7 @@ ETCD_NAMES = ("etcd0", "etcd1", "etcd2")
 START_TIMEOUT_SECONDS = 600
 SLOW_START_SECONDS = 6
 JOIN_TIMEOUT_SECONDS = 30
+PROBE_TIMEOUT_SECONDS = 0.2
 LOOPBACK_HOST = "127.0.0.1"
 
 
@@ -98,15 +99,49 @@ class EmbeddedCluster:
         """Return a client of the controllers."""
         return Client(self.address, self._token, timeout_seconds)
 
-    def wait_for_controller(self) -> None:
-        """Return once a controller is active."""
-        self._wait_until(lambda: find_channel_address(self.address.split(",")) is not None)
+    def wait_for_controller(self, report: Callable[[str], object] = lambda message: None) -> None:
+        """Return once a controller is active. Only the cluster of `local` awaits an operator."""
+        reported_problem = None
+        while (problem := self.find_lasting_problem()) is not None:
+            if self._awaits_client or self._is_temporary:
+                advice = f"Here, `recover` needs `--directory {self._directory.path}`"
+                raise SoapstoneError(f"{problem}. {advice}" if "recover" in problem else problem)
+            if problem != reported_problem:
+                report(f"waiting: {problem}")
+                reported_problem = problem
+
+    def find_lasting_problem(self) -> str | None:
+        """Return None once a controller is active, or what still prevents that after a timeout."""
+        client = self.create_client(PROBE_TIMEOUT_SECONDS)
+        timeout_seconds = JOIN_TIMEOUT_SECONDS * self._timeout_factor
+
+        def is_active() -> bool:
+            return find_channel_address(self.address.split(",")) is not None
+
+        self._wait_until(lambda: is_active() or all(node.pid for node in self._group.members))
+        problem = None
+        changed_at = time.monotonic()
+
+        def is_settled() -> bool:
+            nonlocal problem, changed_at
+            previous, problem = problem, None
+            if is_active():
+                return True
+            with contextlib.suppress(ClusterUnavailableError):
+                log = client.get_metadata_health().log
+                problem = log.problem if log.needed_nodes or log.is_restoring else None
+            if problem is None or problem != previous:
+                changed_at = time.monotonic()
+            return time.monotonic() - changed_at > timeout_seconds
+
+        self._wait_until(is_settled)
+        return problem
 
     def wait_for_nodes(self, report: Callable[[str], object] = lambda message: None) -> None:
         """Return once every node has joined, exited or timed out, and write `cluster.json`."""
         if self._is_ready:
             return
-        self.wait_for_controller()
+        self.wait_for_controller(report)
         client, nodes = self.create_client(), self._group.members
 
         def has_all_nodes() -> bool:

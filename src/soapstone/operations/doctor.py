@@ -6,11 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from soapstone.client import Client, ClusterUnavailableError, parse_address
+from soapstone.controller.log.quorum import COPY_COUNT
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
 from soapstone.operations.etcd_checks import check_etcd, check_metadata
-from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
-from soapstone.protocol.api import JobStatus, JobSummary, NodeStatus
+from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, Level, report_items
+from soapstone.protocol.api import JobStatus, JobSummary, LogStatus, NodeStatus
 from soapstone.protocol.checkpoint import Address
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.units import format_bytes
@@ -27,15 +28,16 @@ def examine_cluster(
     findings = check_etcd(etcd) + judge_controllers(results)
     probes = {name: result for name, result in results.items() if isinstance(result, Probe)}
     try:
-        if not any(probe.status.is_active for probe in probes.values()):
+        is_active = any(probe.status.is_active for probe in probes.values())
+        if not is_active and not any(p.status.versions == VERSIONS for p in probes.values()):
             raise ClusterUnavailableError("no controller is active")
         if any(p.status.is_active and p.status.versions != VERSIONS for p in probes.values()):
             raise ClusterUnavailableError("the active controller has another version")
         reporting = [name for name, probe in probes.items() if probe.status.corrupt_member_count]
         health, metadata_findings = check_metadata(client.get_metadata_health, reporting)
-        findings += metadata_findings
-        if health.is_awaiting_nodes:
-            raise ClusterUnavailableError("the controller is waiting for nodes")
+        findings += metadata_findings + judge_witnesses(health.log)
+        if not is_active:
+            raise ClusterUnavailableError("no controller is active")
         nodes = client.list_nodes()
     except ClusterUnavailableError as error:
         return [*findings, Finding("nodes", "error", f"nodes and jobs not checked: {error}")]
@@ -46,8 +48,6 @@ def examine_cluster(
     listeners |= {node.node.name: node.store_address for node in nodes if node.store_address}
     findings += judge_nodes(nodes) + check_ports(listeners) + judge_disks(nodes)
     try:
-        if health.unconfirmed_job_ids:
-            raise ClusterUnavailableError("the controller lists no job while one is unconfirmed")
         return findings + _check_replication(client)
     except ClusterUnavailableError as error:
         return [*findings, Finding("replication", "error", f"jobs not checked: {error}")]
@@ -58,6 +58,23 @@ def _check_replication(client: Client) -> list[Finding]:
     jobs = list({job.job_id: job for job in summary.jobs_at_risk + client.list_jobs()}.values())
     replication = judge_replication(jobs) + judge_kept_steps(jobs) + judge_archive(summary, jobs)
     return [finding for finding in replication if finding.level != "ok"] or replication
+
+
+def judge_witnesses(log: LogStatus) -> list[Finding]:
+    """Check that the metadata has enough replicas for commands now, and for a restore."""
+    findings = [Finding("witnesses", "error", log.problem)] if log.problem else []
+    title = "replicas with changes that a restore has lost, which are never merged"
+    findings += report_items("witnesses", "error", title, log.diverged_nodes)
+    lagging = [
+        f"{item.name} ({item.error or ('catching up' if item.is_connected else 'not connected')})"
+        for item in log.witnesses
+        if item.error or not item.is_current
+    ]
+    if log.problem is None:
+        findings += report_items("witnesses", "warning", "without the latest metadata", lagging)
+    names = ", ".join(item.name for item in log.witnesses) or "no node"
+    level: Level = "ok" if len(log.witnesses) >= COPY_COUNT else "warning"
+    return findings or [Finding("witnesses", level, f"the metadata is replicated on {names}")]
 
 
 def judge_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:

@@ -87,27 +87,13 @@ def _judge_old_comparison(age_seconds: float | None, reporting: Sequence[str]) -
 def judge_metadata(health: MetadataHealth) -> list[Finding]:
     """Return the findings for what the active controller knows about its metadata."""
     repaired_title = "values with a corrupt byte were corrected; check the disk"
-    lost_title = "corrupt values were lost; jobs and accounts are restored from the nodes"
-    awaited_title = (
-        "a node with an empty disk counts as absent, and restored metadata is not served until "
-        "these nodes join or are drained"
-    )
-    unknown_title = "jobs that only the nodes know; submit them with their idempotency keys"
-    protected_title = (
-        "pins were lost, so stored steps stay unlisted until their holders have joined"
-    )
-    unconfirmed_title = (
-        "jobs that are not served until a holder joins, or `rebuild` or `cancel` accepts their step"
-    )
-    protected = [f"{key} (steps {a} to {b})" for key, (a, b) in health.protected_steps.items()]
+    lost_title = "corrupt values were lost, and return from a witness; check the disk"
+    unknown_title = "jobs that only the nodes' stores know, and that nothing deletes"
     findings = [
         *_report_corrupt_members("metadata", health.corrupt_members),
         *report_items("metadata", "error", lost_title, health.lost_keys),
-        *report_items("metadata", "error", awaited_title, health.awaited_nodes),
-        *report_items("metadata", "error", unconfirmed_title, health.unconfirmed_job_ids),
         *report_items("metadata", "warning", repaired_title, health.repaired_keys),
         *report_items("metadata", "warning", unknown_title, health.unknown_job_ids),
-        *report_items("metadata", "warning", protected_title, protected),
     ]
     if health.has_alarm and not health.corrupt_members:
         message = "etcd's last corruption check failed; its leader's log names the member"
