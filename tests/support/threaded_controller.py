@@ -9,7 +9,6 @@ from aiohttp import web
 from soapstone.client import Client, parse_address, send_request
 from soapstone.controller.election import Controller
 from soapstone.controller.http.application import build_application
-from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.options import ControllerOptions
@@ -22,7 +21,7 @@ class GatedStore(SqliteStore):
     """Blocks the transactions that write a key with `blocked_prefix`, until `unblock_writes`."""
 
     def __init__(self, path):
-        super().__init__(path, HighWaterMark(path.with_name("revision"), "controller"))
+        super().__init__(path)
         self.blocked_prefix = None
         self.has_blocked = threading.Event()
         self._is_unblocked = threading.Event()
@@ -63,7 +62,6 @@ class ThreadedController:
             self.store.unblock_writes()
         self._thread.join()
         self.store.close()
-        self.store.mark.close()
 
     def call_in_loop(self, function):
         """Return `function(active)`, called in the controller's event loop."""

@@ -26,10 +26,13 @@ from soapstone.controller.environment import (
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.listing_cache import ListingCache
+from soapstone.controller.log.service import LogService
+from soapstone.controller.log.witness_sets import describe_roles
 from soapstone.controller.maintenance import MetadataMaintenance
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
+from soapstone.controller.metadata.history import read_rows
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
 from soapstone.controller.metadata.store import MAX_OPERATIONS
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
@@ -40,6 +43,7 @@ from soapstone.controller.read_grants import ReadGrants
 from soapstone.controller.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
 from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.request_order import choose_count_offset
@@ -66,6 +70,7 @@ class ActiveController:
     def __init__(
         self,
         options: ControllerOptions,
+        log: LogService,
         metadata: Metadata,
         planners: Planners,
         term: Term,
@@ -76,6 +81,8 @@ class ActiveController:
         self.metadata = metadata
         self.attachments = AttachmentStore(metadata, term)
         self.options = options
+        self._log = log
+        self._roles_key: object = None
         self._planners = planners
         self._term = term
         self._channels: dict[str, Channel] = {}
@@ -113,6 +120,7 @@ class ActiveController:
             network,
             registry,
             options.data_roots,
+            log.status.timeline,
         )
         self.read_grants = ReadGrants(self.coordinator, options.secret, options.token)
         self.listing = JobListing(self.coordinator)
@@ -141,7 +149,6 @@ class ActiveController:
         self._start_task(self._advance_forever())
         self._start_task(self._write_batches_forever())
         self._start_task(self._store_registry_forever())
-        self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
         for loop in self._maintenance.list_loops():
             self._start_task(loop)
@@ -152,11 +159,9 @@ class ActiveController:
             await asyncio.gather(*self._tasks, return_exceptions=True)
             await self.root_checker.close()
 
-    async def serve_node(self, channel: Channel) -> None:
-        """Run the session of the node on `channel`."""
-        async with asyncio.timeout(self.options.timeouts.silence_seconds):
-            join = await channel.receive()
-        if not isinstance(join, messages.Join) or self._ended.done():
+    async def serve_node(self, channel: Channel, join: messages.Join) -> None:
+        """Run the session that has begun with `join` on `channel`."""
+        if self._ended.done():
             return
         if (refusal := self.coordinator.check_join(join)) is not None:
             logger.warning("refused a node: %s", refusal.reason)
@@ -183,6 +188,13 @@ class ActiveController:
         self._check_term()
         writer.flush()
         await self.wait_until(lambda: writer.is_confirmed(sequence))
+
+    def read_history(self, job_id: str, after_step: int, limit: int) -> list[HistoryRow]:
+        """Return the first `limit` rows after `after_step`, also while the log cannot release.
+
+        Call this in a thread, and drop the rows after the confirmed step.
+        """
+        return read_rows(self._log.store, job_id, after_step, limit)
 
     async def read_block(self, block_id: str) -> bytes | None:
         """Return a compressed block of an attachment, or None."""
@@ -315,6 +327,7 @@ class ActiveController:
         while True:
             self._has_event.clear()
             started_at = time.monotonic()
+            self._exchange_log_status()
             self.coordinator.advance()
             self.read_grants.publish_grants()
             self._wake_waiters()
@@ -325,6 +338,17 @@ class ActiveController:
             with suppress(TimeoutError):
                 async with asyncio.timeout(TICK_SECONDS):
                     await self._has_event.wait()
+
+    def _exchange_log_status(self) -> None:
+        membership = self.coordinator.membership
+        key = (membership.version, membership.drained, membership.drained_by_operator)
+        if key != self._roles_key:
+            self._roles_key = key
+            self._log.call_soon(self._log.log.update_nodes, describe_roles(membership))
+        membership.needed_witnesses = self._log.needed_nodes
+        if membership.log_problem != self._log.status.problem:
+            membership.log_problem = self._log.status.problem
+            self.coordinator.listing_version += 1
 
     async def _settle_write(self, kind: CallKind, write: RecordWrite) -> None:
         job_id = write.record.job_id
@@ -392,21 +416,6 @@ class ActiveController:
         else:
             logger.info("job %s: rebalancing gains %.3f", request.job_id, result.relative_gain)
         self.coordinator.handle_rebalance(request, result)
-
-    async def _pulse_forever(self) -> None:
-        """Keep the term. A controller without metadata releases its nodes to one that has it."""
-        timeouts = self.options.timeouts
-        while True:
-            try:
-                async with asyncio.timeout(
-                    2 * timeouts.silence_seconds if self.options.etcd else None
-                ):
-                    await self._threads.repeat_call(
-                        CallKind.HEARTBEAT, self.metadata.write_pulse, self._term
-                    )
-            except TimeoutError:
-                raise DeposedError("the metadata store is unreachable") from None
-            await asyncio.sleep(2 * timeouts.heartbeat_seconds)
 
     async def _store_registry_forever(self) -> None:
         """Write an operator's change at once, and usage periodically while jobs hold nodes."""

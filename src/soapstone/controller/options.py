@@ -36,7 +36,7 @@ class ControllerOptions:
     until `expected_node_count` nodes have joined, or nodes have stopped joining. Jobs' files must
     lie under `data_roots`; without any, only operators may submit jobs. With `awaits_client`, no
     worker starts before a client has submitted or resumed a job. If `is_embedded`, no node
-    exists beside the expected ones.
+    exists beside the expected ones, and `has_stored_replicas` says whether one has a replica.
     """
 
     directory: Path
@@ -51,6 +51,7 @@ class ControllerOptions:
     expected_node_count: int = 0
     awaits_client: bool = False
     is_embedded: bool = False
+    has_stored_replicas: bool = False
     data_roots: tuple[str, ...] = ()
     rack_uplink_gbit_s: float | None = None
     round_trip_ms: float = 0.1

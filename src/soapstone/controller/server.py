@@ -21,7 +21,6 @@ from aiohttp import web
 from soapstone.atomic_files import create_directory, try_lock, write_atomically
 from soapstone.controller.election import Controller
 from soapstone.controller.http.application import build_application
-from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MetadataStore
@@ -29,6 +28,7 @@ from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import CHANNEL_LABEL, ToController
+from soapstone.protocol.witness import FromWitness
 from soapstone.spec.errors import InputError
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.channel import serve_channels
@@ -60,14 +60,17 @@ async def serve_controller(options: ControllerOptions) -> None:
         name = stack.enter_context(_claim_directory(options.directory, options.host))
         http_listener = stack.enter_context(_listen(options.host, options.port))
         channel_listener = stack.enter_context(_listen(options.host, options.channel_port))
-        mark = stack.enter_context(closing(HighWaterMark(options.directory / "revision", name)))
-        store = stack.enter_context(_open_store(options, mark))
+        store = stack.enter_context(_open_store(options))
         planners = Planners()
         stack.push_async_callback(planners.close)
         await planners.start()
         controller = Controller(name, options, Metadata(store), planners)
         channel_server = await serve_channels(
-            channel_listener, options.secret, CHANNEL_LABEL, ToController, controller.serve_node
+            channel_listener,
+            options.secret,
+            CHANNEL_LABEL,
+            ToController | FromWitness,
+            controller.serve_node,
         )
         stack.callback(channel_server.close)
         application = build_application(controller, get_listener_address(channel_listener)[1])
@@ -94,9 +97,9 @@ async def _serve_until_signal(options: ControllerOptions) -> None:
 
 
 @contextmanager
-def _open_store(options: ControllerOptions, mark: HighWaterMark) -> Iterator[MetadataStore]:
+def _open_store(options: ControllerOptions) -> Iterator[MetadataStore]:
     if options.etcd is None:
-        with closing(SqliteStore(options.directory / "metadata.sqlite", mark)) as sqlite_store:
+        with closing(SqliteStore(options.directory / "metadata.sqlite")) as sqlite_store:
             yield sqlite_store
         return
     # Its HTTP client takes 0.1 s to import, which would delay every embedded cluster.
@@ -104,7 +107,7 @@ def _open_store(options: ControllerOptions, mark: HighWaterMark) -> Iterator[Met
     from soapstone.controller.metadata.etcd_store import EtcdStore
 
     is_stopped = threading.Event()
-    with closing(EtcdStore(options.etcd, mark)) as store:
+    with closing(EtcdStore(options.etcd)) as store:
         threading.Thread(target=scrub_until_stopped, args=(store, is_stopped), daemon=True).start()
         try:
             yield store

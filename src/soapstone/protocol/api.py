@@ -333,6 +333,7 @@ class LogStatus(msgspec.Struct, frozen=True, kw_only=True):
     problem: str | None = None  # Why requests get status 503.
     needed_nodes: tuple[str, ...] = ()  # The witnesses whose return would help.
     is_restoring: bool = False  # The metadata store was rolled back, lost or corrupted.
+    source_node: str | None = None  # Its replica is the latest so far, and is to replace it.
     diverged_nodes: tuple[str, ...] = ()  # Their replicas have changes that a restore has lost.
     timeline: int = 0  # It is 0 until the first `recover --accept-loss`.
 

@@ -56,7 +56,7 @@ async def get_curves(active: ActiveController, request: web.Request) -> Curves:
     record = machine.writer.confirmed or machine.record
 
     def read_history(after_step: int, limit: int) -> list[HistoryRow]:
-        rows = active.metadata.read_history(record.job_id, after_step, limit)
+        rows = active.read_history(record.job_id, after_step, limit)
         return [row for row in rows if row.metrics.step <= record.step]  # Others may be replaced.
 
     return await asyncio.to_thread(builder.update_curves, read_history)

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -17,7 +18,7 @@ from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
-from soapstone.controller.http.metadata_routes import METADATA_ROUTES
+from soapstone.controller.http.metadata_routes import METADATA_ROUTES, check_availability
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
 from soapstone.controller.http.redaction import redact_error, redact_response
@@ -34,11 +35,10 @@ logger = logging.getLogger(__name__)
 
 # Shorter than the client's timeout, so that the client learns why it has to repeat a request.
 RESPONSE_TIMEOUT_SECONDS = 2.5
+TIMEOUT_MESSAGE = "waiting for the metadata store, the planner or the nodes"
 # Large bodies reach their handler at this rate, so that other requests run between them.
 LARGE_REQUEST_BYTES_PER_SECOND = 50e6
 JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification", "/attachments/{block_id}")
-# This route describes the process, and `doctor` needs it when the metadata store has no majority.
-UNVERIFIED_PATH = "/metadata"
 _CONTROLLER_KEY = web.AppKey("controller", Controller)
 
 
@@ -68,7 +68,6 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         *ROUTES,
         *BACKUP_ROUTES,
         *LISTING_ROUTES,
-        *METADATA_ROUTES,
         *QUEUE_ROUTES,
         *ATTACHMENT_ROUTES,
         *RECOMPUTATION_ROUTES,
@@ -76,9 +75,21 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     ):
         bound = _bind(controller, path, handler)
         application.router.add_route(method, api.API_PREFIX + path, bound)
+    for method, path, unserved_handler in METADATA_ROUTES:
+        bound = partial(_handle_unserved, controller, unserved_handler)
+        application.router.add_route(method, api.API_PREFIX + path, bound)
     application.router.add_get("/metrics", _bind(controller, "/metrics", dashboard.get_metrics))
     dashboard.add_page_routes(application.router)
     return application
+
+
+async def _handle_unserved(
+    controller: Controller,
+    handler: Callable[[Controller, web.Request], Awaitable[object]],
+    request: web.Request,
+) -> web.Response:
+    async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+        return _respond(await handler(controller, request))
 
 
 def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler:
@@ -90,6 +101,7 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
 
         A body can take any time to arrive, so the term and the sender are checked after it.
         """
+        await check_availability(controller, request, path)
         if request.body_exists:
             active = _get_active(controller)
             async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
@@ -106,8 +118,7 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
                 await asyncio.sleep(len(body) / LARGE_REQUEST_BYTES_PER_SECOND)
         active = _get_active(controller)
         async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
-            if path != UNVERIFIED_PATH:
-                await active.verify_term()  # No other controller has answered from a later state.
+            await active.verify_term()  # No other controller has answered from a later state.
             await authorize_request(active, request)
             response = _respond(await handler(active, request))
         return await redact_response(active, request, path, response)
@@ -128,7 +139,7 @@ async def _confirm_errors(active: ActiveController, request: web.Request) -> Asy
 
 def _get_active(controller: Controller) -> ActiveController:
     if controller.active is None:
-        raise DeposedError(controller.standby_reason)
+        raise DeposedError(controller.problem or controller.standby_reason)
     return controller.active
 
 
@@ -151,7 +162,8 @@ async def _translate_errors(request: web.Request, handler: RequestHandler) -> we
     except InProgressError as error:
         return respond_with_error(202, str(error))
     except TimeoutError:
-        return respond_with_error(503, "waiting for the metadata store, the planner or the nodes")
+        problem = request.app[_CONTROLLER_KEY].problem
+        return respond_with_error(503, problem or TIMEOUT_MESSAGE)
     except Exception as error:
         logger.exception("%s %s failed", request.method, request.path)
         return respond_with_error(500, f"the controller failed: {error!r}")

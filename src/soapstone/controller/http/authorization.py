@@ -4,8 +4,10 @@ from aiohttp import web
 
 from soapstone.controller import commands
 from soapstone.controller.active import ActiveController
+from soapstone.controller.options import ControllerOptions
 from soapstone.controller.queue import accounts
 from soapstone.protocol import api
+from soapstone.protocol.registry import Registry
 
 
 def authenticate_user(active: ActiveController, request: web.Request) -> str:
@@ -15,6 +17,12 @@ def authenticate_user(active: ActiveController, request: web.Request) -> str:
     if scheme != "Bearer" or user is None:
         raise web.HTTPUnauthorized(text="the token is missing or wrong")
     return user
+
+
+def has_operator_token(options: ControllerOptions, request: web.Request) -> bool:
+    """Return whether `request` has the controllers' own token, which needs no metadata."""
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return scheme == "Bearer" and accounts.find_user(Registry(), options.token, token) is not None
 
 
 async def authorize_request(active: ActiveController, request: web.Request) -> None:

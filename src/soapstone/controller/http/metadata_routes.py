@@ -1,19 +1,44 @@
-"""The health of the metadata."""
+"""The routes that also answer while the metadata is not served: its health, and its recovery."""
 
+import asyncio
 import math
 import time
+from collections.abc import Iterable
 
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
-from soapstone.controller.metadata.checksummed_store import ChecksummedStore
+from soapstone.controller.election import Controller
+from soapstone.controller.http.authorization import authorize_request, has_operator_token
+from soapstone.controller.http.routes import read_body
+from soapstone.controller.log.service import LogService
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
+from soapstone.controller.metadata.values import decode_stored
 from soapstone.controller.options import ETCD_CHECK_SECONDS
 from soapstone.protocol import api
+from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.spec.errors import InputError
+
+# These only read, although they need a body.
+READING_PATHS = ("/verdict", "/attachments/missing")
 
 
-async def get_metadata_health(active: ActiveController, request: web.Request) -> api.MetadataHealth:
-    store = active.metadata.store
-    assert isinstance(store, ChecksummedStore)
+async def check_availability(controller: Controller, request: web.Request, path: str) -> None:
+    """Refuse a command that could not be stored. An operator's `drain` may change that."""
+    problem = controller.problem
+    if problem is None or request.method == "GET" or path in READING_PATHS:
+        return
+    if path == "/drains":
+        await _authorize_request(controller, request)
+        if (change := await read_body(request, api.DrainChange)).is_draining:
+            controller.give_up_nodes(change.names)
+    raise MetadataUnavailableError(problem)
+
+
+async def get_metadata_health(controller: Controller, request: web.Request) -> api.MetadataHealth:
+    await _authorize_request(controller, request)
+    store = controller.store
+    active = controller.active
     store.comparison_request.set()
     age_seconds = max(0.0, time.monotonic() - store.compared_at)  # Read before its evidence.
     return api.MetadataHealth(
@@ -22,8 +47,83 @@ async def get_metadata_health(active: ActiveController, request: web.Request) ->
         has_alarm=time.monotonic() - store.alarm_seen_at < 1.5 * ETCD_CHECK_SECONDS,
         repaired_keys=tuple(sorted(store.repaired_keys)),
         lost_keys=tuple(sorted(store.lost_keys)),
-        unknown_job_ids=tuple(sorted(active.coordinator.unknown_job_ids)),
+        unknown_job_ids=tuple(sorted(active.coordinator.unknown_job_ids)) if active else (),
+        log=controller.log.status if controller.log else api.LogStatus(problem=controller.problem),
     )
 
 
-METADATA_ROUTES = (("GET", "/metadata", get_metadata_health),)
+async def get_recovery(controller: Controller, request: web.Request) -> api.Recovery:
+    await _authorize_request(controller, request)
+    service = _get_log(controller)
+    if (problem := _explain_loss(controller, service)) is None:
+        return api.Recovery()
+    source_node = service.status.source_node
+    if source_node is None:
+        records = await asyncio.to_thread(Metadata(controller.store).read_records)
+    else:
+        records = await _read_replica_records(controller, source_node)
+    return api.Recovery(problem=problem, source_node=source_node, job_ids=_list_unfinished(records))
+
+
+async def accept_loss(controller: Controller, request: web.Request) -> api.Recovery:
+    """The client repeats the request until the new timeline is served."""
+    await _authorize_request(controller, request)
+    service = _get_log(controller)
+    if _explain_loss(controller, service) is not None:
+        service.call_soon(service.log.override)
+        raise MetadataUnavailableError(controller.problem or "a new timeline is beginning")
+    active = controller.active
+    assert active is not None
+    await active.verify_term()
+    if not active.coordinator.timeline:
+        raise InputError("there is no loss to accept: the metadata is complete")
+    while (successors := active.coordinator.list_successors()) is None:
+        await active.wait_for_advance()
+    return api.Recovery(successors=successors)
+
+
+async def _authorize_request(controller: Controller, request: web.Request) -> None:
+    """Until the metadata is served, any account may be a revoked one."""
+    if controller.active is not None:
+        await authorize_request(controller.active, request)
+    elif controller.problem is None or not has_operator_token(controller.options, request):
+        raise DeposedError(controller.problem or controller.standby_reason)
+
+
+def _get_log(controller: Controller) -> LogService:
+    if controller.log is None:
+        raise DeposedError(controller.problem or controller.standby_reason)
+    return controller.log
+
+
+def _explain_loss(controller: Controller, service: LogService) -> str | None:
+    """Return what only a new timeline resolves, or None if the metadata is served without one."""
+    if controller.active is not None:
+        jobs = controller.active.coordinator.jobs.values()
+        return next((job.replicas.conflict for job in jobs if job.replicas.conflict), None)
+    if not service.status.is_restoring or service.log.takeover.is_copying:
+        raise MetadataUnavailableError(controller.problem or controller.standby_reason)
+    return service.status.problem
+
+
+async def _read_replica_records(controller: Controller, name: str) -> list[JobRecord]:
+    records = []
+    after = "jobs/"
+    while after.startswith("jobs/"):
+        entries = (await controller.sessions.read_page(name, after)).entries
+        values = (value for key, value in entries.items() if key.startswith("jobs/"))
+        records += [decode_stored(value, JobRecord) for value in values]
+        after = max(entries, default="")
+    return records
+
+
+def _list_unfinished(records: Iterable[JobRecord]) -> tuple[str, ...]:
+    unfinished = (r for r in records if not r.is_deleted and r.visible_state not in FINAL_STATES)
+    return tuple(sorted(record.job_id for record in unfinished))
+
+
+METADATA_ROUTES = (
+    ("GET", "/metadata", get_metadata_health),
+    ("GET", "/recovery", get_recovery),
+    ("POST", "/recovery", accept_loss),
+)

@@ -245,8 +245,7 @@ async def get_history(active: ActiveController, request: web.Request) -> object:
         raise InputError(f"after_step must be an integer from 0 to {MAX_STEP}, not {text!r}")
     job_id = request.match_info["job_id"]
     step = active.listing.build_status(await find_listed_job(active, job_id)).step
-    read_history = active.metadata.read_history
-    rows = await asyncio.to_thread(read_history, job_id, int(text), api.MAX_HISTORY_ROWS)
+    rows = await asyncio.to_thread(active.read_history, job_id, int(text), api.MAX_HISTORY_ROWS)
     return [row for row in rows if row.metrics.step <= step]  # No status shows a later one yet.
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.log import quorum
 from soapstone.controller.log.batching import Request, changes_prefix, select_batch
-from soapstone.controller.log.peers import LogEnvironment, Peer
+from soapstone.controller.log.peers import LogEnvironment, Peer, draw_later_number
 from soapstone.controller.log.problems import describe_release_problem, describe_takeover_problem
 from soapstone.controller.log.replication import Replicator, has_other_history
 from soapstone.controller.log.signature import renew_signature, sign_registry
@@ -49,7 +49,8 @@ class MetadataLog:
     """Writes one batch of requests at a time: to `store`, and then to the witnesses.
 
     `state` is the store's, and None until the `takeover` has written. The log `is_serving` once
-    a transaction of this term is released. `advance` raises `DeposedError` when the term must end,
+    a transaction of this term is released. The store may have the batch `unreleased`, a list that
+    is replaced and never changed. `advance` raises `DeposedError` when the term must end,
     and may be called again after `MetadataUnavailableError`. Messages may be lost or reordered.
     """
 
@@ -67,7 +68,9 @@ class MetadataLog:
         self.peers: dict[str, Peer] = {}
         self._stored = StoredLog(store, term)
         self.takeover = Takeover(self._stored, self.peers, environment, timeouts, evidence)
-        self._selector = WitnessSelector(self.peers, timeouts.repair_seconds)
+        self._selector = WitnessSelector(
+            self.peers, timeouts.repair_seconds, environment.get_time()
+        )
         self._replicator = Replicator(self._stored, environment, timeouts.retry_seconds)
         self._environment = environment
         self._timeouts = timeouts
@@ -75,12 +78,13 @@ class MetadataLog:
         self._token = operator_token
         self._waiting: list[Request] = []
         self._write: _Write | None = None  # The store may or may not have it.
-        self._unreleased: list[Request] = []
+        self.unreleased: list[Request] = []
         self._unreleased_since = inf
         self._confirmed: dict[str, Position] = {}  # By replica id, within this term's epoch.
         self._followers: list[Peer] = []
         self._retired_ids: tuple[str, ...] = ()
         self._selected_at = -inf
+        self._is_timeline_due = False
 
     def submit(self, transaction: Transaction) -> Request:
         """Return the request that will have the outcome of `transaction`."""
@@ -94,7 +98,7 @@ class MetadataLog:
 
     def has_unreleased(self, prefix: str) -> bool:
         """Return whether a read of `prefix` may have seen an unreleased write. Thread-safe."""
-        return any(changes_prefix(request.transaction, prefix) for request in self._unreleased)
+        return any(changes_prefix(request.transaction, prefix) for request in self.unreleased)
 
     def update_nodes(self, roles: NodeRoles) -> None:
         """Select the witnesses by `roles` from now on."""
@@ -104,17 +108,24 @@ class MetadataLog:
 
     def retire_nodes(self, names: Iterable[str]) -> None:
         """Stop waiting for the absent ones among the witnesses `names`, except for a restore."""
-        self._selector.abandoned_names.update(names)
+        for name in names:
+            if name not in self.peers or not self.peers[name].is_working:
+                self._selector.abandoned_names.add(name)
         self._selected_at = -inf
 
     def override(self) -> None:
-        """Begin a new timeline if the witnesses that have answered cannot undo a rollback."""
+        """Begin a new timeline if the witnesses that have answered cannot undo a rollback.
+
+        A log that is serving begins one in any case, and then ends its term.
+        """
         self.takeover.is_overriding = self.takeover.is_rollback
+        self._is_timeline_due = self.is_serving
 
     def handle_message(self, name: str, message: FromWitness) -> None:
         """Process a message of the witness session of node `name`."""
         if isinstance(message, WitnessHello):
             self.peers[name] = Peer(message, message.status)
+            self._selector.abandoned_names.discard(name)
             self._selected_at = -inf
         if (peer := self.peers.get(name)) is None:
             return
@@ -177,11 +188,13 @@ class MetadataLog:
             }
             problem, needed_nodes = describe_release_problem(self.state, working_ids, self.peers)
         peers = self.peers.items() if self.state else ()
+        source = None if self.state else self.takeover.find_source()
         return LogStatus(
             witnesses=tuple(self._describe_witness(item) for item in witnesses),
             problem=problem,
             needed_nodes=needed_nodes,
             is_restoring=self.state is None and self.takeover.is_rollback,
+            source_node=source.hello.name if source else None,
             diverged_nodes=tuple(sorted(n for n, peer in peers if self._is_diverged(peer))),
             timeline=state.position.timeline if state else 0,
         )
@@ -205,9 +218,9 @@ class MetadataLog:
             return False
         self.state = replace(self.state, released=position)
         self.is_serving = True
-        for request in self._unreleased:
+        for request in self.unreleased:
             request.outcome = Outcome(True)
-        self._unreleased = []
+        self.unreleased = []
         self._unreleased_since = inf
         return True
 
@@ -253,14 +266,17 @@ class MetadataLog:
         is_growing = len(newest) < min(quorum.COPY_COUNT, len(self._selector.desired))
         requests: list[Request] = []
         transaction = Transaction()
-        if self._waiting and is_released and not is_growing:
+        position = replace(state.position, sequence=state.position.sequence + 1)
+        if self._is_timeline_due:
+            timeline = draw_later_number(self._environment, position.timeline, 1)
+            position = replace(position, timeline=timeline)
+        elif self._waiting and is_released and not is_growing:
             requests, transaction = select_batch(self._waiting, state.position.sequence % 4 == 0)
             self._waiting = [request for request in self._waiting if request not in requests]
-            self._unreleased = requests
+            self.unreleased = requests
         if state.is_provisional and any(key.startswith("jobs/") for key in transaction.puts):
             next_state = replace(next_state, is_provisional=False)
-        if requests or next_state != state:
-            position = replace(state.position, sequence=state.position.sequence + 1)
+        if requests or next_state != state or self._is_timeline_due:
             next_state = replace(next_state, position=position)
             self._begin_write(state.position, next_state, requests, transaction)
 
@@ -287,6 +303,8 @@ class MetadataLog:
         if self.state is None or self.state.witness_sets != write.state.witness_sets:
             names = [[item.name for item in members] for members in write.state.witness_sets]
             logger.info("the witness sets are %s", names)
+        if self.state is not None and self.state.position.timeline != write.state.position.timeline:
+            raise DeposedError("an override has begun a new timeline")
         self.state = write.state
         self._unreleased_since = min(self._unreleased_since, self._get_time())
         for peer in self._followers:
@@ -299,7 +317,7 @@ class MetadataLog:
             if not conditions.items() <= values.items():
                 request.outcome = Outcome(False, {key: values[key] for key in conditions})
         self._waiting[:0] = [request for request in requests if request.outcome is None]
-        self._unreleased = []
+        self.unreleased = []
 
     def _is_diverged(self, peer: Peer) -> bool:
         assert self.state is not None

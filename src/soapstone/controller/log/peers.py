@@ -54,7 +54,7 @@ class Peer:
     @property
     def progress(self) -> Progress | None:
         """That of the complete replica, if there is one."""
-        return self.status.state and Progress(self.status.state.position)
+        return Progress(self.status.state.position) if self.status.state else None
 
     @property
     def is_awaited(self) -> bool:

@@ -18,28 +18,32 @@ class NodeRoles(NamedTuple):
     accepted: frozenset[str]  # They have joined, so their directories are this cluster's.
     avoided: frozenset[str] = frozenset()  # They are drained or quarantined, or only serve a store.
     drained: frozenset[str] = frozenset()  # The operator does not expect them to return.
+    hosts: Mapping[str, str] = {}  # Containers that share a kernel have the same one.
 
 
 def describe_roles(membership: Membership) -> NodeRoles:
     """Return the roles of the nodes in `membership`."""
     draining = (name for name, member in membership.members.items() if member.is_draining)
     avoided = membership.drained.union(draining)
-    return NodeRoles(frozenset(membership.members), avoided, membership.drained_by_operator)
+    hosts = {name: node.host for name, node in membership.known.items()}
+    return NodeRoles(frozenset(membership.members), avoided, membership.drained_by_operator, hosts)
 
 
 class WitnessSelector:
     """Keeps the `desired` witness set. `roles` is None until the coordinator runs.
 
     A single witness that fails is replaced after `grace_seconds`, because it may only be
-    restarting. `abandoned_names` are retired as soon as they are absent.
+    restarting. So are any number in the first `grace_seconds` after `started_at`.
+    `abandoned_names` are retired as soon as they are absent.
     """
 
-    def __init__(self, peers: Mapping[str, Peer], grace_seconds: float) -> None:
+    def __init__(self, peers: Mapping[str, Peer], grace_seconds: float, started_at: float) -> None:
         self.desired: tuple[Witness, ...] = ()
         self.roles: NodeRoles | None = None
         self.abandoned_names: set[str] = set()
         self._peers = peers
         self._grace_seconds = grace_seconds
+        self._started_at = started_at
         self._failed_at: dict[Witness, float] = {}
 
     def find_retired_ids(self, state: LogState, now: float) -> set[str]:
@@ -60,7 +64,7 @@ class WitnessSelector:
     def update_desired(self, state: LogState, now: float) -> None:
         """Select the witnesses that should follow the newest set of `state`."""
         current = state.witness_sets[-1] if state.witness_sets else ()
-        usable = {peer.witness for peer in self._peers.values() if self._is_usable(peer, state)}
+        usable = self._find_usable(state)
         self._failed_at = {
             item: self._failed_at.get(item, now)
             for item in (*quorum.list_witnesses(state), *self.desired)
@@ -71,8 +75,8 @@ class WitnessSelector:
             self.desired = current
             return
         selected = {*kept, *(w for w in self.desired if w.name in self._peers and w not in current)}
-        if len(failed := selected - usable) == 1 and not self._has_failed(*failed, now):
-            usable |= failed
+        if len(failed := selected - usable) == 1 or now - self._started_at < self._grace_seconds:
+            usable |= {item for item in failed if not self._has_failed(item, now)}
         avoided_names = self.roles.avoided if self.roles else frozenset()
         candidates = [
             Candidate(
@@ -95,10 +99,16 @@ class WitnessSelector:
         retired_ids = tuple(key for key in state.retired_ids if key in member_ids)
         return replace(state, witness_sets=sets, retired_ids=retired_ids)
 
-    def _is_usable(self, peer: Peer, state: LogState) -> bool:
-        if self.roles is None:
-            return peer.is_working and not peer.is_foreign(state)
-        return peer.is_working and peer.hello.name in self.roles.accepted
+    def _find_usable(self, state: LogState) -> set[Witness]:
+        working = [peer for peer in self._peers.values() if peer.is_working]
+        if (roles := self.roles) is None:
+            return {peer.witness for peer in working if not peer.is_foreign(state)}
+        member_ids = {item.replica_id for item in quorum.list_witnesses(state)}
+        return {
+            replace(peer.witness, host=roles.hosts.get(peer.hello.name, peer.hello.host))
+            for peer in working
+            if peer.hello.name in roles.accepted or peer.status.replica_id in member_ids
+        }
 
     def _has_failed(self, witness: Witness, now: float) -> bool:
         return now - self._failed_at.get(witness, now) >= self._grace_seconds

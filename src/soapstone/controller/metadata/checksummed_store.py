@@ -49,7 +49,7 @@ class ChecksummedStore(ABC):
     """The base of a `MetadataStore`. The methods that end in `_stored` handle no checksums.
 
     A value with one wrong byte is corrected and written back (`repaired_keys`). One with more reads
-    as absent (`lost_keys`), and the controller restores what it can from the nodes. Once the
+    as absent (`lost_keys`), and the controller restores the metadata from a witness. Once the
     store's revision has fallen below `mark`, every call raises `RolledBackError`.
     `corrupt_members` has the evidence against each replica that is no longer used.
     `alarm_seen_at` is the monotonic time at which the store's own corruption check last failed.
@@ -57,8 +57,8 @@ class ChecksummedStore(ABC):
     if there is only one. Setting `comparison_request` ends the comparison's current idle time.
     """
 
-    def __init__(self, mark: HighWaterMark | None) -> None:
-        self.mark = mark or HighWaterMark()
+    def __init__(self) -> None:
+        self.mark = HighWaterMark()
         self.corrupt_members: dict[str, str] = {}
         self.alarm_seen_at = -math.inf
         self.compared_at = math.inf
@@ -73,10 +73,6 @@ class ChecksummedStore(ABC):
     @abstractmethod
     def apply_stored(self, transaction: Transaction) -> tuple[Outcome, int]:
         """Apply `transaction`, and return its outcome and the store's revision."""
-
-    def is_on_all_replicas(self, key: str) -> bool:
-        """Return whether every replica answers with the same value and revision of `key`."""
-        return True
 
     @abstractmethod
     def compact(self) -> None: ...

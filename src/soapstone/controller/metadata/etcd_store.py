@@ -32,7 +32,6 @@ from soapstone.controller.metadata.etcd_member import (
     ResponseTooLargeError,
 )
 from soapstone.controller.metadata.etcd_space import SpaceReclaimer, disarm_alarm
-from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from soapstone.controller.metadata.store import (
     MAX_OPERATIONS,
     MetadataUnavailableError,
@@ -60,10 +59,10 @@ class EtcdStore(ChecksummedStore):
     applied by it while the next reports that the conditions fail, with the values it wrote.
     """
 
-    def __init__(self, options: EtcdOptions, mark: HighWaterMark | None = None) -> None:
+    def __init__(self, options: EtcdOptions) -> None:
         if not options.endpoints:
             raise InputError("the list of etcd endpoints is empty")
-        super().__init__(mark)
+        super().__init__()
         self.members = [EtcdMember(endpoint, options) for endpoint in options.endpoints]
         if len(self.members) > 1:
             self.compared_at = -math.inf
@@ -82,18 +81,6 @@ class EtcdStore(ChecksummedStore):
 
     def apply_stored(self, transaction: Transaction) -> tuple[Outcome, int]:
         return self._access_keys(lambda member: self._apply_confirmed(member, transaction))
-
-    def is_on_all_replicas(self, key: str) -> bool:
-        try:
-            first, *others = (member.read_ranges([select_key(key)]) for member in self.members)
-            member_count = len(self.members[0].post_request("/cluster/member/list", {})["members"])
-        except MemberError:
-            return False
-        return member_count <= len(self.members) and all(
-            (other.entries, other.modification_revisions)
-            == (first.entries, first.modification_revisions)
-            for other in others
-        )
 
     def compact(self) -> None:
         """Discard the revisions before the previous call, in the whole etcd cluster."""
@@ -154,7 +141,7 @@ class EtcdStore(ChecksummedStore):
     def _access_keys(self, function: Callable[[EtcdMember], T]) -> T:
         """Like `_try_members`, for a `function` that needs etcd's majority."""
         result, member = self._try_members(lambda member: (function(member), member))
-        self.mark.record_response(member.cluster_id)
+        self.mark.cluster_id = member.cluster_id
         return result
 
     def _post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:

@@ -2,11 +2,12 @@
 
 =========================  =====================================================
 `version`                  the metadata version (`migration`)
-`restored`                 present while the metadata may be old (`rollback`)
+`position`, `log/SLOT`     the state of the replicated log (`log.stored_log`)
 `term`                     the active controller; a condition of every write
 `pulse`                    a counter that the active controller keeps raising
 `nodes/NAME`               the profile of each node that has joined
 `registry`                 accounts, reservations, drained nodes and usage
+`registry-signature`       proves that no node has changed them (`log.signature`)
 `jobs/ID`                  the job record, until it is archived
 `archive/...`              older ended and deleted jobs (`archive`)
 `attachments/`             tokenizer files, shared by jobs (`attachments`)

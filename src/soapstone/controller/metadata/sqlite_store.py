@@ -9,7 +9,6 @@ from pathlib import Path
 
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore, Entry, KeyRange
 from soapstone.controller.metadata.checksums import correct_entry
-from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from soapstone.controller.metadata.store import (
     MetadataUnavailableError,
     Outcome,
@@ -26,8 +25,8 @@ CACHE_KIBIBYTES = 256
 class SqliteStore(ChecksummedStore):
     """A `MetadataStore` that fsyncs its write-ahead log at every commit."""
 
-    def __init__(self, path: Path, mark: HighWaterMark | None = None) -> None:
-        super().__init__(mark)
+    def __init__(self, path: Path) -> None:
+        super().__init__()
         self._path = path
         self._lock = threading.Lock()
         with self._translate_errors():
@@ -129,6 +128,6 @@ class SqliteStore(ChecksummedStore):
             if type(error) is sqlite3.DatabaseError:  # Its subclasses do not indicate corruption.
                 message += (
                     "; move this corrupt file and its -wal file away, and the controller restores "
-                    "the jobs from the nodes"
+                    "the metadata from the nodes"
                 )
             raise MetadataUnavailableError(message) from error

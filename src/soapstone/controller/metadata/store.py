@@ -64,9 +64,6 @@ class MetadataStore(Protocol):
     def apply(self, transaction: Transaction) -> Outcome:
         """Apply `transaction` durably if its conditions hold."""
 
-    def is_on_all_replicas(self, key: str) -> bool:
-        """Return whether every replica answers with the same value and revision of `key`."""
-
     def compact(self) -> None:
         """Release the space of values that have been overwritten or deleted."""
 

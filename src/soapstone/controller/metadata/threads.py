@@ -30,7 +30,7 @@ class CallKind(Enum):
     OTHER = auto()
 
 
-_THREAD_COUNTS = {CallKind.COMMIT: 8, CallKind.OTHER: 8}
+_THREAD_COUNTS = {CallKind.COMMIT: 64, CallKind.OTHER: 8}  # The log batches waiting calls.
 
 
 def classify_write(write: RecordWrite) -> CallKind:
