@@ -53,3 +53,34 @@ and 18 were refused with the key or position. None crashed.
 
 A `.txt` file that starts with a JSON object stays text, with a warning, as the first release documented. All tokenizers
 here are synthetic: hub downloads failed with a timeout error where this was measured.
+
+## Comparing pipelines by structure
+
+Whether the source's `tokenizer.json` could be exported unchanged was decided by probe text made of its own vocabulary. A normalizer
+leaves that text as it is, because the vocabulary was learned after it. So a file with NFKC under `GPT2Tokenizer`, which
+Transformers 5 rebuilds without a normalizer, passed: 721 ids were trained, and the exported file gave 451.
+
+| Option | Result |
+|---|---|
+| More probe text | Finds NFKC and lower-casing, but never a `Replace` of some string. It now decides only the warning. |
+| Always export the generic class | The shortest rule, but every Qwen export would need an `auto_map` and a Python file, and lose its class |
+| Export unchanged only if the normalizer, pre-tokenizer and model are equal as data | Chosen. A false difference costs only a rewrite. |
+
+Empty strings, nulls and empty sequences count as equal, which keeps DistilGPT2's files unchanged. The comparison found a real case
+at once: SmolLM2 splits digits in a pre-tokenizer that Transformers 5 drops, and its exports had kept it.
+
+Jobs that are already stored have the unchanged files. Their model exports are converted when they are written, which costs one load
+in Transformers (2.1 to 3.1 s for these three tokenizers, on one Zen 5 core). Backups keep the stored bytes, because a resume finds the
+job's blocks in them by hash.
+
+## A tokenizer that was never stored
+
+The first release stored only a path. Six fixes tried to tell from change times whether the directory had been replaced, in 105 lines,
+and the last test showed two histories with equal trees and times and different answers. No rule on the file system can be right, so
+the path is no longer read. `export --tokenizer` lets the owner state which tokenizer is right, and stores it.
+
+## Stop token and context length
+
+A config without `eos_token_id` gets Llama's 2 in Transformers, so a model trained with `bytes` never stopped. The ids go into
+`generation_config.json`, not the config, whose `pad_token_id` affects training and whose text later jobs compare.
+Raising `max_position_embeddings` to the trained length would move YaRN's default `original_max_position_embeddings`, so that is stated first.

@@ -106,7 +106,7 @@ def test_an_export_keeps_the_generation_config_and_all_chat_templates(tmp_path):
     tokenizer = AutoTokenizer.from_pretrained(base)
     tokenizer.chat_template = {"default": "{{ 1 }}", "tool_use": "{{ 2 }}"}
     tokenizer.save_pretrained(base)
-    GenerationConfig(eos_token_id=[0, 9], do_sample=True, temperature=0.6).save_pretrained(base)
+    GenerationConfig(eos_token_id=[0, 2], do_sample=True, temperature=0.6).save_pretrained(base)
     job = replace(job, model=read_model(init_from=str(base)))
     directory = write_constant_model(job, tmp_path / "model")
     actual, expected = map(read_relative_tree, (directory, base))

@@ -101,8 +101,6 @@ def test_jobs_from_different_origins_differ():
 
 def test_a_version_1_job_exports_its_weights_without_its_tokenizer(base):
     job = remove_new_fields(resolve_fine_tuning())
-    with pytest.warns(InputWarning, match="may have changed"):
-        assert read_relative_tree(write_constant_model(job, Path("a"))) == read_relative_tree(base)
     shutil.rmtree(base)
     with pytest.warns(InputWarning, match="no tokenizer"):
         directory = write_constant_model(job, Path("a"))
@@ -118,7 +116,6 @@ def test_an_export_of_a_version_1_job_keeps_the_last_copy_of_its_tokenizer(base)
     shutil.rmtree(base)
     client = Mock(**{"get_job.return_value": remove_new_fields(job)})
     client.list_jobs.return_value = []
-    client.get_status.return_value.submitted_at = 0
     for train_path, output in ((None, "run/model"), (Path("run"), "new")):
         with pytest.warns(InputWarning, match="run/model"):
             files = PinnedStep(client, "job", None, train_path)._collect_tokenizer(Path(output))
@@ -127,39 +124,17 @@ def test_an_export_of_a_version_1_job_keeps_the_last_copy_of_its_tokenizer(base)
         PinnedStep(client, "job").write_model(Path("other"))
 
 
-def wait_for_next_file_time(path):
-    """Return a time after that of every earlier change of a file, and before every later one."""
-    path.touch()
-    start = path.stat().st_ctime
-    while path.stat().st_ctime == start:
-        path.touch()
-    return (start + path.stat().st_ctime) / 2
-
-
-@pytest.mark.parametrize("change", [None, "write", "move file", "move directory"])
 @pytest.mark.parametrize("has_earlier_export", [False, True])
 @pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-def test_a_version_1_job_exports_no_tokenizer_that_replaced_its_own(
-    base, change, has_earlier_export
-):
+def test_a_version_1_job_exports_no_tokenizer_that_replaced_its_own(base, has_earlier_export):
     job = remove_new_fields(resolve_fine_tuning())
     if has_earlier_export:
-        write_constant_backup(job, Path("output"))
-    other = shutil.copytree(base, Path("other"))
-    (other / "tokenizer.model").write_text("second")
+        write_constant_backup(resolve_fine_tuning(), Path("output"))
+    (base / "tokenizer.model").write_text("second")
     client = Mock(**{"read_attachment_block.return_value": None})
-    client.get_status.return_value.submitted_at = wait_for_next_file_time(Path("clock"))
-    (base / "notes.txt").touch()
-    if change == "write":
-        (base / "tokenizer.model").write_text("second")
-    elif change == "move file":
-        (other / "tokenizer.model").rename(base / "tokenizer.model")
-    elif change == "move directory":
-        base.rename("old")
-        other.rename(base)
     client.get_job.return_value = resolve_fine_tuning(previous=job)
     files = PinnedStep(client, "job")._collect_tokenizer(Path("output"))
-    assert files == ({"tokenizer.model": b"first"} if has_earlier_export or not change else {})
+    assert files == ({"tokenizer.model": b"first"} if has_earlier_export else {})
 
 
 def test_a_failed_listing_of_chat_templates_is_an_error(base):
@@ -280,7 +255,7 @@ def test_the_origin_may_be_the_url_of_a_backup(tmp_path, protocol):
 
 def test_samples_takes_an_unrecorded_tokenizer_from_the_export(base, monkeypatch):
     job = remove_new_fields(resolve_fine_tuning())
-    client = Mock(**{"get_job.return_value": job, "get_status.return_value.submitted_at": 0})
+    client = Mock(**{"get_job.return_value": job})
     monkeypatch.setattr(samples, "open_job", lambda *_: nullcontext((client, "job")))
     monkeypatch.setattr(samples, "is_train_directory", lambda _: True)
     shutil.copytree(base, "run/model")

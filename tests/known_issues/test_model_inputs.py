@@ -1,17 +1,13 @@
 """Open bugs in the resolution of a model's config and tokenizer."""
 
-import json
-
 import pytest
 from msgspec.structs import replace
-from transformers import AutoTokenizer
 
 from soapstone.client import Client
 from soapstone.data.tokenizer_files import read_tokenizer_files
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.config import attach_tokenizer
 from soapstone.spec.errors import InputError, InputWarning
-from tests.support.checkpoints import write_constant_model
 from tests.support.commands import BackgroundCommand, read_json, run_command, write_job_file
 from tests.support.unigram import UNPARSABLE_SCORE, write_t5_tokenizer
 
@@ -50,15 +46,3 @@ def test_a_submission_with_an_accepted_tokenizer_can_be_repeated(tmp_path, monke
         job_id = client.submit_job(job, idempotency_key="key")
         options = ("--idempotency-key=key", f"--set=model.tokenizer={source}")
         assert run_command("submit", path, *options).stdout.strip() == job_id
-
-
-@pytest.mark.process
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rewrite omits the list")
-def test_a_rewrite_for_the_family_keeps_additional_special_tokens(tmp_path):
-    source = tmp_path / "source"
-    write_t5_tokenizer(source, {"a": -8.125})
-    settings = {"additional_special_tokens": ["<user>"]}
-    (source / "special_tokens_map.json").write_text(json.dumps(settings))
-    job = resolve_job(write_job_file(tmp_path, "qwen2"), [f"model.tokenizer={source}"])
-    exported = AutoTokenizer.from_pretrained(write_constant_model(job, tmp_path / "model"))
-    assert "<user>" in exported.all_special_tokens

@@ -1,20 +1,12 @@
 """Open bugs of models, their arithmetic and their exports."""
 
 import json
-import shutil
-from pathlib import Path
 
 import pytest
 
 from soapstone.jobs.resolve import resolve_job
-from soapstone.models.attachments import collect_tokenizer
 from soapstone.optimizer.adamw import build_update
 from soapstone.spec.metrics import StepMetrics
-from tests.models.test_unrecorded_tokenizer import (
-    build_project_job,
-    prepare_projects,
-    replace_project,
-)
 from tests.optimizer.test_gradient_scale import check_first_gradient
 from tests.optimizer.test_refinement import resolve_job_with_tiny_row
 from tests.support.checkpoints import write_constant_model
@@ -23,31 +15,6 @@ from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import PAD_TOKEN_ID
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new entry hides the rename")
-@pytest.mark.parametrize("has_corpus", [False, True])
-def test_a_first_release_job_exports_no_tokenizer_from_a_renamed_directory(tmp_path, has_corpus):
-    job = build_project_job(tmp_path)
-    if has_corpus:
-        shutil.copytree(tmp_path / "project/data", tmp_path / "other/data")
-    submitted_at = prepare_projects(tmp_path)
-    replace_project(tmp_path)
-    assert collect_tokenizer(job, submitted_at=submitted_at) == {}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chmod counts as a rename")
-def test_a_chmod_hides_no_replaced_tokenizer_if_the_old_project_is_deleted(tmp_path):
-    job = build_project_job(tmp_path)
-    corpus_path = Path(job.data.files[0].file.url)
-    (tmp_path / "other/data").mkdir(parents=True)
-    (tmp_path / "other/data" / corpus_path.name).write_bytes(corpus_path.read_bytes()[::-1])
-    submitted_at = prepare_projects(tmp_path)
-    replace_project(tmp_path)
-    (tmp_path / "project/data").chmod(0o750)
-    (tmp_path / "project/log.txt").touch()
-    shutil.rmtree(tmp_path / "old")
-    assert collect_tokenizer(job, submitted_at=submitted_at) == {}
 
 
 @pytest.mark.xfail(

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import transformers
 from tokenizers import Tokenizer
-from transformers import AutoTokenizer, GenerationConfig
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, GenerationConfig
 
 from soapstone.data.tokenizer import build_bytes_files
 from soapstone.jobs.resolve import resolve_job
@@ -179,6 +179,31 @@ def test_the_generation_config_has_the_token_ids_of_the_job(overrides, expected)
     write_tokenizer("listed", eos_token="kite")
     exported = GenerationConfig.from_pretrained(export_model(resolve_fine_tuning(*overrides)))
     assert (exported.bos_token_id, exported.eos_token_id, exported.max_length) == (*expected, 9)
+
+
+@pytest.mark.parametrize("config", [{}, {"eos_token_id": 2}, {"eos_token_id": None}])
+def test_a_new_model_stops_at_the_eos_of_its_tokenizer(config):
+    path = write_job_file(Path(), config={"vocab_size": 256} | config)
+    directory = export_model(resolve_job(path, ["model.tokenizer=bytes"]))
+    assert AutoModelForCausalLM.from_pretrained(directory).generation_config.eos_token_id == 0
+
+
+def test_a_fine_tuned_model_also_stops_at_the_id_that_ends_its_documents():
+    GenerationConfig(eos_token_id=7).save_pretrained(write_checkpoint())
+    job = resolve_fine_tuning("data.packing=document", "data.eos_token_id=3")
+    assert GenerationConfig.from_pretrained(export_model(job)).eos_token_id == [7, 3]
+
+
+@pytest.mark.parametrize("scaling", [None, {"rope_type": "yarn", "factor": 2.0}])
+def test_an_export_states_the_trained_context_length_with_the_trained_rope(scaling):
+    write_tokenizer("source", model_max_length=8)
+    path = write_job_file(Path(), config={"max_position_embeddings": 8, "rope_scaling": scaling})
+    job = resolve_job(path, ["model.tokenizer=source", "data.sequence_length=24"])
+    directory = export_model(job)
+    assert AutoTokenizer.from_pretrained(directory).model_max_length == 24
+    config = AutoConfig.from_pretrained(directory)
+    assert config.max_position_embeddings == 24
+    assert config.rope_parameters.get("original_max_position_embeddings") == (scaling and 8)
 
 
 @pytest.mark.parametrize("overrides", [[], ["model.overrides.attention_dropout=0.1"]])

@@ -6,15 +6,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from tokenizers import Tokenizer, models, pre_tokenizers
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 from transformers import AutoTokenizer
 from typer.testing import CliRunner
 
 from soapstone.cli.main import app
 from soapstone.data.tokenizer import load_encoder
+from soapstone.data.tokenizer_files import read_tokenizer_files
 from soapstone.jobs.resolve import resolve_job
 from soapstone.reference import ReferenceTrainer
-from soapstone.spec.attachments import hash_block
+from soapstone.spec.attachments import hash_block, split_files
 from soapstone.spec.errors import InputError, InputWarning
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
@@ -119,16 +120,14 @@ def test_the_exported_pipeline_file_has_exact_scores():
 
 
 @pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-@pytest.mark.parametrize("is_resumed", [False, True])
-def test_a_job_of_version_1_converts_a_tokenizer_without_exact_scores(is_resumed):
+def test_a_resumed_job_of_version_1_converts_a_tokenizer_without_exact_scores():
     write_t5_tokenizer("source", {"a": -8.125, "aa": -10.125, "!": UNPARSABLE_SCORE})
     path = write_job_file(Path(), "qwen2")
     job = resolve_job(path)
     job = replace(job, model=replace(job.model, tokenizer=str(Path.cwd() / "source"), sources={}))
     with pytest.warns(InputWarning, match="Unigram scores"):
-        if is_resumed:
-            job = resolve_job(path, ["model.tokenizer=source"], origin=(job, 1))
-            assert job.model.attachments
+        job = resolve_job(path, ["model.tokenizer=source"], origin=(job, 1))
+        assert job.model.attachments
         check_token_ids(job, "aa a")
 
 
@@ -144,3 +143,42 @@ def test_a_rewrite_for_exact_scores_keeps_additional_special_tokens(has_extra_id
         Path("source/special_tokens_map.json").write_text(json.dumps(settings))
     check_token_ids(resolve_job(write_job_file(Path()), ["model.tokenizer=source"]), f"a{token}a")
     assert token in AutoTokenizer.from_pretrained("model").all_special_tokens
+
+
+def test_a_rewrite_for_the_family_keeps_additional_special_tokens():
+    write_t5_tokenizer("source", {"a": -8.125})
+    settings = {"additional_special_tokens": ["<user>"]}
+    Path("source/special_tokens_map.json").write_text(json.dumps(settings))
+    job = resolve_job(write_job_file(Path(), "qwen2"), ["model.tokenizer=source"])
+    exported = AutoTokenizer.from_pretrained(write_constant_model(job, Path("model")))
+    assert "<user>" in exported.all_special_tokens
+
+
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+@pytest.mark.parametrize("is_stored_unchanged", [False, True])
+@pytest.mark.parametrize(
+    ("normalizer", "is_reported"),
+    [(normalizers.NFKC(), True), (normalizers.Replace("red kite!", "bird"), False)],
+)
+def test_an_export_lacks_a_normalizer_that_the_class_has_dropped(
+    normalizer, is_reported, is_stored_unchanged, recwarn
+):
+    """Earlier releases stored the source's files. No probe text has the replaced string."""
+    alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
+    tokenizer = Tokenizer(models.BPE({s: n for n, s in enumerate(["</s>", *alphabet])}, []))
+    tokenizer.normalizer = normalizer
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    tokenizer.save("source/tokenizer.json")
+    settings = {"tokenizer_class": "GPT2Tokenizer", "eos_token": "</s>"}
+    Path("source/tokenizer_config.json").write_text(json.dumps(settings))
+    path = write_job_file(Path(), config={"vocab_size": 300})
+    job = resolve_job(path, ["model.tokenizer=source"])
+    assert any("other ids" in str(item.message) for item in recwarn) >= is_reported
+    if is_stored_unchanged:
+        attachments = split_files(read_tokenizer_files("source"))[0]
+        model = replace(job.model, attachments=attachments, has_exact_pipeline=False)
+        job = replace(job, model=model)
+    text = "The \ufb01rst red kite! has 2\u00a0m\u00b2"
+    check_token_ids(job, text)
+    exported = Tokenizer.from_file("model/tokenizer.json")
+    assert exported.encode(text).ids == load_encoder("source").encode_text(text)

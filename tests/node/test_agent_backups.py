@@ -282,14 +282,12 @@ def test_cancelled_or_mismatched_backup_has_no_manifest(store, backup_request, t
     assert not list(tmp_path.rglob(MANIFEST_NAME))
 
 
-@pytest.mark.parametrize(("submitted_at", "is_included"), [(0.0, False), (1e12, True)])
 @pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-def test_a_backup_omits_an_unstored_tokenizer_that_has_changed_since_submission(
-    store, backup_request, tmp_path, submitted_at, is_included
-):
+def test_a_backup_omits_an_unstored_tokenizer(store, backup_request, tmp_path):
     job = build_tiny_job(tmp_path, "gpt2")
     (tmp_path / "tokenizer.model").write_text("vocabulary")
     job = replace(job, model=replace(job.model, tokenizer=str(tmp_path)))
-    request = replace(backup_request, job=compress_value(job), submitted_at=submitted_at)
+    request = replace(backup_request, job=compress_value(job))
     run_backup_in_process(store, request)
-    assert (tmp_path / "backups/step-3/tokenizer.model").exists() == is_included
+    assert (tmp_path / "backups/step-3/state.json").exists()
+    assert not (tmp_path / "backups/step-3/tokenizer.model").exists()

@@ -1,5 +1,7 @@
 """`soapstone export`: the weights or the full state of one committed step."""
 
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -23,20 +25,26 @@ def run_export(
             "--full-state", help="Add the optimizer state and the job, for --resume-from."
         ),
     ] = False,
+    tokenizer: Annotated[
+        str | None,
+        typer.Option(help="A directory or hub id. It becomes the job's stored tokenizer."),
+    ] = None,
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
     """Write the Hugging Face model of one committed step, also while the job runs."""
     from soapstone.cli.origin import OriginOptions
+    from soapstone.jobs.model_sources import replace_tokenizer
     from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.export import PinnedStep
 
     if full_state and dtype != "float32":
         raise InputError(f"--dtype {dtype}: --full-state is exact, so it is always float32")
-    with (
-        open_job(reference, address, ca_file) as (client, job_id),
-        PinnedStep(client, job_id, step, Path(reference)) as pinned,
-    ):
+    with ExitStack() as stack:
+        client, job_id = stack.enter_context(open_job(reference, address, ca_file))
+        if tokenizer is not None:
+            client.modify_job(job_id, partial(replace_tokenizer, source=tokenizer))
+        pinned = stack.enter_context(PinnedStep(client, job_id, step, Path(reference)))
         if is_train_directory(reference):  # Its cluster has no verdicts on the job's ancestors.
             origin_options = OriginOptions(None, None, address, ca_file)
             try:

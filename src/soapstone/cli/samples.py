@@ -34,13 +34,11 @@ def run_samples(
             raise InputError(
                 f"--step {step}: {reference} trains steps {job.start_step + 1} to {job.last_step}"
             )
-        submitted_at = client.get_status(job_id).submitted_at
         exports = [str(OutputDirectory(Path(reference)).model_path)]
         files = collect_tokenizer(
             job,
             client.read_attachment_block,
             earlier_exports=exports if is_train_directory(reference) else [],
-            submitted_at=submitted_at,
         )
     decode_tokens = _build_decoder(files.get(PIPELINE_NAME))
     schedule = SampleSchedule(job)

@@ -10,7 +10,7 @@ import posixpath
 import re
 import stat
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -527,13 +527,6 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
 def _may_be_error_message(url: str, media_type: str, size_bytes: int) -> bool:
     expected_type, _ = mimetypes.guess_type(remove_query(url))
     return size_bytes <= _MAX_ERROR_MESSAGE_BYTES and media_type != expected_type
-
-
-def read_modification_time(url: str) -> float | None:
-    """Return the Unix time at which the object `url` was written, if its server reports it."""
-    with _open_filesystem(url) as (filesystem, path), suppress(NotImplementedError):
-        return float(filesystem.modified(path).timestamp())
-    return None
 
 
 def read_ranges(url: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:

@@ -124,10 +124,11 @@ def find_special_token_ids(files: Files) -> dict[str, int | None]:
     """Return the BOS, EOS and padding ids of exported `files` under their config keys, if known."""
     from tokenizers import Tokenizer
 
-    if PIPELINE_NAME not in files:
+    try:
+        ids = Tokenizer.from_buffer(files[PIPELINE_NAME]).get_vocab()
+    except (KeyError, ValueError):  # There is no such file, or it cannot run without its class.
         return {}
     settings = json.loads(files.get(SETTINGS_NAME, b"{}"))
-    ids = Tokenizer.from_buffer(files[PIPELINE_NAME]).get_vocab()
     if "added_tokens_decoder" in settings:
         ids |= {token["content"]: int(n) for n, token in settings["added_tokens_decoder"].items()}
     else:

@@ -12,6 +12,7 @@ import json
 import subprocess
 import sys
 import tempfile
+import unicodedata
 from pathlib import Path
 from typing import Any
 
@@ -183,10 +184,12 @@ def _load_for_export(
     source = _load_files(files | {SETTINGS_NAME: json.dumps(settings).encode()}, hub_id)
     loaded, extra_special_tokens = _describe_tokenizer(source), source.extra_special_tokens
     del source
+    has_other_stages = _has_other_stages(loaded, files)
+    probe_suffix = _build_character_probe() if has_other_stages else ""
     described = replace(
         loaded,
         trailing_added_count=_count_trailing_added_tokens(loaded),
-        differs_from_file=_differs_from_file(loaded, files),
+        differs_from_file=_differs_from_file(loaded, files, probe_suffix),
     )
     if export_config is None:
         return described
@@ -203,6 +206,7 @@ def _load_for_export(
     family = json.loads(export_config)["model_type"]
     is_portable = not (
         described.differs_from_file
+        or has_other_stages
         or _differs_at_added_tokens(loaded, files)
         or _differs_in_class_of_version_4(loaded, files, portable_settings, family)
     )
@@ -223,10 +227,10 @@ def _load_for_export(
     converted = replace(described, export_files=None if portable is unchanged else portable)
     if is_portable and not is_rounded:
         return converted
-    if described.differs_from_file and CONFIG_NAME not in files and beside_config is not None:
+    if CONFIG_NAME not in files and beside_config is not None and _differs_from_file(loaded, files):
         described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
     settings |= loaded.special_tokens | {"padding_side": loaded.padding_side}
-    if is_rounded and extra_special_tokens:  # Stored jobs have the hashes of the other rewrites.
+    if extra_special_tokens:
         settings["additional_special_tokens"] = extra_special_tokens
     settings.pop("added_tokens_decoder", None)
     settings.pop(REGEX_FIX_KEY, None)  # The pipeline already has the effective pattern.
@@ -338,8 +342,41 @@ def _count_trailing_added_tokens(loaded: LoadedTokenizer) -> int:
     return next(n for n in itertools.count() if loaded.vocabulary_size - 1 - n not in added_ids)
 
 
-def _differs_from_file(loaded: LoadedTokenizer, files: Files) -> bool:
-    """Return whether `loaded` and `tokenizer.json` give other ids for text of ordinary tokens."""
+def _has_other_stages(loaded: LoadedTokenizer, files: Files) -> bool:
+    """Return whether `loaded` normalizes, splits or encodes text by other rules than the file."""
+    from tokenizers import Tokenizer
+
+    try:
+        stored = Tokenizer.from_buffer(files[PIPELINE_NAME]).to_str()
+    except Exception:  # There is no such file, or it cannot run without its class.
+        return False
+    return _describe_stages(stored) != _describe_stages(loaded.pipeline)
+
+
+def _describe_stages(pipeline: str) -> list[Any]:
+    """Return the parts of `pipeline` that decide ids, without the spellings of "nothing"."""
+
+    def remove_neutral_values(table: dict[str, Any]) -> dict[str, Any] | None:
+        kept = {key: value for key, value in table.items() if value not in (None, "", [])}
+        kept.pop("trim_offsets", None)
+        return None if kept == {"type": "Sequence"} else kept
+
+    values = json.loads(pipeline)
+    vocabulary = values["model"].pop("vocab")
+    if isinstance(vocabulary, list):  # `has_rounded_scores` compares a Unigram model's scores.
+        vocabulary = [token for token, _ in vocabulary]
+    stages = json.dumps([values["normalizer"], values["pre_tokenizer"], values["model"]])
+    return [vocabulary, *json.loads(stages, object_hook=remove_neutral_values)]
+
+
+def _build_character_probe() -> str:
+    """Return each character that a Unicode normalization or lower-casing changes, as a word."""
+    characters = map(chr, range(0x10000))
+    return "".join(f" {c}" for c in characters if unicodedata.normalize("NFKD", c).lower() != c)
+
+
+def _differs_from_file(loaded: LoadedTokenizer, files: Files, suffix: str = "") -> bool:
+    """Return whether `tokenizer.json` has other ids for ordinary tokens, followed by `suffix`."""
     from tokenizers import Tokenizer
 
     try:
@@ -354,7 +391,8 @@ def _differs_from_file(loaded: LoadedTokenizer, files: Files) -> bool:
             for token in tokenizer.get_added_tokens_decoder().values():
                 text = text.replace(token.content, "")
         ids = [
-            item.encode(text.strip(), add_special_tokens=False).ids for item in (stored, running)
+            item.encode(text.strip() + suffix, add_special_tokens=False).ids
+            for item in (stored, running)
         ]
     except Exception:  # There is no such file, or it cannot run without its class.
         return False

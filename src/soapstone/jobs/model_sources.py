@@ -33,6 +33,7 @@ from soapstone.models.config import (
 from soapstone.models.config_checks import check_new_config, warn_of_unused_window
 from soapstone.models.export import is_exported_alike, is_exported_text
 from soapstone.models.overrides import override_model, remove_unset_overrides
+from soapstone.protocol.api import Specification
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Model
 from soapstone.spec.job_file import JobFile
@@ -55,8 +56,8 @@ def resolve_model(
 
     `pinned` is the model of the job that is resumed. It stands in for a source that `file` still
     names but that cannot be read any more, and for a hub id, whose revision may have changed.
-    With `is_same_job`, a tokenizer that was never stored stays so: only an export knows the time
-    of submission, which shows whether its source is still that tokenizer.
+    With `is_same_job`, a tokenizer that was never stored stays so, because its directory may hold
+    another one by now.
     """
     overrides = remove_unset_overrides(file.model.overrides, pinned)
     file = replace(file, model=replace(file.model, overrides=overrides))
@@ -97,12 +98,26 @@ def _read_model(
     if changed_keys.isdisjoint(tokenizer_keys):
         return _read_tokenizer_again(model, pinned, is_same_job)
     model = attach_tokenizer(model, *find_tokenizer(model, may_lack_weights=has_same_model))
-    if (model.attachments or model.tokenizer) != (pinned.attachments or pinned.tokenizer):
+    has_same_files = bool(model.attachments) and (
+        model.attachments == pinned.attachments or model.tokenizer_hashes == pinned.tokenizer_hashes
+    )
+    if not has_same_files and (model.attachments or model.tokenizer != pinned.tokenizer):
         warn_user(
             f"the tokenizer changes from {pinned.tokenizer or 'none'} to "
             f"{model.tokenizer or 'none'} in exports; the token files and the weights do not"
         )
     return model
+
+
+def replace_tokenizer(specification: Specification, source: str) -> Specification:
+    """Return `specification` with the tokenizer `source`, which exports then have."""
+    job = specification.job
+    sources = get_sources(job.model) | locate_sources(None, None, source)
+    model = replace(job.model, sources=sources)
+    model = attach_tokenizer(model, *find_tokenizer(model))
+    if not job.model.sources:  # Metadata version 1 is recognized by its lack of sources.
+        model = replace(model, sources={})
+    return replace(specification, job=replace(job, model=model))
 
 
 def get_sources(model: Model) -> dict[str, str]:
@@ -211,4 +226,5 @@ def _read_tokenizer_again(model: Model, pinned: Model, is_same_job: bool) -> Mod
         tokenizer=directory if files else pinned.tokenizer,
         attachments=pinned.attachments,
         tokenizer_hashes=pinned.tokenizer_hashes,
+        has_exact_pipeline=pinned.has_exact_pipeline,
     )

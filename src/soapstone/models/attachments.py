@@ -1,26 +1,24 @@
 """Find the content of a job's small files, for storing them and for exports."""
 
-import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
 import msgspec
 
 from soapstone.data.files import exists, join_url, read_status, refuse_unreadable_files
-from soapstone.data.hub import get_repository
+from soapstone.data.hub import find_cached_hub_id, get_repository
 from soapstone.data.locations import get_parent_url
-from soapstone.data.roots import is_url
 from soapstone.data.tokenizer import ExportedTokenizer, build_bytes_files, prepare_export
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
     CONFIG_NAME,
     Files,
+    encode_class_keys,
     is_tokenizer_name,
     read_json_text,
     read_tokenizer_files,
 )
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, MANIFEST_NAME
-from soapstone.models.unrecorded_tokenizer import may_have_changed
 from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.job import Job, Model
@@ -83,6 +81,17 @@ def prepare_model_tokenizer(
     return exported
 
 
+def convert_stored_tokenizer(model: Model, files: Files) -> Files:
+    """Return the stored `files` with a `tokenizer.json` that gives the ids of `tokenize` alone.
+
+    Earlier releases checked only that Transformers 5 gives those ids beside the job's config.
+    """
+    if model.has_exact_pipeline or not (model.attachments and files):
+        return files
+    class_keys = encode_class_keys(model.config, files)
+    return prepare_export(files | {CONFIG_NAME: class_keys}, model.config).files
+
+
 def warn_of_unrecorded_tokenizer(directory: str) -> None:
     """Report that a job of metadata version 1 takes its tokenizer from `directory`, unverified."""
     warn_user(
@@ -138,13 +147,12 @@ def collect_tokenizer(
     read_block: BlockReader = lambda _: None,
     may_convert: bool = True,
     earlier_exports: Sequence[str] = (),
-    submitted_at: float = math.inf,
     is_required: bool = False,
 ) -> Files:
     """Return the tokenizer files of an export. If they are lost, warn and return none.
 
-    `earlier_exports` of the job may have the last copy of a tokenizer that was never stored. The
-    source of such a tokenizer is not used if it may have changed since `submitted_at` (Unix time).
+    A job of metadata version 1 stored only the directory, which may hold another tokenizer by now.
+    It uses its `earlier_exports`, its origin's backup, or a hub snapshot, which never changes.
     With `is_required`, lost files raise InputError.
     """
     model = job.model
@@ -156,10 +164,8 @@ def collect_tokenizer(
         files = _join_blocks(job, read_block, may_convert)
     else:
         directories = [*earlier_exports, *_list_origin_backups(job)]
-        with suppress(SoapstoneError):
-            if not may_have_changed(model.tokenizer, submitted_at, job):
-                # A bucket's clock may differ from the controller's, so its files count least.
-                directories.insert(len(directories) * is_url(model.tokenizer), model.tokenizer)
+        if find_cached_hub_id(model.tokenizer):
+            directories.insert(0, model.tokenizer)
         found = (_read_unrecorded_tokenizer(job, item, may_convert) for item in directories)
         files = next(filter(None, found), {})
     if not files and is_required:
@@ -170,8 +176,8 @@ def collect_tokenizer(
     if not files:
         warn_user(
             "the export has no tokenizer: the job has no stored copy, and model.tokenizer = "
-            f"{model.tokenizer!r} may have changed since submission. If it has not, copy its "
-            "files into the export"
+            f"{model.tokenizer!r} may have changed since submission. `soapstone export "
+            "--tokenizer DIRECTORY` exports a tokenizer, and stores it with the job"
         )
     return files
 

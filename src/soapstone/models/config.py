@@ -154,6 +154,7 @@ def attach_tokenizer(
         tokenizer=directory,
         attachments=split_files(exported.files)[0],
         tokenizer_hashes=hash_files(files),
+        has_exact_pipeline=bool(exported.files),
     )
 
 

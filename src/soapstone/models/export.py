@@ -9,7 +9,7 @@ from typing import Any
 from soapstone.data.tokenizer_files import CONFIG_NAME, Files, write_files
 from soapstone.graph.graph import Graph
 from soapstone.models.ancestor_file import write_ancestors
-from soapstone.models.attachments import collect_tokenizer, find_generation_config
+from soapstone.models.attachments import collect_tokenizer, convert_stored_tokenizer
 from soapstone.models.config_keys import NEUTRAL_VALUES, has_loadable_type
 from soapstone.models.export_layout import (
     GENERATION_CONFIG_NAME,
@@ -17,7 +17,11 @@ from soapstone.models.export_layout import (
     WEIGHTS_NAME,
     check_model_target,
 )
-from soapstone.models.generation_config import update_token_ids
+from soapstone.models.inference_settings import (
+    build_generation_config,
+    extend_config_length,
+    extend_tokenizer_length,
+)
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
 from soapstone.models.rotary_keys import remove_false_tables
@@ -56,9 +60,12 @@ def write_model(
     """
     if dtype not in _DTYPE_CODES:
         raise InputError(f"dtype = {dtype!r} is not one of {', '.join(_DTYPE_CODES)}")
+    files = collect_tokenizer(job) if tokenizer_files is None else tokenizer_files
+    files = convert_stored_tokenizer(job.model, files)
+    files = extend_tokenizer_length(files, job.data.max_sample_tokens)
     with stage_directory(Path(directory), check_model_target) as staging:
         write_ancestors(ancestors, staging)
-        write_small_files(job, staging, tokenizer_files)
+        write_small_files(job, staging, files)
         write_tensors(job, graph, read_weights, staging, dtype, max_shard_bytes, thread_count)
 
 
@@ -66,10 +73,8 @@ def write_small_files(job: Job, directory: Path, tokenizer_files: Files | None) 
     """Write the generation config and `tokenizer_files` (None: read them from their source)."""
     files = collect_tokenizer(job) if tokenizer_files is None else tokenizer_files
     write_files(files, directory)
-    if (text := find_generation_config(job.model)) is not None:
-        (directory / GENERATION_CONFIG_NAME).write_bytes(
-            update_token_ids(text, job.model, files).encode()
-        )
+    if (text := build_generation_config(job, files)) is not None:
+        (directory / GENERATION_CONFIG_NAME).write_bytes(text.encode())
 
 
 def write_tensors(
@@ -82,7 +87,8 @@ def write_tensors(
     thread_count: int = 1,
 ) -> None:
     """Write the config and the safetensors files into `directory`, after its small files."""
-    _write_json(directory / CONFIG_NAME, _build_config(job.model.config, dtype))
+    config = _build_config(job.model.config, dtype)
+    _write_json(directory / CONFIG_NAME, extend_config_length(config, job.data.max_sample_tokens))
     writer = TensorWriter(graph, read_weights, _DTYPE_CODES[dtype], thread_count)
     _write_weights(job, graph, writer, directory, max_shard_bytes)
 

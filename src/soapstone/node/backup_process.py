@@ -82,9 +82,7 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
             account_id=request.account_id,
             writer_nodes=request.writer_nodes,
         )
-        files = collect_tokenizer(
-            job, request.blocks.get, may_convert=False, submitted_at=request.submitted_at
-        )
+        files = collect_tokenizer(job, request.blocks.get, may_convert=False)
         write_backup(manifest, graph, read_part, directory, tokenizer_files=files)
 
 

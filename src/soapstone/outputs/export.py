@@ -184,10 +184,7 @@ class PinnedStep:
             candidates.append(OutputDirectory(self._train_path).model_path)
         earlier_exports = [str(path.absolute()) for path in candidates if self._is_own_export(path)]
         read_block = self._client.read_attachment_block
-        submitted_at = self._client.get_status(self.job_id).submitted_at
-        files = collect_tokenizer(
-            self.job, read_block, earlier_exports=earlier_exports, submitted_at=submitted_at
-        )
+        files = collect_tokenizer(self.job, read_block, earlier_exports=earlier_exports)
         if self.job.model.tokenizer and not files and list_tokenizer_files(str(directory)):
             raise InputError(
                 f"{directory} may hold the last copy of the job's tokenizer, which the export "

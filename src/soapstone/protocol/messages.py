@@ -504,8 +504,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     `job` is a compressed `Job` of `user`, and `digest` the committed one. `store_progress_count`
     rises meanwhile. A complete backup with that digest at `url` is left as it is. The backup fails
     after `timeout_seconds` without progress. `gradient_exponent` is that of the next step.
-    `blocks` are the compressed blocks of the job's attachments, by id. A tokenizer that the job did
-    not store is left out if it has changed since `submitted_at`.
+    `blocks` are the compressed blocks of the job's attachments, by id.
     The node also looks for the job's backups of `checked_steps`. A backup that is staged on the
     node's disk fails unless that leaves `reserved_bytes` free. If it `is_check_only`, the node only
     looks for those backups. A new backup names `writer_nodes`, the nodes of the recipient's host.
@@ -524,7 +523,6 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     timeout_seconds: float = math.inf
     blocks: dict[str, bytes] = {}
     ancestors: tuple[Ancestor, ...] = ()
-    submitted_at: float = math.inf
     is_check_only: bool = False
     writer_nodes: tuple[str, ...] = ()
 

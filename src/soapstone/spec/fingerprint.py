@@ -31,6 +31,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "base_config",
         "ancestors",
         "restated_keys",
+        "has_exact_pipeline",
     },
     Dataset: {"checked_at_ns", "patterns_hash"},
     InitialState: {"ancestors"},

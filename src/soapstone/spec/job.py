@@ -314,6 +314,8 @@ class Model(msgspec.Struct, frozen=True):
     base_config: dict[str, Any] | None = None
     ancestors: Annotated[tuple[Ancestor, ...], msgspec.Meta(max_length=MAX_ANCESTOR_COUNT)] = ()
     restated_keys: tuple[str, ...] = ()
+    # Whether the attached `tokenizer.json` is known to give the ids of `tokenize` by itself.
+    has_exact_pipeline: bool = False
 
 
 class InitialState(msgspec.Struct, frozen=True):

@@ -300,7 +300,6 @@ class Backups:
             checked_steps=(*self._checked_steps, *own_steps),
             reserved_bytes=RESERVED_STEP_COUNT * step_bytes[writer.disk_name],
             timeout_seconds=timeout_seconds,
-            submitted_at=record.submitted_at,
             is_check_only=self._is_check_only,
             writer_nodes=list_node_ids(writer.node.host, context.membership),
         )

@@ -1,0 +1,93 @@
+"""State in an export the stop token and the context length that the job trained with."""
+
+import json
+from contextlib import suppress
+from typing import Any
+
+from soapstone.data.tokenizer import find_special_token_ids
+from soapstone.data.tokenizer_files import SETTINGS_NAME, Files
+from soapstone.models.attachments import find_generation_config
+from soapstone.models.registry import parse_architecture
+from soapstone.spec.job import Job
+
+_EOS_KEY = "eos_token_id"
+_ID_KEYS = ("bos_token_id", _EOS_KEY, "pad_token_id")
+_LENGTH_KEY = "max_position_embeddings"
+_DEFAULT_LENGTH = 2048
+_TOKENIZER_LENGTH_KEY = "model_max_length"
+
+
+def build_generation_config(job: Job, tokenizer_files: Files) -> str | None:
+    """Return the generation config of an export, or None if `config.json` has the right ids.
+
+    `generate` stops at the tokenizer's EOS and at the id that ends the job's documents, beside the
+    stop ids of `init_from`. An id in `model.overrides` replaces all of those.
+    """
+    model = job.model
+    text = find_generation_config(model)
+    values = {key: model.config[key] for key in _ID_KEYS if key in model.config}
+    if text is not None:
+        values = _parse_table(text)
+    tokenizer_ids = find_special_token_ids(tokenizer_files)
+    tokenizer_eos_id = tokenizer_ids.get(_EOS_KEY)
+    checkpoint = model.sources.get("init_from")
+    has_own_ids = bool(model.weights) and model.sources.get("tokenizer") in (None, checkpoint)
+    updated = dict(values)
+    if not has_own_ids and tokenizer_eos_id not in (None, *_list_stop_ids(values)):
+        updated |= tokenizer_ids  # The stated ids belong to another vocabulary.
+    stop_ids = _list_stop_ids(updated)
+    trained_ids = {
+        part.eos_token_id for part in job.data.list_parts() if part.packing == "document"
+    }
+    trained_ids.add(tokenizer_eos_id)
+    if added_ids := sorted(n for n in trained_ids if n is not None and n not in stop_ids):
+        stop_ids += added_ids
+        updated[_EOS_KEY] = stop_ids if len(stop_ids) > 1 else stop_ids[0]
+    base_config = model.base_config or model.config
+    for key in _ID_KEYS:
+        if key in model.restated_keys or model.config.get(key) != base_config.get(key):
+            updated[key] = model.config.get(key)
+    return text if updated == values else json.dumps(updated, indent=2) + "\n"
+
+
+def extend_config_length(config: dict[str, Any], sequence_length: int) -> dict[str, Any]:
+    """Return the exported `config` with at least `sequence_length` positions, and the same RoPE."""
+    architecture = parse_architecture(config)
+    length = config.get(_LENGTH_KEY) or architecture.defaults.get(_LENGTH_KEY, _DEFAULT_LENGTH)
+    if architecture.position_count is not None or length >= sequence_length:
+        return config
+    return _pin_yarn_length(config, length) | {_LENGTH_KEY: sequence_length}
+
+
+def extend_tokenizer_length(files: Files, sequence_length: int) -> Files:
+    """Return `files` with settings that do not truncate a text of `sequence_length` tokens."""
+    settings = _parse_table(files.get(SETTINGS_NAME, b""))
+    length = settings.get(_TOKENIZER_LENGTH_KEY)
+    if not isinstance(length, int | float) or length >= sequence_length:
+        return files
+    settings[_TOKENIZER_LENGTH_KEY] = sequence_length
+    return files | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
+
+
+def _pin_yarn_length(table: dict[str, Any], length: int) -> dict[str, Any]:
+    """Return `table` with `length` stated in each YaRN table that would follow the new length."""
+    pinned = {
+        k: _pin_yarn_length(v, length) if isinstance(v, dict) else v for k, v in table.items()
+    }
+    key = f"original_{_LENGTH_KEY}"
+    if table.get("rope_type") == "yarn" and table.get(key) is None:
+        pinned[key] = length
+    return pinned
+
+
+def _list_stop_ids(values: dict[str, Any]) -> list[int]:
+    ids = values.get(_EOS_KEY)
+    return [n for n in (ids if isinstance(ids, list) else [ids]) if n is not None]
+
+
+def _parse_table(text: str | bytes) -> dict[str, Any]:
+    """Return the JSON object in `text`, or an empty one if Transformers could not use it."""
+    with suppress(ValueError, RecursionError):
+        if isinstance(values := json.loads(text), dict):
+            return values
+    return {}
