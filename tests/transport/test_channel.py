@@ -103,7 +103,7 @@ def test_version_mismatch_names_both_versions(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(handshake, "TRANSPORT_VERSION", 99)
         server = handshake.ServerHandshake("secret", "label", client.hello)
-    with pytest.raises(handshake.AuthenticationError, match="version 99, expected 3"):
+    with pytest.raises(handshake.AuthenticationError, match="version 99, expected 4"):
         client.answer_challenge(server.challenge)
 
 

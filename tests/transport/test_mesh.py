@@ -5,6 +5,7 @@ import random
 import socket
 import struct
 import threading
+import tracemalloc
 from contextlib import closing
 
 import numpy as np
@@ -12,10 +13,10 @@ import pytest
 
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import open_connection
+from soapstone.transport.encryption import TAG_BYTES, TagError
 from soapstone.transport.frames import ChecksumError, FrameError, Prefix, add_prefix, encode_prefix
 from soapstone.transport.handshake import AuthenticationError
 from soapstone.transport.mesh import Mesh
-from soapstone.transport.message_tags import TAG_BYTES, TagError
 from soapstone.transport.streams import MAX_HEADER_BYTES
 from tests.support.mesh import create_mesh_factories
 
@@ -137,8 +138,10 @@ def test_other_secret_or_label_is_rejected(start_mesh, secret, label):
 
 
 def encode_tagged_frame(connection, header, payload):
-    parts = add_prefix(header, [payload]), payload
-    return b"".join(part + connection.authenticators.outgoing.compute_tag(part) for part in parts)
+    encryptor = connection.ciphers.outgoing
+    frame = encryptor.encrypt_frame(add_prefix(header, [payload]))
+    ciphertext = b"".join(encryptor.encrypt_payload([memoryview(payload)], len(payload)))
+    return frame + ciphertext + encryptor.finish_payload()
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])
@@ -154,8 +157,10 @@ def test_inserted_frame_with_valid_checksums_is_not_delivered(start_mesh, is_rep
 def test_oversized_header_is_refused_from_its_prefix(start_mesh):
     address, handler = start_single_mesh(start_mesh)
     with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
-        connection.send_buffers([encode_prefix(Prefix(MAX_HEADER_BYTES + 1, 0, 0, 0))])
-        assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], FrameError)
+        prefix = encode_prefix(Prefix(MAX_HEADER_BYTES + 1, 0, 0, 0))
+        connection.socket.sendall(connection.ciphers.outgoing.encrypt_frame(prefix)[:-TAG_BYTES])
+        error = handler.errors.get(timeout=TIMEOUT)[1]
+    assert isinstance(error, FrameError) and "exceeds the limits" in str(error)
 
 
 def test_unauthenticated_bytes_reach_no_handler(start_mesh):
@@ -173,7 +178,7 @@ def test_unauthenticated_bytes_reach_no_handler(start_mesh):
 
 def test_no_frame_with_a_flipped_bit_is_delivered_or_waited_for(start_mesh):
     address, handler = start_single_mesh(start_mesh)
-    frame_bytes = len(add_prefix(b"ok", [b"abc"]) + b"abc") + 2 * TAG_BYTES
+    frame_bytes = len(add_prefix(b"ok", [b"abc"]) + b"abc") + 3 * TAG_BYTES
     for peer in range(8 * frame_bytes):
         with closing(open_connection(address, "s", "job to 1", TIMEOUT, 2 * peer)) as connection:
             frame = bytearray(encode_tagged_frame(connection, b"ok", b"abc"))
@@ -218,6 +223,44 @@ def test_peer_that_accepts_no_bytes_is_reported(start_mesh):
     finally:
         is_released.set()
     assert peer == 1 and isinstance(error, TimeoutError)
+
+
+def test_payload_that_changes_before_its_encryption_is_not_delivered(start_mesh):
+    first, second = create_mesh_factories(2)
+    payload = bytearray(100)
+    start_mesh(first)[0].send(1, 1, b"", [memoryview(payload)])
+    payload[50] = 1
+    _, handler = start_mesh(second)
+    assert "the payload of a frame" in str(handler.errors.get(timeout=TIMEOUT)[1])
+    assert handler.messages.empty()
+
+
+def test_ciphertext_for_blocked_peers_takes_bounded_memory(start_mesh):
+    peer_count = 60
+    is_released = threading.Event()
+    is_blocked = threading.Semaphore(0)
+
+    class BlockedHandler(RecordingHandler):
+        def get_buffers(self, peer, header, payload_bytes):
+            is_blocked.release()
+            is_released.wait()
+            raise ConnectionAbortedError
+
+    first, *others = create_mesh_factories(peer_count + 1)
+    mesh, _ = start_mesh(first)
+    for factory in others:
+        start_mesh(factory, BlockedHandler())
+    payload = memoryview(bytes(64 << 20))
+    tracemalloc.start()
+    try:
+        for peer in range(1, peer_count + 1):
+            mesh.send(peer, 1, b"bulk", [payload])
+        assert all(is_blocked.acquire(timeout=TIMEOUT) for _ in others)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+        is_released.set()
+    assert peak_bytes < 8 << 20
 
 
 def test_one_node_exchanges_messages_with_many_peers(start_mesh):

@@ -1,4 +1,4 @@
-"""Authenticated asyncio connections that carry typed msgspec messages.
+"""Encrypted asyncio connections that carry typed msgspec messages.
 
 Every failure is an OSError: ConnectionError (with AuthenticationError and FrameError) or
 TimeoutError.
@@ -16,13 +16,11 @@ import msgspec
 from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import Address, configure_socket
-from soapstone.transport.message_tags import TAG_BYTES
+from soapstone.transport.encryption import TAG_BYTES, Ciphers
 
 logger = logging.getLogger(__name__)
 
 PROGRESS_BYTES = 32 * 1024
-# A longer frame is not copied to send its tag in the same system call.
-_MAX_COPIED_BYTES = 64 * 1024
 
 
 class Channel:
@@ -33,7 +31,7 @@ class Channel:
     ) -> None:
         self._reader, self._writer = reader, writer
         self._decoder = msgspec.msgpack.Decoder(message_type)
-        self._authenticators: handshake.Authenticators | None = None  # None on a socket pair.
+        self._ciphers: Ciphers | None = None  # None on a socket pair.
 
     @property
     def local_host(self) -> str:
@@ -51,25 +49,19 @@ class Channel:
 
     def send_frame(self, frame: bytes) -> None:
         """Queue the result of `encode_frame`, so that a broadcast is encoded only once."""
-        if self._writer.is_closing():
-            return
-        tag = self._authenticators.outgoing.compute_tag(frame) if self._authenticators else b""
-        for part in (frame, tag) if len(frame) > _MAX_COPIED_BYTES else (frame + tag,):
-            self._writer.write(part)
+        if not self._writer.is_closing():
+            self._writer.write(
+                self._ciphers.outgoing.encrypt_frame(frame) if self._ciphers else frame
+            )
 
     async def receive(self, on_progress: Callable[[], object] = lambda: None) -> Any:
         """Return the next message. After a cancellation or timeout, close the channel.
 
         `on_progress` is called whenever a part of the message has arrived, except for the last.
         """
-        encoded_prefix = await self._read_part("prefix", frames.PREFIX_BYTES)
-        prefix = frames.decode_prefix(encoded_prefix)
+        prefix = frames.decode_prefix(await self._read_part("prefix", frames.PREFIX_BYTES))
         body = await self._read_part("body", prefix.body_bytes, on_progress)
-        frames.verify_checksum("body", [body], prefix.body_checksum)
-        if self._authenticators:
-            tag = await self._read_exactly(TAG_BYTES)
-            self._authenticators.incoming.verify_tag(tag, encoded_prefix + body)
-        return frames.decode_message(self._decoder, body)
+        return frames.decode_body(self._decoder, prefix, body)
 
     def close(self) -> None:
         """Close at once, dropping what the operating system has not accepted yet."""
@@ -78,10 +70,13 @@ class Channel:
     async def _read_part(
         self, part: str, byte_count: int, on_progress: Callable[[], object] = lambda: None
     ) -> bytearray:
+        byte_count += TAG_BYTES if self._ciphers else 0
         data = bytearray(await self._read_exactly(min(byte_count, PROGRESS_BYTES)))
         while len(data) < byte_count:
             on_progress()
             data += await self._read_exactly(min(byte_count - len(data), PROGRESS_BYTES))
+        if self._ciphers:
+            data[:] = self._ciphers.incoming.decrypt_record(data)
         reach_failpoint("channel.received", arrays=[data], part=part)
         return data
 
@@ -107,7 +102,7 @@ class Channel:
             self._writer.write(client.hello)
             challenge = await self._read_exactly(handshake.CHALLENGE_BYTES)
             self._writer.write(client.answer_challenge(challenge))
-            self._authenticators = client.authenticators
+            self._ciphers = client.ciphers
 
     async def authenticate_as_server(self, secret: str, label: str) -> None:
         """Run the server's side of the handshake, and close the channel if it fails."""
@@ -116,7 +111,7 @@ class Channel:
             server = handshake.ServerHandshake(secret, label, hello)
             self._writer.write(server.challenge)
             server.verify_proof(await self._read_exactly(handshake.PROOF_BYTES))
-            self._authenticators = server.authenticators
+            self._ciphers = server.ciphers
 
 
 async def open_channel(address: Address, secret: str, label: str, message_type: Any) -> Channel:

@@ -1,4 +1,4 @@
-"""Authenticated blocking connections: typed messages, and raw bytes without copies."""
+"""Encrypted blocking connections: typed messages, and raw bytes between them."""
 
 import socket
 import time
@@ -12,7 +12,13 @@ import msgspec
 from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import Address, configure_socket
-from soapstone.transport.message_tags import TAG_BYTES
+from soapstone.transport.encryption import (
+    MAX_RECORD_BYTES,
+    PIECE_BYTES,
+    TAG_BYTES,
+    Ciphers,
+    Decryptor,
+)
 
 
 class Connection:
@@ -20,48 +26,49 @@ class Connection:
 
     def __init__(self, stream: socket.socket) -> None:
         self.socket = stream
-        self.authenticators: handshake.Authenticators | None = None  # None on a socket pair.
+        self.ciphers: Ciphers | None = None  # None on a socket pair.
 
     def send(self, message: object) -> None:
         """Send one message."""
-        buffers = [frames.encode_frame(message)]
-        if self.authenticators:
-            buffers.append(self.authenticators.outgoing.compute_tag(buffers[0]))
-        self._send_views(frames.cast_to_bytes(buffers))
+        frame = frames.encode_frame(message)
+        self._send_bytes([self.ciphers.outgoing.encrypt_frame(frame) if self.ciphers else frame])
 
     def send_buffers(self, buffers: Iterable[Any]) -> None:
-        """Send the contiguous `buffers` without framing. The next message's tag covers them."""
+        """Send the contiguous `buffers` without framing. Their tag precedes the next message."""
+        if not self.ciphers:
+            self._send_bytes(buffers)
+            return
+        encryptor = self.ciphers.outgoing
         views = frames.cast_to_bytes(buffers)
-        if self.authenticators:
-            for view in views:
-                self.authenticators.outgoing.add_bytes(view)
-        self._send_views(views)
+        while views:
+            max_bytes = min(PIECE_BYTES, MAX_RECORD_BYTES - encryptor.payload_bytes)
+            self._send_bytes(encryptor.encrypt_payload(views, max_bytes))
+            if encryptor.payload_bytes == MAX_RECORD_BYTES:
+                self._send_bytes([encryptor.finish_payload()])
 
-    def _send_views(self, views: list[memoryview]) -> None:
+    def _send_bytes(self, buffers: Iterable[Any]) -> None:
+        views = frames.cast_to_bytes(buffers)
         while views:
             frames.advance_buffers(views, self.socket.sendmsg(views[: frames.MAX_IO_VECTORS]))
 
     def receive(self, message_type: Any, max_bytes: int | None = None) -> Any:
         """Return the next message, decoded as `message_type`. Refuse one above `max_bytes`."""
-        encoded_prefix = self._read_part("prefix", frames.PREFIX_BYTES)
-        prefix = frames.decode_prefix(encoded_prefix)
+        if self.ciphers and self.ciphers.incoming.payload_bytes:
+            self.ciphers.incoming.verify_payload(self._read_exactly(TAG_BYTES))
+        prefix = frames.decode_prefix(self._read_part("prefix", frames.PREFIX_BYTES))
         if max_bytes is not None and prefix.body_bytes > max_bytes:
             raise frames.FrameError(
                 f"a message has {prefix.body_bytes} bytes; the limit is {max_bytes}"
             )
         body = self._read_part("body", prefix.body_bytes)
-        frames.verify_checksum("body", [body], prefix.body_checksum)
-        if self.authenticators:
-            tag = self._read_exactly(TAG_BYTES)
-            self.authenticators.incoming.verify_tag(tag, encoded_prefix + body)
-        return frames.decode_message(_get_decoder(message_type), body)
+        return frames.decode_body(_get_decoder(message_type), prefix, body)
 
     def receive_into(self, buffer: Any) -> None:
         """Fill the contiguous `buffer` with bytes that the next `receive` authenticates."""
-        for view in frames.cast_to_bytes([buffer]):
-            self._fill_buffer(view)
-            if self.authenticators:
-                self.authenticators.incoming.add_bytes(view)
+        if self.ciphers:
+            self._decrypt_into(buffer, self.ciphers.incoming)
+        else:
+            self._fill_buffer(buffer)
         reach_failpoint("connection.received", arrays=[buffer], part="payload")
 
     def interrupt(self) -> None:
@@ -80,7 +87,7 @@ class Connection:
         self.socket.sendall(client.hello)
         challenge = bytes(self._read_exactly(handshake.CHALLENGE_BYTES))
         self.socket.sendall(client.answer_challenge(challenge))
-        self.authenticators = client.authenticators
+        self.ciphers = client.ciphers
 
     def authenticate_as_server(self, get_secret: Callable[[int], str], label: str) -> int:
         """Run the server's side with the secret of the client's identity, and return that.
@@ -94,7 +101,7 @@ class Connection:
         server = handshake.ServerHandshake(get_secret(handshake.read_identity(hello)), label, hello)
         self.socket.sendall(server.challenge)
         identity = server.verify_proof(self._read_before(deadline, handshake.PROOF_BYTES))
-        self.authenticators = server.authenticators
+        self.ciphers = server.ciphers
         return identity
 
     def _read_before(self, deadline: float, byte_count: int) -> bytes:
@@ -109,9 +116,21 @@ class Connection:
         return data
 
     def _read_part(self, part: str, byte_count: int) -> bytearray:
-        data = self._read_exactly(byte_count)
+        data = self._read_exactly(byte_count + (TAG_BYTES if self.ciphers else 0))
+        if self.ciphers:
+            data[:] = self.ciphers.incoming.decrypt_record(data)
         reach_failpoint("connection.received", arrays=[data], part=part)
         return data
+
+    def _decrypt_into(self, buffer: Any, decryptor: Decryptor) -> None:
+        views = frames.cast_to_bytes([buffer])
+        ciphertext = memoryview(bytearray(min(PIECE_BYTES, sum(map(len, views)))))
+        while views:
+            piece = ciphertext[: min(len(views[0]), MAX_RECORD_BYTES - decryptor.payload_bytes)]
+            self._fill_buffer(piece)
+            decryptor.decrypt_payload(piece, views)
+            if decryptor.payload_bytes == MAX_RECORD_BYTES:
+                decryptor.verify_payload(self._read_exactly(TAG_BYTES))
 
     def _read_exactly(self, byte_count: int) -> bytearray:
         data = bytearray(byte_count)

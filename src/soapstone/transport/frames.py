@@ -2,7 +2,7 @@
 
 A frame is a `Prefix`, a MessagePack body and, only between workers, a payload of raw bytes. The
 prefix has a checksum of its own, so that no reader allocates or waits for a corrupt length.
-After a handshake, a tag (`message_tags`) follows the body, and another one follows a payload.
+The checksums cover plaintext, so they also detect a bit that flips before or after `encryption`.
 """
 
 import struct
@@ -80,11 +80,6 @@ def verify_checksum(part: str, buffers: Sequence[Bytes], checksum: int) -> None:
 def decode_body(decoder: msgspec.msgpack.Decoder, prefix: Prefix, body: Bytes) -> Any:
     """Return the message in `body`, which followed `prefix`, or raise FrameError."""
     verify_checksum("body", [body], prefix.body_checksum)
-    return decode_message(decoder, body)
-
-
-def decode_message(decoder: msgspec.msgpack.Decoder, body: Bytes) -> Any:
-    """Return the message in the verified `body`, or raise FrameError."""
     try:
         return decoder.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

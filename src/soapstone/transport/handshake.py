@@ -2,18 +2,17 @@
 
 The client sends a hello, the server a challenge that includes its proof, and the client its proof.
 Proofs are HMACs over both nonces, the client's identity and a session label that is never sent, so
-peers with different labels reject each other. The same inputs give the keys of `message_tags`,
-which authenticate all later traffic. That traffic is not encrypted.
+peers with different labels reject each other. The same inputs give the keys of `encryption`
+for all later traffic. Both nonces are random, so no two connections share a key.
 """
 
 import hmac
 import os
 import struct
-from typing import NamedTuple
 
-from soapstone.transport.message_tags import MessageAuthenticator
+from soapstone.transport.encryption import Ciphers, Decryptor, Encryptor
 
-TRANSPORT_VERSION = 3
+TRANSPORT_VERSION = 4
 HANDSHAKE_TIMEOUT_SECONDS = 30.0
 
 _MAGIC = b"SOAP"
@@ -29,17 +28,10 @@ class AuthenticationError(ConnectionError):
     """The peer has another secret, session label or transport version."""
 
 
-class Authenticators(NamedTuple):
-    """The state of one end of a connection after its handshake."""
-
-    outgoing: MessageAuthenticator
-    incoming: MessageAuthenticator
-
-
 class ClientHandshake:
     """The connecting side. `identity` is a number that the server learns, authenticated."""
 
-    authenticators: Authenticators
+    ciphers: Ciphers
     """Set by `answer_challenge`."""
 
     def __init__(self, secret: str, label: str, identity: int = 0) -> None:
@@ -56,7 +48,7 @@ class ClientHandshake:
             )
         transcript = self.hello + nonce + self._label.encode()
         _check_proof(proof, _compute_proof(self._secret, b"server", transcript))
-        self.authenticators = _create_authenticators(self._secret, transcript, b"client", b"server")
+        self.ciphers = _create_ciphers(self._secret, transcript, b"client", b"server")
         return _compute_proof(self._secret, b"client", transcript)
 
 
@@ -71,7 +63,7 @@ class ServerHandshake:
         self._expected_proof = _compute_proof(secret, b"client", transcript)
         proof = _compute_proof(secret, b"server", transcript)
         self.challenge = _CHALLENGE.pack(_MAGIC, TRANSPORT_VERSION, nonce, proof)
-        self.authenticators = _create_authenticators(secret, transcript, b"server", b"client")
+        self.ciphers = _create_ciphers(secret, transcript, b"server", b"client")
 
     def verify_proof(self, proof: bytes) -> int:
         """Verify the client's `proof` and return the client's identity."""
@@ -88,11 +80,11 @@ def _compute_proof(secret: str, role: bytes, transcript: bytes) -> bytes:
     return hmac.digest(secret.encode(), role + transcript, "sha256")
 
 
-def _create_authenticators(
-    secret: str, transcript: bytes, role: bytes, peer_role: bytes
-) -> Authenticators:
-    keys = (_compute_proof(secret, b"key of " + sender, transcript) for sender in (role, peer_role))
-    return Authenticators(*map(MessageAuthenticator, keys))
+def _create_ciphers(secret: str, transcript: bytes, role: bytes, peer_role: bytes) -> Ciphers:
+    return Ciphers(
+        Encryptor(_compute_proof(secret, b"key of " + role, transcript)),
+        Decryptor(_compute_proof(secret, b"key of " + peer_role, transcript)),
+    )
 
 
 def _check_magic(magic: bytes) -> None:

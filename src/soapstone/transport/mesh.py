@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from soapstone.transport.address import Address
+from soapstone.transport.encryption import PIECE_BYTES
 from soapstone.transport.handshake import ClientHandshake
 from soapstone.transport.streams import (
     LANE_COUNT,
@@ -23,6 +24,8 @@ from soapstone.transport.streams import (
 __all__ = ["Mesh", "MeshHandler"]
 
 _EXPIRY_INTERVAL_SECONDS = 5.0
+_SHARED_CIPHERTEXT_BYTES = 2 << 20
+"""Divided among the streams that wait to write, since each keeps what its socket refuses."""
 
 Stream = InboundStream | OutboundStream
 
@@ -55,6 +58,7 @@ class Mesh:
         self._waiting_for_write: set[OutboundStream] = set()
         self._pending: deque[OutboundStream] = deque()
         self._failed_peers: set[int] = set()
+        self._read_buffer = memoryview(bytearray(PIECE_BYTES))
         self._is_closed = False
         self.progress_count = 0
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
@@ -153,7 +157,7 @@ class Mesh:
             if isinstance(stream, OutboundStream):
                 self._serve_outbound(stream, is_readable)
             else:
-                stream.read()
+                stream.read(self._read_buffer)
                 self.progress_count += stream.peer is not None
         except BlockingIOError:
             pass
@@ -172,7 +176,8 @@ class Mesh:
                 if is_readable:
                     stream.read()
                 if stream.needs_write:
-                    stream.write()
+                    stream_count = max(1, len(self._waiting_for_write))
+                    stream.write(min(PIECE_BYTES, _SHARED_CIPHERTEXT_BYTES // stream_count))
             self._update_write_interest(stream)
             callbacks = stream.pop_callbacks()
         for callback in callbacks:
