@@ -49,6 +49,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
 | [integrity](integrity.md) | Checksums without windows, computing each update twice, and finding faulty cores with small slices |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
+| [encryption](encryption.md) | AES-GCM on every connection, against TLS; bounding the ciphertext in memory |
+| [object-store-failures](object-store-failures.md) | Retries, expiring credentials, resumed uploads, and credentials in shared files |
 | [metadata-integrity](metadata-integrity.md) | Checksums, confirmed reads, and why etcd's own corruption checks cause outages |
 | [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback |
 | [metadata-review](metadata-review.md) | Prepared commits, late and new holders, tokenizer copies, and the start order of etcd members |

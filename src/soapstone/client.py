@@ -35,6 +35,7 @@ from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Ancestor, Job, Optimizer
 from soapstone.spec.plan import Plan, StrategyName
+from soapstone.transport.address import is_loopback
 
 T = TypeVar("T")
 
@@ -175,9 +176,11 @@ def create_tls_context(ca_file: Path | None, name: str = "ca_file") -> ssl.SSLCo
 
 
 def parse_address(address: str) -> SplitResult:
-    """Parse the URL of one controller. `host:port` means `http://host:port`."""
+    """Parse the URL of one controller. Without a scheme, it uses HTTPS, or on loopback HTTP."""
     try:
-        url = urlsplit(address if "://" in address else f"http://{address}")
+        url = urlsplit(address if "://" in address else f"https://{address}")
+        if "://" not in address and is_loopback(url.hostname or ""):
+            url = url._replace(scheme="http")
         if url.scheme in ("http", "https") and url.hostname and url.port:
             return url
     except ValueError:

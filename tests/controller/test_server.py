@@ -227,6 +227,22 @@ def test_unsafe_options_are_refused_before_anything_listens(controller, tmp_path
             asyncio.run(serve_controller(ControllerOptions(**fields)))
 
 
+@pytest.mark.parametrize(
+    ("address", "expected_scheme"),
+    [
+        ("10.0.0.1:7480", "https"),
+        ("localhost.example:7480", "https"),
+        ("http://10.0.0.1:7480", "http"),
+        ("127.0.0.2:7480", "http"),
+        ("localhost:7480", "http"),
+        ("[::1]:7480", "http"),
+        ("https://localhost:7480", "https"),
+    ],
+)
+def test_an_address_without_a_scheme_means_https_except_on_loopback(address, expected_scheme):
+    assert parse_address(address).scheme == expected_scheme
+
+
 @pytest.mark.parametrize("address", ["", "host", "ftp://host:1", "host:port"])
 def test_an_invalid_address_is_named(address):
     with pytest.raises(InputError, match=f"address '{address}'"):

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from soapstone.client import Client
 from soapstone.controller import status
-from soapstone.controller.http.redaction import redact_urls
 from soapstone.data import roots
 from soapstone.spec.errors import DataUnavailableError, InputError
 from soapstone.spec.job import InputFile
+from soapstone.spec.redaction import redact_urls
 from tests.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 

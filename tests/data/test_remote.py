@@ -5,23 +5,21 @@ import os
 import threading
 from types import SimpleNamespace
 
-import fsspec
 import msgspec
 import numpy as np
 import pytest
 from aiohttp import web
-from moto.server import ThreadedMotoServer
 
 from soapstone.data import dataset as dataset_module
-from soapstone.data import fingerprints
+from soapstone.data import fingerprints, retries
 from soapstone.data.reader import SampleReader
 from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.models.weights import load_initial_weights
-from soapstone.node import backup_destination
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 from tests.support.jobs import build_tiny_job
+from tests.support.s3 import serve_s3
 from tests.support.token_files import (
     freeze_paths,
     generate_documents,
@@ -68,29 +66,16 @@ def http_server(tmp_path):
 
 
 @pytest.fixture
-def s3_server(tmp_path, monkeypatch):
+def s3_server(tmp_path, tmp_path_factory, monkeypatch):
     """A bucket, to which `upload` copies `tmp_path`."""
-    moto = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
-    moto.start()
-    settings = {
-        "endpoint_url": f"http://127.0.0.1:{moto.get_host_and_port()[1]}",
-        "key": "test",
-        "secret": "test",
-        "client_kwargs": {"region_name": "us-east-1"},
-    }
-    monkeypatch.setitem(fsspec.config.conf, "s3", settings)
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    filesystem = fsspec.filesystem("s3")
-    filesystem.call_s3("create_bucket", Bucket="corpus")
+    with serve_s3(tmp_path_factory.mktemp("aws"), monkeypatch) as server:
 
-    def upload():
-        for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
-            filesystem.pipe(f"corpus/{path.relative_to(tmp_path)}", path.read_bytes())
+        def upload():
+            for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
+                server.filesystem.pipe(f"corpus/{path.relative_to(tmp_path)}", path.read_bytes())
 
-    yield SimpleNamespace(url="s3://corpus", upload=upload)
-    for item in filesystem.call_s3("list_objects_v2", Bucket="corpus").get("Contents", ()):
-        filesystem.call_s3("delete_object", Bucket="corpus", Key=item["Key"])
-    moto.stop()
+        server.upload = upload
+        yield server
 
 
 @pytest.fixture(params=["http_server", "s3_server"])
@@ -149,19 +134,17 @@ def test_imports_weights(tmp_path, server):
     np.testing.assert_equal(actual, expected)
 
 
-def test_only_a_whole_upload_replaces_an_object(tmp_path, s3_server):
-    def cancel_upload(byte_count):
-        raise InterruptedError
+@pytest.mark.parametrize("status", [429, 500, 503])
+def test_a_transient_http_error_is_retried(tmp_path, http_server, monkeypatch, status):
+    def end_failure(_):
+        http_server.failure_status = None
 
-    path, url = tmp_path / "file", f"{s3_server.url}/backup"
-    path.write_bytes(b"first")
-    backup_destination._upload_directory(tmp_path, url, lambda byte_count: None)
-    path.write_bytes(b"second")
-    with pytest.raises(InterruptedError):
-        backup_destination._upload_directory(tmp_path, url, cancel_upload)
-    filesystem = fsspec.filesystem("s3")
-    assert filesystem.cat_file(f"{url}/file") == b"first"
-    assert not filesystem.list_multipart_uploads("corpus")
+    write_numpy(tmp_path / "a.npy", DOCUMENTS)
+    monkeypatch.setattr(retries, "time", SimpleNamespace(sleep=end_failure, monotonic=float))
+    http_server.failure_status = status
+    reader = SampleReader(freeze_paths(f"{http_server.url}/a.npy"))
+    http_server.failure_status = status
+    assert reader.read_tokens(1).tolist() == list_expected_samples(DOCUMENTS)[1]
 
 
 def test_a_failing_server_is_unavailable_until_it_recovers(tmp_path, http_server):

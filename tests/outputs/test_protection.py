@@ -11,7 +11,7 @@ from soapstone.cli.main import app
 from soapstone.jobs.resolve import resolve_job
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.protection import check_export_directory, check_output_directory
-from soapstone.spec.errors import InputError, InputWarning
+from soapstone.spec.errors import InputError
 from tests.support.checkpoints import write_constant_backup, write_constant_model
 from tests.support.commands import read_tree, write_job_file
 
@@ -91,7 +91,7 @@ def test_a_given_plan_in_the_output_directory_is_kept():
     assert directory.plan_path.name == "running_plan.json"
 
 
-def test_an_export_to_the_path_of_a_backup_warns():
+def test_an_export_to_the_path_of_a_backup_is_refused():
     job = resolve_job(Path("job.toml"))
-    with pytest.warns(InputWarning, match="private backup"):
+    with pytest.raises(InputError, match="private backup"):
         check_export_directory(Path("exports/job-0123456789ab/step-2"), job, is_full_state=True)

@@ -9,7 +9,6 @@ from typing import Annotated, TextIO
 import typer
 from msgspec.structs import replace
 
-from soapstone.atomic_files import write_json
 from soapstone.cli import options
 from soapstone.cli.connection import JobConnection, connect_job, create_client, is_train_directory
 from soapstone.jobs.compare import format_changes, list_changes
@@ -231,7 +230,7 @@ def _record_job(directory: OutputDirectory, job: Job) -> None:
     if directory.has_steps():
         with prefix_errors(f"--output {directory.path} holds the steps of another job"):
             check_logged_skip_steps(directory, job)
-    write_json(directory.job_path, job)
+    directory.write_job(job)
 
 
 def _mirror_job(

@@ -129,7 +129,7 @@ Address = Annotated[
     typer.Option(
         "--address",
         envvar="SOAPSTONE_ADDRESS",
-        help="The controllers, separated by commas.",
+        help="The controllers, separated by commas. HOST:PORT means HTTPS, except on loopback.",
     ),
 ]
 CaFile = Annotated[

@@ -182,7 +182,6 @@ def _train_and_export(
     memory_bytes: int | None,
     origin_options: "OriginOptions",
 ) -> None:
-    from soapstone.atomic_files import write_json
     from soapstone.models.attachments import collect_tokenizer
     from soapstone.node.memory import read_available_bytes
     from soapstone.outputs.progress import ProgressDisplay
@@ -211,7 +210,7 @@ def _train_and_export(
         trainer = ReferenceTrainer(job, thread_count, memory_bytes=memory_bytes)
     with directory, _stage_logs(directory) as log_directory:
         log_directory.steps_path.unlink(missing_ok=True)
-        write_json(log_directory.job_path, job)
+        log_directory.write_job(job)
         with StepLog(log_directory, job) as log, ProgressDisplay(job, sys.stdout) as display:
             for step in range(job.start_step + 1, job.last_step + 1):
                 display.show_position(step - 1, 0.0)

@@ -9,7 +9,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from soapstone.atomic_files import write_json
 from soapstone.cli import stored_job
 from soapstone.cli.admission import check_admission
 from soapstone.cli.origin import OriginOptions
@@ -251,7 +250,7 @@ class Training:
         specification = self._keep_gradient_version(client, stored, specification)
         status = self._submit_or_resume(client, stored, specification)
         self.directory.check_location()
-        write_json(self.directory.job_path, specification.job)
+        self.directory.write_job(specification.job)
         if status.start_step < status.step < status.last_step:
             print(describe_remaining_steps(specification.job, status.step), flush=True)
         cluster.wait_for_nodes(functools.partial(print, flush=True))

@@ -130,7 +130,6 @@ class Coordinator:
         with machine.isolate_errors():
             writer.update(deleted_steps=machine.participation.summarize_steps())
         writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
-        machine.backups.abort_abandoned_uploads()
         self.verdicts.publish_verdict(writer.desired)
         self.verdicts.update_deleted_job(writer.desired)
 

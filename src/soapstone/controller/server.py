@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import ipaddress
 import logging
 import os
 import resource
@@ -30,7 +29,7 @@ from soapstone.controller.planning.planners import Planners
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import CHANNEL_LABEL, ToController
 from soapstone.spec.errors import InputError
-from soapstone.transport.address import get_listener_address, open_listener
+from soapstone.transport.address import get_listener_address, is_loopback, open_listener
 from soapstone.transport.channel import serve_channels
 from soapstone.transport.tls import build_server_context
 
@@ -117,7 +116,7 @@ def _check_options(options: ControllerOptions) -> None:
         raise InputError("a controller needs a secret and a token that are not empty")
     if (options.certificate_file is None) != (options.key_file is None):
         raise InputError("certificate_file and key_file must be given together")
-    if _is_loopback(options.host):
+    if is_loopback(options.host):
         return
     if options.etcd is None:
         raise InputError(
@@ -125,13 +124,6 @@ def _check_options(options: ControllerOptions) -> None:
         )
     if options.certificate_file is None:
         raise InputError(f"a controller on host {options.host} needs a TLS certificate and key")
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _build_tls_context(options: ControllerOptions) -> ssl.SSLContext | None:

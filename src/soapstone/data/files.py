@@ -20,6 +20,7 @@ from soapstone.data.globbing import DirectoryEntry, match_segments, split_patter
 from soapstone.data.html_pages import ResponseFlags, classify_response, refuse_html_page
 from soapstone.data.http_listing import parse_listing
 from soapstone.data.parallel import map_in_threads
+from soapstone.data.retries import retry_transient_errors
 from soapstone.data.roots import check_access, check_descriptor, check_redirect, is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError, SoapstoneError
 from soapstone.spec.job import FileStamp
@@ -148,6 +149,7 @@ def _find_http_filesystem(url: str) -> tuple[Any, str]:
         encoded=is_encoded,
         client_kwargs=client_options | {"headers": headers},
     )
+    filesystem.retries = 0  # Those of newer versions would multiply `retry_transient_errors`.
     return filesystem, url
 
 
@@ -182,6 +184,7 @@ def _count_reads(reads: Iterator[bytes]) -> list[bytes]:
     return contents
 
 
+@retry_transient_errors
 def _read_bytes(url: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
     """Return the bytes that the file has in each of `ranges`."""
     with _open_filesystem(url) as (filesystem, path):
@@ -205,6 +208,7 @@ def refuse_unreadable_files() -> Iterator[None]:
         raise InputError(str(error)) from error
 
 
+@retry_transient_errors
 def exists(url: str) -> bool:
     """Return whether `url` is a file. fsspec's `isfile` would take any failure for a no."""
     with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
@@ -356,6 +360,7 @@ def _resolve_links(url: str) -> str:
     return url if is_url(url) else os.path.realpath(url)
 
 
+@retry_transient_errors
 def _list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
     if is_http_url(url):
         url = join_url(url, "")
@@ -429,6 +434,7 @@ def _list_empty_segment(filesystem: Any, prefix: str) -> list[DirectoryEntry]:
     return list(entries.values())
 
 
+@retry_transient_errors
 def read_file(url: str) -> bytes:
     """Return the content of a file of at most `MAX_SMALL_FILE_BYTES`."""
     with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
@@ -480,6 +486,7 @@ class FileStatus(NamedTuple):
     response_flags: ResponseFlags | None = None
 
 
+@retry_transient_errors
 def read_status(url: str) -> FileStatus:
     """Return the status of a file, after following symbolic links."""
     with _open_filesystem(url) as (filesystem, path):

@@ -49,6 +49,11 @@ def is_url(name: str) -> bool:
     return _PROTOCOL.match(name) is not None
 
 
+def is_s3_url(name: str) -> bool:
+    """Return whether `name` is a URL that s3fs opens."""
+    return name.startswith(("s3://", "s3a://"))
+
+
 def parse_root(text: str) -> str:
     """Return the operator's `text` as an absolute directory or a URL prefix."""
     text = text.removeprefix("file://")

@@ -35,6 +35,7 @@ from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Ancestor, GradientExponent, InitialState, InputFile, Job
+from soapstone.spec.redaction import redact_job
 
 PartReader = Callable[[Chunk, str], NDArray[np.float32]]
 """Returns one field of a chunk's `ChunkState`, by name."""
@@ -43,6 +44,7 @@ PartReader = Callable[[Chunk, str], NDArray[np.float32]]
 class Manifest(msgspec.Struct, frozen=True):
     """The content of `state.json`. It is written last, so it marks a backup as complete.
 
+    The stored `job` has no credentials in its URLs, since the file may be shared.
     The step after `step` starts at `gradient_exponent`. A node's backup names the job's `user`.
     `ancestors` end with this step, so that a later verdict reaches the jobs that resume from it.
     `account_id` tells that user from another account of the same name. `writer_nodes` are the nodes
@@ -89,7 +91,7 @@ def write_backup(
             part_directory = staging / relative_path
             part_directory.mkdir(exist_ok=True)
             write_tensors(job, graph, read_weights, part_directory, thread_count=thread_count)
-        write_json(staging / MANIFEST_NAME, manifest)
+        write_json(staging / MANIFEST_NAME, replace(manifest, job=redact_job(job)))
 
 
 def _check_backup_target(job: Job, directory: Path) -> None:

@@ -161,7 +161,7 @@ class EmbeddedCluster:
         directory.cluster_path.unlink(missing_ok=True)
         self._check_metadata_store()
         directory.create_state_directory()
-        directory.logs_path.mkdir(exist_ok=True)
+        directory.logs_path.mkdir(0o700, exist_ok=True)  # Errors quote URLs with credentials.
         secret = _get_or_create_secret(directory.state_path / "secret")
         self._token = _get_or_create_secret(self.token_path)
         ports = [

@@ -4,7 +4,6 @@ import posixpath
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -14,14 +13,10 @@ from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
 from soapstone.models.export_layout import OPTIMIZER_NAME
 from soapstone.models.publishing import remove_stagings
 from soapstone.node.backup_directory import open_job_directory
-from soapstone.node.backup_uploads import abort_incomplete_uploads
+from soapstone.node.backup_uploads import ProgressCallback, upload_directory
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import InputError
-from soapstone.storage.disk import BUFFER_BYTES
 from soapstone.storage.errors import StoreError
-
-ProgressCallback = Callable[[int], None]
-"""Takes a byte count, and cancels the backup by raising."""
 
 
 class BackupReport(msgspec.Struct, frozen=True):
@@ -60,8 +55,7 @@ def publish_backup(
     if not _is_complete(request):
         write_directory(staging_directory, record_progress)
         if not _is_complete(request):  # Another node may have taken over in the meantime.
-            _upload_directory(staging_directory, request.url, record_progress)
-    abort_incomplete_uploads(request.url, includes_earlier_steps=True)
+            upload_directory(staging_directory, request.url, record_progress)
 
 
 def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> BackupReport:
@@ -117,29 +111,3 @@ def _is_complete(request: WriteBackup) -> bool:
             f"{request.digest}; move that, or set another checkpoint.backup_url"
         )
     return manifest is not None
-
-
-def _upload_directory(directory: Path, url: str, record_progress: Callable[[int], None]) -> None:
-    """Upload the manifest last, because it marks the backup as complete.
-
-    Nothing is removed, because another node may complete the same backup at any time.
-    """
-    from fsspec.core import url_to_fs
-
-    # A transaction covers all writes of its instance, so the instance is not shared.
-    filesystem, root = url_to_fs(url, use_listings_cache=False, skip_instance_cache=True)
-    paths = [path for path in directory.rglob("*") if path.is_file()]
-    for path in sorted(paths, key=lambda path: path.name == MANIFEST_NAME):
-        target = f"{root}/{path.relative_to(directory)}"
-        filesystem.makedirs(posixpath.dirname(target), exist_ok=True)
-        _upload_file(path, filesystem, target, record_progress)
-
-
-def _upload_file(
-    path: Path, filesystem: Any, target: str, record_progress: Callable[[int], None]
-) -> None:
-    """Without a transaction, fsspec also commits a file that an exception has cut short."""
-    with filesystem.transaction, path.open("rb") as source, filesystem.open(target, "wb") as file:
-        while data := source.read(BUFFER_BYTES):
-            file.write(data)
-            record_progress(len(data))

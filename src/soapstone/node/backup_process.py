@@ -21,10 +21,10 @@ from soapstone.models.build import build_graph
 from soapstone.models.export_layout import PART_DIRECTORIES
 from soapstone.node.backup_destination import (
     BackupReport,
-    ProgressCallback,
     inspect_destination,
     publish_backup,
 )
+from soapstone.node.backup_uploads import ProgressCallback
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import SoapstoneError

@@ -11,7 +11,6 @@ from msgspec.structs import asdict, replace
 from soapstone.node.backup_destination import BackupReport
 from soapstone.node.backups import (
     POLL_SECONDS,
-    abort_uploads,
     back_up_state,
     clean_destination,
     list_destination_records,
@@ -41,7 +40,6 @@ class BackupService:
         self._secret = secret
         self._destinations = WeakValueDictionary[tuple[str, str], _Destination]()
         self._attempts = WeakValueDictionary[str, _Attempt]()
-        self._abort_lock = threading.Lock()  # Each abort starts a process.
         self._earlier_record_paths = list_destination_records(store.disk)
 
     def start_cleanup(self) -> None:
@@ -64,15 +62,6 @@ class BackupService:
         self._attempts[request.job_id] = attempt
         start_daemon("backup", lambda: attempt.write_backup(self._store, self._secret))
         start_daemon("backup-timeout", lambda: reply(attempt.wait_for_answer()))
-
-    def start_abort(self, url: str) -> None:
-        """Abort, on another thread, the uploads that any node has left at the backup `url`."""
-
-        def run_abort() -> None:
-            with self._abort_lock:
-                abort_uploads(self._store.disk, url)
-
-        start_daemon("backup-abort", run_abort)
 
     def cancel_backups(self) -> None:
         """Make the backups started so far fail at their next chunk."""

@@ -1,40 +1,60 @@
-"""Aborts the S3 multipart uploads that killed writers of a backup have left."""
+"""Uploads a staged backup to its URL. Only a backup's child process calls this."""
 
-import logging
-import re
+import posixpath
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
 
-logger = logging.getLogger(__name__)
+import xxhash
 
-_STEP_DIRECTORY = re.compile(r"step-(\d+)/")
+from soapstone.data.retries import retry_transient_errors
+from soapstone.data.roots import is_s3_url
+from soapstone.models.export_layout import MANIFEST_NAME
+from soapstone.storage.disk import BUFFER_BYTES
+
+_CHECKSUM_KEY = "soapstone-xxh3"
+
+ProgressCallback = Callable[[int], None]
+"""Takes a byte count, and cancels the backup by raising."""
 
 
-def has_multipart_uploads(url: str) -> bool:
-    """Return whether a killed writer can leave incomplete uploads at `url`."""
-    return url.startswith(("s3://", "s3a://"))
+def upload_directory(directory: Path, url: str, on_progress: ProgressCallback) -> None:
+    """Upload the files of `directory`, and last the manifest, which marks the backup as complete.
 
-
-def abort_incomplete_uploads(url: str, includes_earlier_steps: bool = False) -> bool:
-    """Abort the uploads under the backup `url`, and return False if a later try may do more.
-
-    A writer that is still running fails, and its backup is repeated.
+    Nothing is removed, because another node may complete the same backup at any time.
     """
-    if not has_multipart_uploads(url):
-        return True
+    paths = [path for path in directory.rglob("*") if path.is_file()]
+    for path in sorted(paths, key=lambda path: (path.name == MANIFEST_NAME, path)):
+        _upload_file(path, f"{url}/{path.relative_to(directory)}", on_progress)
+
+
+@retry_transient_errors
+def _upload_file(path: Path, url: str, on_progress: ProgressCallback) -> None:
+    """Upload `path`, unless an earlier attempt has left its content in the S3 object `url`."""
     from fsspec.core import url_to_fs
 
-    try:
-        filesystem, root = url_to_fs(url)
-        job_root, _, step = root.rpartition("/step-")
-        bucket, _, prefix = f"{job_root}/".partition("/")
-        steps = range(0 if includes_earlier_steps else int(step), int(step) + 1)
-        listing = filesystem.call_s3("list_multipart_uploads", Bucket=bucket, Prefix=prefix)
-        for upload in listing.get("Uploads", ()):
-            key, upload_id = upload["Key"], upload["UploadId"]
-            if (match := _STEP_DIRECTORY.match(key, len(prefix))) and int(match[1]) in steps:
-                filesystem.call_s3(
-                    "abort_multipart_upload", Bucket=bucket, Key=key, UploadId=upload_id
-                )
-    except Exception as error:  # A backup is valid, also if the credentials do not allow this.
-        logger.warning("cannot abort the incomplete uploads under %s: %r", url, error)
-        return isinstance(error, PermissionError | FileNotFoundError)
-    return True
+    # A new instance loads the current credentials, and its transaction covers no other write.
+    filesystem, target = url_to_fs(url, use_listings_cache=False, skip_instance_cache=True)
+    options: dict[str, Any] = {}
+    if is_s3_url(url):
+        hasher = xxhash.xxh3_128()
+        for block in _read_blocks(path, on_progress):
+            hasher.update(block)
+        with suppress(FileNotFoundError, PermissionError):  # A bucket may be write-only.
+            if filesystem.metadata(target).get(_CHECKSUM_KEY) == hasher.hexdigest():
+                return
+        options["Metadata"] = {_CHECKSUM_KEY: hasher.hexdigest()}
+    else:  # On S3, this would create a missing bucket.
+        filesystem.makedirs(posixpath.dirname(target), exist_ok=True)
+    # Without a transaction, fsspec also commits a file that an exception has cut short.
+    with filesystem.transaction, filesystem.open(target, "wb", **options) as file:
+        for block in _read_blocks(path, on_progress):
+            file.write(block)
+
+
+def _read_blocks(path: Path, on_progress: ProgressCallback) -> Iterator[bytes]:
+    with path.open("rb") as file:
+        while block := file.read(BUFFER_BYTES):
+            yield block
+            on_progress(len(block))

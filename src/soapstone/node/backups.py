@@ -17,8 +17,6 @@ from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.data.roots import get_process_roots, is_url
 from soapstone.node import backup_cleanup, backup_process
 from soapstone.node.backup_destination import BackupReport
-from soapstone.node.backup_uploads import has_multipart_uploads
-from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.disk import Disk
 from soapstone.storage.errors import StoreError
@@ -45,8 +43,6 @@ def back_up_state(
         staging_directory = None
         if is_url(request.url):
             staging_directory = str(stack.enter_context(disk.create_temporary_directory()) / "step")
-            if has_multipart_uploads(request.url):
-                stack.enter_context(_record_url(disk, request.url))
         elif not request.is_check_only:
             stack.enter_context(_record_destination(disk, Path(request.url)))
         child = stack.enter_context(connect_to_child(backup_process.__name__))
@@ -86,34 +82,14 @@ def clean_destination(record_path: Path, timeout_seconds: float) -> None:
         record_path.unlink()
 
 
-def abort_uploads(disk: Disk, url: str) -> None:
-    """Abort the incomplete uploads of the backup at `url`, or after a failure at the next start."""
-    if has_multipart_uploads(url):
-        clean_destination(_write_record(disk, hash_bytes(url.encode()), url), disk.timeout_seconds)
-
-
-def _write_record(disk: Disk, name: str, destination: str) -> Path:
-    record_path = disk.directory / _DESTINATIONS_DIRECTORY_NAME / name
-    content = os.fsencode("\0".join((destination, *get_process_roots())))
-    with suppress(OSError):  # A node with a full disk still writes backups.
-        create_directory(record_path.parent)
-        write_atomically(record_path, content, mode=0o600)
-    return record_path
-
-
-@contextmanager
-def _record_url(disk: Disk, url: str) -> Iterator[None]:
-    """Unless the backup succeeds, clean `url` at the next start-up. Now it may have a successor."""
-    record_path = _write_record(disk, hash_bytes(url.encode()), url)
-    yield
-    with suppress(OSError):
-        record_path.unlink()
-
-
 @contextmanager
 def _record_destination(disk: Disk, destination: Path) -> Iterator[None]:
     """Clean `destination` after a failure, or after a crash at the next start-up."""
-    record_path = _write_record(disk, secrets.token_hex(8), str(destination))
+    record_path = disk.directory / _DESTINATIONS_DIRECTORY_NAME / secrets.token_hex(8)
+    content = os.fsencode("\0".join((str(destination), *get_process_roots())))
+    with suppress(OSError):  # A node with a full disk still writes backups.
+        create_directory(record_path.parent)
+        write_atomically(record_path, content, mode=0o600)
     try:
         yield
     except Exception:

@@ -155,8 +155,6 @@ class Session:
                 self.service.start_copy(copy_chunks, message, self.send_from_thread)
             case messages.WriteBackup():
                 self.backups.start_backup(message, self.send_from_thread)
-            case messages.AbortUploads():
-                self.backups.start_abort(message.url)
             case messages.ReadInventories():
                 self.service.start_inventory(message, self.send_from_thread)
             case messages.DiscardChunks():

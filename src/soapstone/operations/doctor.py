@@ -3,16 +3,20 @@
 import socket
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from soapstone.client import Client, ClusterUnavailableError, parse_address
 from soapstone.controller.options import EtcdOptions
+from soapstone.operations.bucket_checks import check_lifecycle_rules
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
 from soapstone.operations.etcd_checks import check_etcd, check_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, JobSummary, NodeStatus
 from soapstone.protocol.checkpoint import Address
+from soapstone.protocol.record import FINAL_STATES
 from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.errors import InputError
 from soapstone.spec.units import format_bytes
 
 MIN_FREE_DISK_FRACTION = 0.1
@@ -48,7 +52,7 @@ def examine_cluster(
     try:
         if health.unconfirmed_job_ids:
             raise ClusterUnavailableError("the controller lists no job while one is unconfirmed")
-        return findings + _check_replication(client)
+        return findings + _check_replication(client) + _check_buckets(client)
     except ClusterUnavailableError as error:
         return [*findings, Finding("replication", "error", f"jobs not checked: {error}")]
 
@@ -58,6 +62,15 @@ def _check_replication(client: Client) -> list[Finding]:
     jobs = list({job.job_id: job for job in summary.jobs_at_risk + client.list_jobs()}.values())
     replication = judge_replication(jobs) + judge_kept_steps(jobs) + judge_archive(summary, jobs)
     return [finding for finding in replication if finding.level != "ok"] or replication
+
+
+def _check_buckets(client: Client) -> list[Finding]:
+    urls = []
+    for status in client.list_jobs():
+        if status.state not in FINAL_STATES:
+            with suppress(InputError):  # The job was deleted after the listing.
+                urls.append(client.get_job(status.job_id).checkpoint.backup_url or "")
+    return check_lifecycle_rules(urls)
 
 
 def judge_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:

@@ -8,7 +8,7 @@ from typing import Self
 
 import msgspec
 
-from soapstone.atomic_files import create_directory, try_lock
+from soapstone.atomic_files import create_directory, try_lock, write_json
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
 
@@ -129,6 +129,10 @@ class OutputDirectory:
             return msgspec.json.decode(self.job_path.read_bytes(), type=Job)
         except msgspec.DecodeError as error:
             raise InputError(f"{self.job_path}: not a job written by soapstone: {error}") from None
+
+    def write_job(self, job: Job) -> None:
+        """Write `job.json` for its owner alone, since the job's URLs may have credentials."""
+        write_json(self.job_path, job, mode=0o600)
 
     def list_result_files(self) -> list[Path]:
         """Return the files that commands write directly in the directory."""

@@ -154,7 +154,7 @@ class JobFollower:
         if job.skip_steps != self._written_job.skip_steps and not self._owns_log:
             with prefix_errors(f"--output {self._directory.path} holds the steps of another job"):
                 check_logged_skip_steps(self._directory, job)
-        write_json(self._directory.job_path, job)
+        self._directory.write_job(job)
         self._written_job = job
 
     def _record_plan(self) -> None:

@@ -23,7 +23,7 @@ from soapstone.models.export_record import check_optional_files
 from soapstone.models.publishing import complete_interrupted_export
 from soapstone.outputs.directory import OutputDirectory, check_replaceable
 from soapstone.outputs.summary import Summary
-from soapstone.spec.errors import InputError, prefix_errors, warn_user
+from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
@@ -94,17 +94,17 @@ def check_export_directory(path: Path, job: Job, is_full_state: bool) -> None:
     """Refuse a directory in which an export of `job` would replace one of its inputs."""
     check_output_path("--output", path)
     directory = Path(os.path.realpath(path))
+    if list_backups(str(directory)):
+        raise InputError(
+            f"--output {path}: a cluster treats every JOB_ID/step-N as a private backup; choose "
+            "another name, such as JOB_ID-step-N"
+        )
     if not is_full_state:
         complete_interrupted_export(directory)
         check_model_target(directory)
     for key, input_path in _iterate_inputs(job, {}) if directory.is_dir() else ():
         if any(_is_exported(p, directory, is_full_state) for p in _list_locations(input_path)):
             raise _build_refusal("--output", path, key, input_path)
-    if list_backups(str(directory)):
-        warn_user(
-            f"--output {path}: a cluster treats every JOB_ID/step-N as a private backup. To share "
-            "this export or to link to it, give it another name, such as JOB_ID-step-N"
-        )
 
 
 def check_initial_weights(path: Path, job_id: str, job: Job) -> None:

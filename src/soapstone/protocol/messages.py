@@ -527,12 +527,6 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     writer_nodes: tuple[str, ...] = ()
 
 
-class AbortUploads(Message, frozen=True, kw_only=True):
-    """Abort the incomplete uploads of the abandoned backup at `url`. There is no answer."""
-
-    url: str
-
-
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
     """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable.
 
@@ -756,7 +750,6 @@ ToAgent = (
     | StoreRows
     | CopyChunks
     | WriteBackup
-    | AbortUploads
     | DiscardChunks
     | DeleteJob
     | StartWorker

@@ -1,8 +1,17 @@
 """TCP endpoints, listening sockets and socket options."""
 
+import ipaddress
 import socket
 
 Address = tuple[str, int]
+
+
+def is_loopback(host: str) -> bool:
+    """Return whether `host` is `localhost` or a loopback IP address."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def open_listener(host: str, port: int = 0) -> socket.socket:

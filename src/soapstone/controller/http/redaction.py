@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import re
 
 from aiohttp import web
 
@@ -10,12 +9,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.queue import accounts
 from soapstone.protocol import api
-
-# The patterns match within one JSON string, and keep its escape sequences whole.
-_STRING_FROM_URL = re.compile(rb'://(?:[^"\\]++|\\.)*+')
-_USER_INFO = re.compile(rb'://(?:[^/?"\\]|\\.)*@')
-# A query ends at a space, unless the next word has further parameters.
-_QUERY = re.compile(rb'\?(?:[^ "\\]++|\\.| (?=(?:[^ "&\\]|\\.)*+&))++')
+from soapstone.spec.redaction import redact_urls
 
 
 async def redact_response(
@@ -42,15 +36,6 @@ def redact_error(active: ActiveController | None, request: web.Request, message:
         return message
     redacted: str = json.loads(redact_urls(json.dumps(message).encode()))
     return redacted
-
-
-def redact_urls(body: bytes) -> bytes:
-    """Return the JSON `body` without the user information and query strings of its URLs."""
-    return _STRING_FROM_URL.sub(_redact_string, body)
-
-
-def _redact_string(match: re.Match[bytes]) -> bytes:
-    return _QUERY.sub(b"?REDACTED", _USER_INFO.sub(b"://REDACTED@", match[0]))
 
 
 async def _may_read_credentials(active: ActiveController, request: web.Request, path: str) -> bool:

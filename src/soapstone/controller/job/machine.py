@@ -349,7 +349,6 @@ class JobMachine:
             unlisted_steps.advance(self.job)
         if self.replicas.is_verified and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
-        self.backups.abort_abandoned_uploads()
 
     def _begin_generation(self, floor: int = 0) -> None:
         self.replicas.raise_generation(floor)

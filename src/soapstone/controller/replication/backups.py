@@ -29,7 +29,7 @@ from soapstone.controller.replication.survey import Survey
 from soapstone.data.roots import is_url
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
-from soapstone.protocol.messages import AbortUploads, CopyFinished, WriteBackup
+from soapstone.protocol.messages import CopyFinished, WriteBackup
 from soapstone.protocol.record import FINAL_STATES, Pin
 from soapstone.spec.job import Job
 
@@ -60,16 +60,13 @@ class Backups:
         self._attempted_settings_version: int | None = None
         self._checked_settings_version: int | None = None
         self._url = self._last_writer = self._last_host = ""
-        self._backup_url: str | None = None
         self._attempted_backup_url: str | None = None
         self._failure_count = 0
         self._retry_at = 0.0
-        self._unfinished_uploads: set[tuple[str, int]] = set()  # Each has a backup_url and a step.
 
     def advance(self, job: Job, survey: Survey) -> None:
         """Start the oldest pending backup whose step is available, unless one is being written."""
         context, url = self._context, get_backup_root(job)
-        self._backup_url = url
         if url != self._attempted_backup_url:  # Attempts at an earlier URL no longer count.
             self._active = self.error = None
             self._failure_count = 0
@@ -98,25 +95,6 @@ class Backups:
             self._remove_pin(pins[0])
         elif survey.is_complete and context.environment.get_time() >= self._retry_at:
             self._start_next_backup(job, url, pins, survey)
-
-    def abort_abandoned_uploads(self) -> None:
-        """Have a node clean the URL of each attempted backup that is no longer pending there.
-
-        The node that wrote it may be dead, and never start again.
-        """
-        context = self._context
-        if not (self._unfinished_uploads and context.membership.members):
-            return
-        record = context.writer.desired
-        pins = list_backup_pins(record.pins)
-        if self._active is not None and not record.is_deleted:
-            pins = [*pins, self._active[2]]
-        pending = {(self._backup_url, pin.stored.step) for pin in pins}
-        for url, step in sorted(self._unfinished_uploads - pending):
-            names = (member.node.name for member in self._list_writers())
-            target = min(names, key=lambda name: name == self._last_writer)
-            context.environment.send([target], AbortUploads(url=self._build_step_url(url, step)))
-        self._unfinished_uploads &= pending
 
     def handle_copy_finished(self, message: CopyFinished) -> None:
         """Keep the result for `advance`, which knows whether `backup_url` has changed since."""
@@ -198,7 +176,6 @@ class Backups:
         self._checked_settings_version = self._attempted_settings_version
         self._remove_pin(pin)
         remove_missing_backup(self._context.writer, pin.stored.step)  # A commit may have listed it.
-        self._unfinished_uploads -= {(self._backup_url, pin.stored.step)}
         self.error, self._failure_count = None, 0
 
     def _get_visibility(self, pin: Pin) -> BackupVisibility:
@@ -251,8 +228,6 @@ class Backups:
         if record is None or pin not in record.pins:
             return
         self._attempted_backup_url = url
-        if is_url(url):  # Also without an attempt, since an earlier controller may have made one.
-            self._unfinished_uploads.add((url, pin.stored.step))
         visibility = self._get_visibility(pin)
         checking_hosts = visibility.list_checking_hosts(context.membership)
         if not (checking_hosts or survey.is_available(checkpoint)):
