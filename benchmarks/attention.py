@@ -20,6 +20,8 @@ from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.peak import measure_fma_peak
 from soapstone.kernels.threadpool import pool
+from soapstone.spec.mode import Mode
+from soapstone.spec.precision import Precision
 
 # Name: (sample lengths, groups, heads per group, head size, sliding window, dropout).
 ATTENTION_SHAPES = {
@@ -57,7 +59,7 @@ def bind_passes(operator: Operator, lengths: list[int]) -> list[Callable[[], Non
     return [
         partial(
             work.run,
-            PassContext(batch, 0, True, 2.0**55),
+            PassContext(batch, 0, Mode.TRAINING, 2.0**55),
             *(arrays[read.tensor] for read in work.reads),
             *weights[: len(work.weights)],
             *(arrays[write.tensor] for write in work.writes),
@@ -78,7 +80,7 @@ def measure_seconds(passes: list[Callable[[], None]], repeat_count: int) -> list
     return [statistics.median(seconds[1:]) for seconds in timings]
 
 
-def report_attention(repeat_count: int, bfloat16: bool) -> None:
+def report_attention(repeat_count: int, precision: Precision) -> None:
     """Print the rate of each direction for each shape, and its share of the float32 peak."""
     for name, (lengths, groups, heads, size, window, dropout) in ATTENTION_SHAPES.items():
         query = Tensor("query", build_head_dimension("query", groups, heads, size))
@@ -91,7 +93,7 @@ def report_attention(repeat_count: int, bfloat16: bool) -> None:
             dropout=dropout,
             scale=size**-0.5,
             mean_sample_tokens=lengths[0],
-            bfloat16=bfloat16,
+            precision=precision,
         )
         peaks: list[float] = []
         passes = [*bind_passes(operator, lengths), partial(record_peak, peaks)]
@@ -114,7 +116,9 @@ def report_loss(repeat_count: int, tile_tokens: int | None) -> None:
         source = Tensor("source", build_dimension("hidden", hidden_size, 256))
         vocabulary = build_dimension("vocabulary", vocabulary_size, 256)
         weight = Parameter("weight", vocabulary, source.features, 0.0, 0.02)
-        operator = LinearCrossEntropy("loss", source, weight, token_block=256, bfloat16=False)
+        operator = LinearCrossEntropy(
+            "loss", source, weight, token_block=256, precision=Precision.FLOAT32
+        )
         row_count = tile_tokens or operator.tile_tokens or 0
         seconds = measure_seconds(bind_passes(operator, [row_count]), repeat_count)
         row_seconds, logit_count = sum(seconds[1:-2]), row_count * vocabulary_size
@@ -134,12 +138,14 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--only", choices=["attention", "loss"])
     parser.add_argument("--tile-tokens", type=int, help="tokens per tile of the loss")
-    parser.add_argument("--bfloat16", action="store_true", help="for attention")
+    parser.add_argument(
+        "--precision", type=Precision, choices=list(Precision), default="fp32", help="for attention"
+    )
     arguments = parser.parse_args()
     pool.start_threads(arguments.threads, cores)
     os.sched_setaffinity(0, cores[:1])
     if arguments.only != "loss":
-        report_attention(arguments.repeats, arguments.bfloat16)
+        report_attention(arguments.repeats, arguments.precision)
     if arguments.only != "attention":
         report_loss(arguments.repeats, arguments.tile_tokens)
 

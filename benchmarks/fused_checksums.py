@@ -16,6 +16,8 @@ from pathlib import Path
 
 import numpy as np
 
+from soapstone.spec.precision import Precision
+
 SHAPE = (5632, 2048)
 TOKEN_COUNT = 512
 KERNEL_NAMES = ("fp32 accumulation", "bf16 accumulation", "bf16 product", "conversion", "AdamW")
@@ -42,8 +44,8 @@ def build_calls() -> dict:
     operands = allocate_array(left.shape), right, allocate_array(SHAPE)
     calls = [
         accumulate,
-        partial(accumulate, bfloat16=True),
-        partial(multiply, *operands, *tree, transpose_right=True, bfloat16=True),
+        partial(accumulate, precision=Precision.BFLOAT16),
+        partial(multiply, *operands, *tree, transpose_right=True, precision=Precision.BFLOAT16),
         partial(convert_fixed_point, allocate_array(sums.size), sums.reshape(-1), 1e-9),
         partial(apply_adamw, *state, Coefficients(1, 0.9, 0.1, 0.95, 0.05, 0.99, 1e-3, 1, 1e-8)),
     ]

@@ -17,6 +17,7 @@ import numpy as np
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.peak import measure_fma_peak
 from soapstone.kernels.threadpool import pool
+from soapstone.spec.precision import Precision
 
 COLD_BYTES = 2**30
 BLOCK_LENGTH = 512
@@ -78,7 +79,7 @@ def rotate_matrices(memory: np.ndarray, shape: tuple[int, int]) -> Iterator[np.n
 
 
 def create_products(
-    layer: Layer, row_count: int, memory: list[np.ndarray], bfloat16: bool
+    layer: Layer, row_count: int, memory: list[np.ndarray], precision: Precision
 ) -> list[Callable[[], object]]:
     """Return the forward, input-gradient and weight-gradient products of `layer`."""
     shape = layer.output_features, layer.input_features
@@ -92,7 +93,12 @@ def create_products(
     blocks = np.array([*range(0, row_count, BLOCK_LENGTH), row_count])
     return [
         lambda: multiply(
-            new_outputs, inputs, next(weights), *input_tree, transpose_right=True, bfloat16=bfloat16
+            new_outputs,
+            inputs,
+            next(weights),
+            *input_tree,
+            transpose_right=True,
+            precision=precision,
         ),
         lambda: multiply(
             new_inputs,
@@ -100,10 +106,10 @@ def create_products(
             next(weights),
             *output_tree,
             transpose_right=False,
-            bfloat16=bfloat16,
+            precision=precision,
         ),
         lambda: accumulate_product(
-            next(accumulators), outputs, inputs, blocks, 2.0**50, bfloat16=bfloat16
+            next(accumulators), outputs, inputs, blocks, 2.0**50, precision=precision
         ),
     ]
 
@@ -118,7 +124,7 @@ def measure_product(
     shares, peaks = [], []
     deadline = time.perf_counter() + options.seconds
     while len(shares) < 3 or time.perf_counter() < deadline:
-        peaks.append(measure_fma_peak(0.002, bfloat16=options.bfloat16))
+        peaks.append(measure_fma_peak(0.002, precision=options.precision))
         call_count, start = 0, time.perf_counter()
         while (seconds := time.perf_counter() - start) < 0.005:
             product()
@@ -134,7 +140,7 @@ def report_model(
     total_flops, total_cost, peaks = 0, np.zeros(3), []
     for layer in MODELS[model]:
         flop_count = 2 * row_count * layer.input_features * layer.output_features
-        products = create_products(layer, row_count, memory, options.bfloat16)
+        products = create_products(layer, row_count, memory, options.precision)
         results = np.array([measure_product(product, flop_count, options) for product in products])
         total_flops += layer.count * flop_count
         total_cost += layer.count * flop_count / results[:, 0]
@@ -157,7 +163,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, nargs="+", default=[512, 2048])
     parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
     parser.add_argument("--seconds", type=float, default=0.1, help="minimum time per product")
-    parser.add_argument("--bfloat16", action="store_true")
+    parser.add_argument("--precision", type=Precision, choices=list(Precision), default="fp32")
     parser.add_argument("--layers", action="store_true", help="print every layer too")
     options = parser.parse_args()
     memory = [create_values(COLD_BYTES // 4) for _ in range(2)]

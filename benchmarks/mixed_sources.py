@@ -23,6 +23,7 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.planning import plan_job
 from soapstone.runtime.batches import BatchLoader
 from soapstone.spec.job import Job
+from soapstone.spec.mode import Mode
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 
@@ -77,7 +78,7 @@ def time_first_batch(encoded_job: bytes, step: int) -> float:
     gc.collect()
     start_time = time.process_time()
     job = msgspec.msgpack.decode(encoded_job, type=Job)
-    loader = BatchLoader(job, True, SEQUENCE_LENGTH * job.global_batch_size, 1e3)
+    loader = BatchLoader(job, Mode.TRAINING, SEQUENCE_LENGTH * job.global_batch_size, 1e3)
     loader.load_batch(SampleSchedule(job).get_step(step), 1, {0})
     return time.process_time() - start_time
 

@@ -32,6 +32,7 @@ from soapstone.optimizer.totals import StepTotals, build_totals
 from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase
 from soapstone.spec.step_sizes import apply_planned_size
 from soapstone.spec.units import format_bytes
@@ -94,7 +95,7 @@ class _GraphWalker:
         self._max_rows = max_rows
         outputs = [operator.output for operator in graph.operators if operator.output]
         self._edges = {*outputs, *(output.gradient for output in outputs)}
-        self._free_buffers: dict[tuple[int, ...], list[Matrix]] = defaultdict(list)
+        self._free_buffers: dict[tuple[object, ...], list[Matrix]] = defaultdict(list)
         # A gradient at a fan-out has one buffer per term until it is read; others have one, at ().
         self._terms: dict[Tensor, dict[TreePath, Matrix]] = defaultdict(dict)
 
@@ -120,7 +121,7 @@ class _GraphWalker:
                 for tokens in tiles
                 if context.batch.get_row(tokens.start) < context.batch.get_row(tokens.stop)
                 for work in operator.list_passes(whole._replace(tokens=tokens))
-                if context.training or not work.is_gradient
+                if context.mode is Mode.TRAINING or not work.is_gradient
             ]
             forward += [call for call in calls if call.work.phase == Phase.FORWARD]
             backward[:0] = [call for call in calls if call.work.phase != Phase.FORWARD]
@@ -164,12 +165,12 @@ class _GraphWalker:
 
     def _acquire_buffer(self, tensor: Tensor) -> Matrix:
         shape = (self._max_rows, tensor.features.size)
-        buffers = self._free_buffers[shape]
-        return buffers.pop() if buffers else _allocate_zeros(shape, np.float32)
+        buffers = self._free_buffers[shape, tensor.encoding]
+        return buffers.pop() if buffers else _allocate_zeros(shape, tensor.encoding.dtype)
 
     def _release_buffers(self, tensor: Tensor) -> None:
         for buffer in self._terms.pop(tensor, {}).values():
-            self._free_buffers[buffer.shape].append(buffer)
+            self._free_buffers[buffer.shape, tensor.encoding].append(buffer)
 
 
 class _BufferMeter(_GraphWalker):
@@ -198,7 +199,7 @@ def estimate_memory_bytes(job: Job, graph: Graph, max_rows: int, thread_count: i
     """Return a bound on the memory that training needs with micro-batches of `max_rows` tokens."""
     meter = _BufferMeter(graph, max_rows)
     batch = MicroBatch([Sample(0, 0, np.zeros(max_rows + 1, np.int64))], job.token_block)
-    meter.run_micro_batch(PassContext(batch, job.seed, True, 1.0))
+    meter.run_micro_batch(PassContext(batch, job.seed, Mode.TRAINING, 1.0))
     parameter_count = sum(parameter.region.element_count for parameter in graph.parameters)
     return (
         parameter_count * _PARAMETER_BYTES
@@ -259,8 +260,7 @@ class ReferenceTrainer:
         self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
         self._square_sums: dict[Chunk, int] = {}
         self._schedule = SampleSchedule(job)
-        self._reader = JobReader(job, training=True)
-        self._validation_reader = JobReader(job, training=False)
+        self._readers = {mode: JobReader(job, mode) for mode in job.list_modes()}
         self._walker = _GraphWalker(graph, fields[0], accumulators, self._max_rows)
 
     def run_step(self, step: int) -> tuple[StepMetrics, str]:
@@ -275,7 +275,7 @@ class ReferenceTrainer:
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
-        totals = self._run_batches(step, scale, [self._schedule.get_step(step)], training=True)
+        totals = self._run_batches(step, scale, [self._schedule.get_step(step)], Mode.TRAINING)
         chunks = []
         for chunk in self.graph.chunks:
             if scale.keeps_gradient(chunk.parameter):
@@ -305,7 +305,7 @@ class ReferenceTrainer:
     def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
         """Return the totals of one part of `Job.validation`."""
         batches = self._schedule.iterate_validation_batches(part_index)
-        return self._run_batches(step, scale, batches, training=False)
+        return self._run_batches(step, scale, batches, Mode.VALIDATION)
 
     def compute_digest(self, step: int) -> str:
         """Return the digest of `states` as the state after `step`."""
@@ -333,11 +333,11 @@ class ReferenceTrainer:
                 target[:] = values
 
     def _run_batches(
-        self, step: int, scale: StepScale, batches: Iterable[Sequence[SampleId]], training: bool
+        self, step: int, scale: StepScale, batches: Iterable[Sequence[SampleId]], mode: Mode
     ) -> StepTotals:
         """Return the totals of `batches`, without `square_sum`. Stop at the first overflow."""
         job = self._job
-        reader = self._reader if training else self._validation_reader
+        reader = self._readers[mode]
         inspector = PassInspector(job, step, scale) if scale.is_inspected else None
         results = PassResults()
         for sample_ids in batches:
@@ -346,7 +346,7 @@ class ReferenceTrainer:
             block_limit = get_block_limit(block_count, self.graph.max_use_count)
             for group in _group_samples(lengths, self._max_rows):
                 batch = MicroBatch(reader.read_samples(sample_ids[group]), job.token_block)
-                context = PassContext(batch, job.seed, training, block_limit, scale.factor)
+                context = PassContext(batch, job.seed, mode, block_limit, scale.factor)
                 self._walker.run_micro_batch(context, inspector)
                 results.add_results(context)
                 if context.overflow:

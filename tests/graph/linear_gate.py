@@ -1,18 +1,21 @@
 """An operator and its kernels that the package does not know: `source * (1 + source @ weight)`.
 
 It has a parameter, sums over a dimension that plans may cut, and private tensors, one of which the
-backward pass reads. It logs the share of tokens whose gate is positive.
+backward pass reads. The terms of its weight's gradient are kept as bfloat16. It logs
+the share of tokens whose gate is positive.
 """
 
 import numpy as np
 
 from soapstone.graph.dimension import build_uncut_dimension
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.operator import Cost, Operator, ParameterShard, Pass, build_access
 from soapstone.graph.tensor import Region, Tensor
 from soapstone.graph.totals import Total
 from soapstone.kernels import simd
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array
 from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
+from soapstone.kernels.rowwise.narrowing import convert_matrix
 from soapstone.kernels.threadpool.pool import kernel, submit_launch
 from soapstone.spec.plan import Phase
 
@@ -79,6 +82,8 @@ class LinearGate(Operator):
         self.totals = (Total("positive_gates", 1, lambda sums, count: sums[0] / count),)
         self._gate = Tensor(f"{name}.gate", build_uncut_dimension("gate", 1))
         self._weight_terms = Tensor(f"{name}.weight_terms", source.features)
+        self._narrow_terms = Tensor(f"{name}.narrow_terms", source.features, encoding=BFLOAT16)
+        self._wide_terms = Tensor(f"{name}.wide_terms", source.features)
 
     def list_passes(self, shard):
         tokens, (features,) = shard.tokens, shard.features
@@ -93,6 +98,8 @@ class LinearGate(Operator):
             )
         )
         gate, gate_gradient = (build_access(t, tokens) for t in (self._gate, self._gate.gradient))
+        narrow_terms = build_access(self._narrow_terms, tokens, features)
+        wide_terms = build_access(self._wide_terms, tokens, features)
         weight = (ParameterShard(self.parameters[0], Region(features.start, features.stop, 0, 1)),)
         cost = Cost("rowwise", 2.0 * len(tokens) * features.size, 8.0 * len(tokens) * features.size)
 
@@ -117,6 +124,9 @@ class LinearGate(Operator):
 
         def compute_gradients(_, *arrays):
             _compute_gradients.run(len(arrays[0]), *arrays)
+
+        def convert_terms(_, values, result):
+            convert_matrix(result, values)
 
         def accumulate(context, values, sums):
             blocks = context.batch.get_block_boundaries(tokens)
@@ -143,5 +153,7 @@ class LinearGate(Operator):
                 weights=weight,
                 writes=(source_gradient, terms),
             ),
-            build_pass(Phase.WEIGHT_GRADIENT, accumulate, (terms,), accumulators=weight),
+            build_pass(backward, convert_terms, (terms,), writes=(narrow_terms,)),
+            build_pass(Phase.WEIGHT_GRADIENT, convert_terms, (narrow_terms,), writes=(wide_terms,)),
+            build_pass(Phase.WEIGHT_GRADIENT, accumulate, (wide_terms,), accumulators=weight),
         ]

@@ -20,6 +20,7 @@ from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.models.families.llama import Llama
 from soapstone.planner.planning import plan_job
+from soapstone.spec.precision import Precision
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.finite_differences import check_gradients
 from tests.support.jobs import build_tiny_job
@@ -51,7 +52,7 @@ def build_random_graph(seed):
         lambda name: GatedActivation(name, draw_tensor(), draw_tensor(), draw_function()),
         lambda name: Bias(name, draw_tensor(), generator.choice(vectors)),
         lambda name: Dropout(name, draw_tensor(), 0.2),
-        lambda name: Linear(name, draw_tensor(), generator.choice(matrices), False),
+        lambda name: Linear(name, draw_tensor(), generator.choice(matrices), Precision.FLOAT32),
         lambda name: RmsNorm(name, draw_tensor(), generator.choice(vectors), 0.01),
         lambda name: LayerNorm(name, draw_tensor(), *generator.sample(vectors, 2), 0.01),
         lambda name: Attention(
@@ -62,7 +63,7 @@ def build_random_graph(seed):
             dropout=0.0,
             scale=0.4,
             mean_sample_tokens=16,
-            bfloat16=False,
+            precision=Precision.FLOAT32,
         ),
     ]
     for index in range(OPERATOR_COUNT):
@@ -72,7 +73,9 @@ def build_random_graph(seed):
         if operator.output not in consumed:
             operators.append(Add(f"{operator.name}.sum", operators[-1].output, operator.output))
     operators.append(RmsNorm("norm", operators[-1].output, vectors[0], 0.01))
-    head = LinearCrossEntropy("head", operators[-1].output, table, token_block=8, bfloat16=False)
+    head = LinearCrossEntropy(
+        "head", operators[-1].output, table, token_block=8, precision=Precision.FLOAT32
+    )
     return Graph([*operators, head])
 
 

@@ -19,6 +19,7 @@ from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
+from soapstone.spec.mode import Mode
 from tests.support.commands import write_job_file
 from tests.support.token_files import write_megatron
 
@@ -56,7 +57,7 @@ def corpus(tmp_path):
 def read_steps(job, last_step=None):
     """Return each step's samples, as (logged epoch, logged index, tokens)."""
     schedule = SampleSchedule(job)
-    reader = JobReader(job, training=True)
+    reader = JobReader(job, Mode.TRAINING)
     return [
         [
             (*label, tuple(tokens.tolist()))

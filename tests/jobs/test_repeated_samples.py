@@ -16,6 +16,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
 from soapstone.spec.job_checks import check_job_values
+from soapstone.spec.mode import Mode
 from tests.support.commands import write_job_file
 from tests.support.token_files import write_megatron
 
@@ -68,7 +69,7 @@ def read_targets(job, last_step):
     schedule = SampleSchedule(job)
     steps = schedule.get_steps(range(job.start_step + 1, last_step + 1))
     samples = [sample for step in steps for sample in step]
-    contents = JobReader(job, training=True).read_samples(samples)
+    contents = JobReader(job, Mode.TRAINING).read_samples(samples)
     return [
         (label[0], token)
         for label, (_, _, tokens, _) in zip(schedule.list_labels(samples), contents, strict=True)

@@ -20,6 +20,7 @@ from soapstone.jobs.continuation import advance_mixture
 from soapstone.jobs.renaming import rename_groups
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import InputError
+from soapstone.spec.mode import Mode
 from tests.support.commands import write_job_file
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
@@ -112,7 +113,7 @@ def list_orders(group):
 
 def read_targets(job, step_count, groups=None):
     """Return the targets by (source name, epoch, file name); with `groups`, only their epochs."""
-    schedule, reader = SampleSchedule(job), JobReader(job, training=True)
+    schedule, reader = SampleSchedule(job), JobReader(job, Mode.TRAINING)
     steps = schedule.get_steps(range(job.start_step + 1, job.start_step + step_count + 1))
     samples = list(itertools.chain(*steps))
     targets = defaultdict(set)

@@ -23,6 +23,7 @@ from soapstone.spec.errors import DataChangedError, InputError, InputWarning
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
 from soapstone.spec.job_checks import check_job_values
+from soapstone.spec.mode import Mode
 from soapstone.spec.step_sizes import compute_remaining_ratio
 from tests.support.engines import build_cluster
 from tests.support.recipes import PHASES, SOURCES, VALIDATED_SOURCES, write_recipe
@@ -45,7 +46,7 @@ def resolve_recipe(directory, sources=SOURCES, *overrides, origin=None, **settin
 def read_steps(job, last_step=None):
     """Return each step's samples, as (label, tokens)."""
     schedule = SampleSchedule(job)
-    reader = JobReader(job, training=True)
+    reader = JobReader(job, Mode.TRAINING)
     return [
         [
             (label, tuple(sample[2].tolist()))
@@ -271,7 +272,9 @@ def test_the_checks_of_input_files_cover_the_last_source(tmp_path, name):
         resolve_job(tmp_path / "job.toml", previous=job)
     samples = next(SampleSchedule(job).iterate_validation_batches(2))
     with pytest.raises(DataChangedError, match=name):
-        JobReader(job, training=name == "code.bin").read_samples(samples)
+        JobReader(job, Mode.TRAINING if name == "code.bin" else Mode.VALIDATION).read_samples(
+            samples
+        )
 
 
 @pytest.mark.parametrize(

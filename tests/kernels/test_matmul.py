@@ -9,6 +9,7 @@ import pytest
 from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.threadpool import pool
+from soapstone.spec.precision import Precision
 
 LIMIT = 2.0**60
 SCALE = 2**FIXED_POINT_BITS
@@ -53,10 +54,10 @@ def model_fma(left, right, addend):
     return np.where(abs(rounded) < 2.0**-86, np.copysign(0, total), total).astype(np.float32)
 
 
-def model_chain(left, right, bfloat16):
+def model_chain(left, right, precision):
     left, right = flush_denormals(left), flush_denormals(right)
     order = np.arange(len(right))
-    if bfloat16:
+    if precision == Precision.BFLOAT16:
         padding = len(right) % 2
         left = np.pad(left, ((0, 0), (0, padding))).astype(ml_dtypes.bfloat16).astype(np.float32)
         right = np.pad(right, ((0, padding), (0, 0))).astype(ml_dtypes.bfloat16).astype(np.float32)
@@ -67,19 +68,19 @@ def model_chain(left, right, bfloat16):
     return total
 
 
-def model_multiply(left, right, boundaries, merge_counts, bfloat16):
+def model_multiply(left, right, boundaries, merge_counts, precision):
     stack = []
     for (start, stop), count in zip(itertools.pairwise(boundaries), merge_counts, strict=True):
-        stack.append(model_chain(left[:, start:stop], right[start:stop], bfloat16))
+        stack.append(model_chain(left[:, start:stop], right[start:stop], precision))
         for _ in range(count):
             stack.append(flush_denormals(stack.pop() + stack.pop()))
     return stack.pop()
 
 
-def compute_product(left, right, tree, transpose_right=False, bfloat16=False):
+def compute_product(left, right, tree, transpose_right=False, precision=Precision.FLOAT32):
     output = create_matrix(0, len(left), right.shape[1])
     operand = right.T.copy() if transpose_right else right
-    multiply(output, left, operand, *tree, transpose_right=transpose_right, bfloat16=bfloat16)
+    multiply(output, left, operand, *tree, transpose_right=transpose_right, precision=precision)
     assert np.isnan(output.base).sum() == output.base.size - output.size
     return output
 
@@ -88,7 +89,7 @@ def assert_equal_bits(actual, expected):
     np.testing.assert_array_equal(actual.view(np.int32), expected.view(np.int32))
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("precision", Precision)
 @pytest.mark.parametrize(
     ("row_count", "column_count", "length", "leaf_length"),
     [
@@ -102,47 +103,49 @@ def assert_equal_bits(actual, expected):
         (13, 70, 2601, 1400),
     ],
 )
-def test_multiply_equals_the_model(row_count, column_count, length, leaf_length, bfloat16):
+def test_multiply_equals_the_model(row_count, column_count, length, leaf_length, precision):
     left, right = create_matrix(1, row_count, length), create_matrix(2, length, column_count)
     tree = build_tree(length, leaf_length)
-    expected = model_multiply(left, right, *tree, bfloat16)
+    expected = model_multiply(left, right, *tree, precision)
     for transpose_right in (False, True):
-        assert_equal_bits(compute_product(left, right, tree, transpose_right, bfloat16), expected)
+        assert_equal_bits(compute_product(left, right, tree, transpose_right, precision), expected)
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("precision", Precision)
 @pytest.mark.parametrize(("left_scale", "right_scale"), [(2.0**-63, 2.0**-63), (2.0**-126, 2**20)])
-def test_denormals_and_signed_zeros_equal_the_model(left_scale, right_scale, bfloat16):
+def test_denormals_and_signed_zeros_equal_the_model(left_scale, right_scale, precision):
     left, right = create_matrix(1, 300, 9) * left_scale, create_matrix(2, 9, 300) * right_scale
     tree = build_tree(9, 5)
-    expected = model_multiply(left, right, *tree, bfloat16)
-    assert_equal_bits(compute_product(left, right, tree, bfloat16=bfloat16), expected)
+    expected = model_multiply(left, right, *tree, precision)
+    assert_equal_bits(compute_product(left, right, tree, precision=precision), expected)
 
 
-@pytest.mark.parametrize(("bfloat16", "tolerance"), [(False, 1e-6), (True, 4e-3)])
-def test_multiply_is_close_to_float64(bfloat16, tolerance):
+@pytest.mark.parametrize(
+    ("precision", "tolerance"), [(Precision.FLOAT32, 1e-6), (Precision.BFLOAT16, 4e-3)]
+)
+def test_multiply_is_close_to_float64(precision, tolerance):
     left, right = create_matrix(1, 1200, 3000), create_matrix(2, 3000, 700)
     expected = left.astype(np.float64) @ right
-    actual = compute_product(left, right, build_tree(3000, 512), True, bfloat16)
+    actual = compute_product(left, right, build_tree(3000, 512), True, precision)
     assert np.linalg.norm(actual - expected) < tolerance * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
-def test_slices_tree_cuts_and_thread_counts_give_equal_bits(bfloat16):
+@pytest.mark.parametrize("precision", Precision)
+def test_slices_tree_cuts_and_thread_counts_give_equal_bits(precision):
     left, right = create_matrix(1, 333, 2002), create_matrix(2, 2002, 611)
     tree, half_tree = build_tree(2002, 300), build_tree(1001, 300)
-    expected = compute_product(left, right, tree, bfloat16=bfloat16)
-    part = compute_product(left[101:150], right[:, 7:99], tree, bfloat16=bfloat16)
+    expected = compute_product(left, right, tree, precision=precision)
+    part = compute_product(left[101:150], right[:, 7:99], tree, precision=precision)
     assert_equal_bits(part, expected[101:150, 7:99])
-    low = compute_product(left[:, :1001], right[:1001], half_tree, bfloat16=bfloat16)
-    high = compute_product(left[:, 1001:], right[1001:], half_tree, bfloat16=bfloat16)
+    low = compute_product(left[:, :1001], right[:1001], half_tree, precision=precision)
+    high = compute_product(left[:, 1001:], right[1001:], half_tree, precision=precision)
     assert_equal_bits(low + high, expected)
     for thread_count in (2, 3, 16):
         pool.start_threads(thread_count)
-        assert_equal_bits(compute_product(left, right, tree, True, bfloat16), expected)
+        assert_equal_bits(compute_product(left, right, tree, True, precision), expected)
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("precision", Precision)
 @pytest.mark.parametrize("thread_count", [1, 5])
 @pytest.mark.parametrize(
     ("shape", "block_lengths"),
@@ -154,7 +157,7 @@ def test_slices_tree_cuts_and_thread_counts_give_equal_bits(bfloat16):
         ((7, 33), [5, 1301, 600]),
     ],
 )
-def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count, bfloat16):
+def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count, precision):
     pool.start_threads(thread_count)
     boundaries = np.cumsum([0, *block_lengths])
     left = create_matrix(1, boundaries[-1], shape[0]) / 64
@@ -162,10 +165,10 @@ def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count,
     padded = np.full((shape[0] + 1, shape[1] + 1), 2**40 + 1)
     expected = padded.copy()
     for start, stop in itertools.pairwise(boundaries):
-        product = model_chain(left[start:stop].T, right[start:stop], bfloat16)
+        product = model_chain(left[start:stop].T, right[start:stop], precision)
         expected[:-1, :-1] += np.rint(product * SCALE).astype(np.int64)
     accumulator = padded[:-1, :-1]
-    mask = accumulate_product(accumulator, left, right, boundaries, LIMIT, bfloat16=bfloat16)
+    mask = accumulate_product(accumulator, left, right, boundaries, LIMIT, precision=precision)
     assert not mask & OVERFLOW_MASK
     np.testing.assert_array_equal(padded, expected)
 
@@ -178,18 +181,20 @@ def test_accumulate_product_is_close_to_float64():
     assert np.linalg.norm(accumulator / SCALE - expected) < 1e-6 * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("precision", Precision)
 @pytest.mark.parametrize("position", [(0, 0), (11, 127), (12, 129)])
 @pytest.mark.parametrize(
     ("value", "headroom"),
     [(0.25, 4), (1.5, 2), (-2.0, 1), (3.0, 1), (4.0, 0), (-4.0, 0), (np.inf, 0), (np.nan, 0)],
 )
-def test_the_mask_gives_the_headroom_of_the_largest_value(value, headroom, position, bfloat16):
+def test_the_mask_gives_the_headroom_of_the_largest_value(value, headroom, position, precision):
     left, right = np.zeros((3, 13), np.float32), np.zeros((3, 130), np.float32)
     left[1, position[0]], right[1, position[1]] = value, 1
     accumulator = np.zeros((13, 130), np.int64)
     boundaries = np.array([0, 2, 3])
-    result = accumulate_product(accumulator, left, right, boundaries, 4 * SCALE, bfloat16=bfloat16)
+    result = accumulate_product(
+        accumulator, left, right, boundaries, 4 * SCALE, precision=precision
+    )
     assert result & -result == 1 << headroom
     assert accumulator.sum() == (value * SCALE if headroom else 0)
 

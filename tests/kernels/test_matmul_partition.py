@@ -11,6 +11,7 @@ from soapstone.kernels.matmul import partition as matmul_partition
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 from soapstone.kernels.threadpool import pool
+from soapstone.spec.precision import Precision
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -57,8 +58,8 @@ def test_threads_that_add_to_the_same_tiles_lose_no_token_block(shape):
     assert (accumulator == 50 * 2**16 << FIXED_POINT_BITS).all()
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
-def test_more_threads_than_cores_give_the_same_bits_every_time(bfloat16):
+@pytest.mark.parametrize("precision", Precision)
+def test_more_threads_than_cores_give_the_same_bits_every_time(precision):
     generator = np.random.default_rng(0)
     left = generator.standard_normal((700, 2800), np.float32)
     right = generator.standard_normal((2800, 200), np.float32)
@@ -68,8 +69,8 @@ def test_more_threads_than_cores_give_the_same_bits_every_time(bfloat16):
     def compute_products():
         output, sums = np.empty((700, 200), np.float32), np.zeros((700, 200), np.int64)
         tree = boundaries, merge_counts
-        multiply(output, left, right, *tree, transpose_right=False, bfloat16=bfloat16)
-        accumulate_product(sums, transposed, right, boundaries, 2.0**60, bfloat16=bfloat16)
+        multiply(output, left, right, *tree, transpose_right=False, precision=precision)
+        accumulate_product(sums, transposed, right, boundaries, 2.0**60, precision=precision)
         return output.tobytes(), sums.tobytes()
 
     expected = compute_products()
@@ -93,9 +94,9 @@ def create_guarded_ones(shape):
     return matrix
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("precision", Precision)
 @pytest.mark.parametrize("shape", [(1, 1, 1), (50, 33, 70), (97, 48, 15), (64, 71, 129)])
-def test_packing_reads_nothing_beyond_the_operands(shape, bfloat16):
+def test_packing_reads_nothing_beyond_the_operands(shape, precision):
     row_count, length, column_count = shape
     tree = np.array([0, length]), np.array([0])
     left, right = create_guarded_ones(shape[:2]), create_guarded_ones(shape[1:])
@@ -103,7 +104,7 @@ def test_packing_reads_nothing_beyond_the_operands(shape, bfloat16):
     transposed_right = create_guarded_ones((column_count, length))
     outputs = np.zeros((2, row_count, column_count), np.float32)
     sums = np.zeros((row_count, column_count), np.int64)
-    multiply(outputs[0], left, right, *tree, transpose_right=False, bfloat16=bfloat16)
-    multiply(outputs[1], left, transposed_right, *tree, transpose_right=True, bfloat16=bfloat16)
-    accumulate_product(sums, transposed_left, right, tree[0], 2.0**60, bfloat16=bfloat16)
+    multiply(outputs[0], left, right, *tree, transpose_right=False, precision=precision)
+    multiply(outputs[1], left, transposed_right, *tree, transpose_right=True, precision=precision)
+    accumulate_product(sums, transposed_left, right, tree[0], 2.0**60, precision=precision)
     assert (outputs == length).all() and (sums == length * 2**30).all()

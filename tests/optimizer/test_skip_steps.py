@@ -14,6 +14,7 @@ from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import GradientOverflowError, InputError
 from soapstone.spec.job import Optimizer
+from soapstone.spec.mode import Mode
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
@@ -73,7 +74,7 @@ def test_an_update_never_leaves_a_non_finite_state(tmp_path, train_job, optimize
 
 def test_a_non_finite_validation_loss_stops_a_step_that_is_not_skipped(tmp_path, train_job):
     def corrupt_validation(context, values):
-        if not context.training:
+        if context.mode is Mode.VALIDATION:
             submit_launch(lambda: values.fill(math.nan) or 0)
 
     set_failpoint("embedding.output", corrupt_validation)

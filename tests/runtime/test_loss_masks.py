@@ -9,6 +9,7 @@ from soapstone.data.schedule import SampleSchedule
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import CorruptionError
+from soapstone.spec.mode import Mode
 from tests.support import transformers_peer as peer
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
@@ -38,7 +39,7 @@ def test_the_loss_and_the_gradient_match_transformers(tmp_path, masked_indices):
     weights = [state.weights for state in trainer.states]
     model.load_state_dict(peer.export_tensors(job, trainer.graph, weights, tmp_path / "weights"))
     metrics, _ = trainer.run_step(1)
-    samples = JobReader(job, True).read_samples(SampleSchedule(job).get_step(1))
+    samples = JobReader(job, Mode.TRAINING).read_samples(SampleSchedule(job).get_step(1))
     tokens = torch.tensor(np.stack([sample.tokens for sample in samples]))
     mask = torch.tensor(np.stack([sample.token_mask for sample in samples]))
     loss = model(tokens, labels=tokens.masked_fill(~mask, -100)).loss

@@ -5,6 +5,7 @@ from itertools import chain, product
 
 import pytest
 
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.models.build import build_graph
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.exchange_routes import ExchangeRoutes
@@ -44,9 +45,12 @@ def list_traffic_features(job, plan):
     for stage, templates in zip(strategy.stages, lowering.templates, strict=True):
         for node, template in zip(stage.replicas[0], templates, strict=True):
             for item in chain(*template.phases.values()):
-                if isinstance(item, Send) and item.view.buffer.element_bytes == 2:
+                if isinstance(item, Send) and item.view.buffer.encoding is BFLOAT16:
                     yield "rounded activation", item.view.buffer.pool != Pool.SCRATCH
-                if isinstance(item, Gather) and item.use.shard.parameter in graph.rounded_values:
+                if (
+                    isinstance(item, Gather)
+                    and item.use.shard.parameter in graph.narrowed_encodings
+                ):
                     yield "rounded gather"
             for shard in template.resident_weights | template.resident_accumulators:
                 chunk = graph.chunks_by_parameter[shard.parameter][0].number
@@ -54,7 +58,10 @@ def list_traffic_features(job, plan):
                 if shard in template.resident_weights:
                     is_relayed = routes.get_weight_source(*arguments) != owners[chunk]
                     yield name, "weights", is_relayed
-                    yield "rounded relay", is_relayed and shard.parameter in graph.rounded_values
+                    yield (
+                        "rounded relay",
+                        is_relayed and shard.parameter in graph.narrowed_encodings,
+                    )
                 if shard in template.resident_accumulators:
                     yield name, "gradients", routes.get_gradient_hop(*arguments).child_count > 0
 

@@ -9,6 +9,8 @@ from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.graph.totals import LOSS
+from soapstone.spec.mode import Mode
+from soapstone.spec.precision import Precision
 from tests.support.rowwise import generate_matrix
 from tests.support.sharding import build_batch, hash_arrays, run_shards
 
@@ -22,7 +24,7 @@ class Case:
     window: int | None = None
     dropout: float = 0.0
     magnitude: float = 2.0
-    bfloat16: bool = False
+    precision: Precision = Precision.FLOAT32
 
     def generate_inputs(self):
         """Return the query, key, value and output gradient."""
@@ -31,7 +33,7 @@ class Case:
         shapes = enumerate((sum(self.lengths), width) for width in widths)
         return [generate_matrix(seed, shape, self.magnitude) for seed, shape in shapes]
 
-    def run(self, token_cuts=(), degree=1, inputs=None, training=True, seed=3):
+    def run(self, token_cuts=(), degree=1, inputs=None, mode=Mode.TRAINING, seed=3):
         """Return the output, and in training the gradients of the query, key and value."""
         queries = build_head_dimension("q", self.group_count, self.group_heads, self.head_size)
         keys = build_head_dimension("kv", self.group_count, 1, self.head_size)
@@ -44,13 +46,16 @@ class Case:
             dropout=self.dropout,
             scale=self.head_size**-0.5,
             mean_sample_tokens=100,
-            bfloat16=self.bfloat16,
+            precision=self.precision,
         )
         sources = (*tensors, operator.output.gradient)
         values = dict(zip(sources, inputs or self.generate_inputs(), strict=True))
-        context = PassContext(build_batch(self.lengths), seed, training, 2.0**50)
+        context = PassContext(build_batch(self.lengths), seed, mode, 2.0**50)
         arrays = run_shards(operator, context, values, token_cuts, degree)
-        return [arrays[operator.output], *(arrays[t.gradient] for t in tensors if training)]
+        return [
+            arrays[operator.output],
+            *(arrays[t.gradient] for t in tensors if mode is Mode.TRAINING),
+        ]
 
 
 CASES = {
@@ -77,7 +82,7 @@ def run_rotary(head_size, settings=ROTARY_SETTINGS, token_cuts=(), degree=1):
     tensors = (source, operator.output.gradient, operator.output, source.gradient)
     shape = (sum(ROTARY_LENGTHS), 3 * head_size)
     inputs = {tensor: generate_matrix(seed, shape) for seed, tensor in enumerate(tensors[:2])}
-    context = PassContext(build_batch(ROTARY_LENGTHS), 0, True, 2.0**50)
+    context = PassContext(build_batch(ROTARY_LENGTHS), 0, Mode.TRAINING, 2.0**50)
     arrays = run_shards(operator, context, inputs, token_cuts, degree)
     return [arrays[tensor] for tensor in tensors]
 
@@ -90,15 +95,21 @@ def generate_loss_inputs(vocabulary_size=1003, magnitude=1.0):
     return source, generate_matrix(1, (vocabulary_size, HIDDEN_SIZE), 1.0)
 
 
-def run_loss(inputs, token_cuts=(), degree=1, *, training=True, limit=2.0**55, bfloat16=False):
+def run_loss(
+    inputs,
+    token_cuts=(),
+    degree=1,
+    *,
+    mode=Mode.TRAINING,
+    limit=2.0**55,
+    precision=Precision.FLOAT32,
+):
     """Return the context, the source's gradient and the weight's accumulator."""
     source = Tensor("source", build_dimension("hidden", HIDDEN_SIZE, 64))
     vocabulary = build_dimension("vocabulary", len(inputs[1]), 64)
     weight = Parameter("weight", vocabulary, source.features, 0.0, 1.0)
-    operator = LinearCrossEntropy("a", source, weight, token_block=TOKEN_BLOCK, bfloat16=bfloat16)
-    context = PassContext(
-        build_batch(LOSS_LENGTHS, TOKEN_BLOCK, vocabulary.size), 0, training, limit
-    )
+    operator = LinearCrossEntropy("a", source, weight, token_block=TOKEN_BLOCK, precision=precision)
+    context = PassContext(build_batch(LOSS_LENGTHS, TOKEN_BLOCK, vocabulary.size), 0, mode, limit)
     values = dict(zip((source, weight), inputs, strict=True))
     arrays = run_shards(operator, context, values, token_cuts, degree)
     return context, arrays.get(source.gradient), arrays[weight]
@@ -109,7 +120,9 @@ def compute_digests():
     digests = {name: hash_arrays(case.run()) for name, case in CASES.items()}
     digests["dropout"] = hash_arrays(DROPOUT_CASE.run())
     cases = [*CASES.values(), DROPOUT_CASE]
-    results = [array for case in cases for array in replace(case, bfloat16=True).run()]
+    results = [
+        array for case in cases for array in replace(case, precision=Precision.BFLOAT16).run()
+    ]
     digests["bfloat16"] = hash_arrays(results)
     llama3 = RotarySettings(5e5, 5000, "llama3", 32.0, 1.0, 4.0, 1024)
     digests["rotary"] = hash_arrays(run_rotary(80, llama3))

@@ -17,6 +17,7 @@ from soapstone.graph.operators.embedding import Embedding
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.rowwise.combine import combine_tree
+from soapstone.spec.mode import Mode
 
 TOKEN_BLOCK = 32
 VOCABULARY_SIZE = 101
@@ -45,7 +46,7 @@ class Case:
     batch: MicroBatch
     values: dict
     block_limit: float = 2.0**50
-    training: bool = True
+    mode: Mode = Mode.TRAINING
     seed: int = 7
 
 
@@ -112,7 +113,7 @@ def _list_shards(case, token_degree, feature_degrees):
 
 def run_case(case, token_degree=1, feature_degrees=()):
     """Run every pass of every shard on views of whole arrays, and combine the partial values."""
-    context = PassContext(case.batch, case.seed, case.training, case.block_limit)
+    context = PassContext(case.batch, case.seed, case.mode, case.block_limit)
     sums = {p: np.zeros(case.values[p].shape, np.int64) for p in case.operator.parameters}
     values = dict(case.values)
     partials = defaultdict(dict)

@@ -10,6 +10,7 @@ import numpy as np
 from soapstone.graph.batch import MicroBatch, Sample
 from soapstone.graph.operator import Shard
 from soapstone.kernels.threadpool import pool
+from soapstone.spec.mode import Mode
 
 
 def build_batch(lengths, token_block=8, vocabulary_size=100):
@@ -61,7 +62,9 @@ def run_shards(operator, context, inputs, token_cuts=(), degree=1):
 
     for passes in zip(*map(operator.list_passes, shards), strict=True):
         partials = defaultdict(dict)
-        for work in (work for work in passes if context.training or not work.is_gradient):
+        for work in (
+            work for work in passes if context.mode is Mode.TRAINING or not work.is_gradient
+        ):
             for tensor, region, path in work.writes:
                 assert path not in partials[tensor, region], "two shards write the same value"
                 partials[tensor, region][path] = np.full_like(view_tensor(tensor, region), np.nan)

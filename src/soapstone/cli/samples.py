@@ -10,6 +10,7 @@ import typer
 from soapstone.cli import options
 from soapstone.cli.connection import is_train_directory, open_job
 from soapstone.spec.errors import InputError
+from soapstone.spec.mode import Mode
 
 
 def run_samples(
@@ -42,7 +43,7 @@ def run_samples(
         )
     decode_tokens = _build_decoder(files.get(PIPELINE_NAME))
     schedule = SampleSchedule(job)
-    reader = JobReader(job, training=True)
+    reader = JobReader(job, Mode.TRAINING)
     samples = schedule.get_step(step)
     for sample, (epoch, index, *names) in zip(samples, schedule.list_labels(samples), strict=True):
         url, offset = reader.locate_sample(sample)

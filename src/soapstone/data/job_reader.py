@@ -12,6 +12,7 @@ from soapstone.data.sources import (
 )
 from soapstone.graph.batch import Sample
 from soapstone.spec.job import Job
+from soapstone.spec.mode import Mode
 
 
 class JobReader:
@@ -22,11 +23,12 @@ class JobReader:
 
     has_loss_masks = False
 
-    def __init__(self, job: Job, training: bool) -> None:
+    def __init__(self, job: Job, mode: Mode) -> None:
+        is_training = mode is Mode.TRAINING
         self._readers: list[SampleReader] = []
-        if (data := job.data if training else job.validation) is None:
+        if (data := job.data if is_training else job.validation) is None:
             return
-        mixture = get_mixture(job) if training else build_initial_mixture(data, job.seed)
+        mixture = get_mixture(job) if is_training else build_initial_mixture(data, job.seed)
         layouts = get_layouts(data)
         cache = SegmentCache()
         for source in mixture.sources:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from soapstone.graph.tensor import Parameter
 from soapstone.graph.totals import Total
 from soapstone.kernels.constants import OVERFLOW_MASK
+from soapstone.spec.mode import Mode
 
 Indices = NDArray[np.int64]
 
@@ -148,7 +149,7 @@ class PassContext(PassResults):
 
     batch: MicroBatch
     seed: int
-    training: bool
+    mode: Mode
     block_limit: float
     gradient_scale: float = 1.0
 

@@ -7,6 +7,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from soapstone.graph.dimension import Subtree, TreePath
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import Operator, Pass
 from soapstone.graph.tensor import Parameter, Region, Tensor
 
@@ -53,18 +54,26 @@ class Graph:
         return paths
 
     @cached_property
-    def rounded_values(self) -> set[Tensor | Parameter]:
-        """The tensors and parameters that every reader first rounds to bfloat16."""
-        rounded = {value for operator in self.operators for value in operator.rounded_values}
-        for operator in self.operators if rounded else ():
+    def narrowed_encodings(self) -> dict[Tensor | Parameter, Encoding]:
+        """The values that all readers first round to another encoding, with that encoding."""
+        narrowed = {
+            value: encoding
+            for operator in self.operators
+            for value, encoding in operator.read_encodings.items()
+            if encoding is not value.encoding
+        }
+        for operator in self.operators if narrowed else ():
             passes = operator.list_passes(operator.get_whole_shard(1))
-            reads = {*operator.parameters, *(read.tensor for work in passes for read in work.reads)}
-            rounded -= reads.difference(operator.rounded_values)
-        return rounded
+            reads: set[Tensor | Parameter] = set(operator.parameters)
+            reads.update(read.tensor for work in passes for read in work.reads)
+            for value in reads:
+                if operator.read_encodings.get(value) is not narrowed.get(value):
+                    narrowed.pop(value, None)
+        return narrowed
 
-    def get_sent_bytes(self, value: Tensor | Parameter) -> int:
-        """Return the bytes in which one element of a complete `value` travels between nodes."""
-        return 2 if value in self.rounded_values else 4
+    def get_sent_encoding(self, value: Tensor | Parameter) -> Encoding:
+        """Return the encoding in which a complete `value` travels between nodes."""
+        return self.narrowed_encodings.get(value, value.encoding)
 
     @cached_property
     def chunks(self) -> tuple[Chunk, ...]:

@@ -1,14 +1,16 @@
 """What an operator declares: its dimensions, and the passes of any shard of it."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from types import MappingProxyType
 from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.dimension import Dimension, Subtree, TreePath
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.tensor import Parameter, Region, Tensor
 from soapstone.graph.totals import Total
 from soapstone.spec.plan import Phase
@@ -56,8 +58,9 @@ class Cost(NamedTuple):
 class Pass:
     """One kernel call: `run(context, *reads, *weights, *writes, *accumulators)`.
 
-    Arrays are 2-D, with unit column stride and the actual rows of their regions. A pass overwrites
-    all of each write and adds to its accumulators. It is skipped if its shard has no actual rows.
+    Arrays are 2-D, with unit column stride, the actual rows of their regions and the type of their
+    tensor's encoding. A pass overwrites all of each write and adds to its accumulators. It is
+    skipped if its shard has no actual rows.
     It changes no read, except its first with `modifies_first_read`. That tensor must be private to
     the operator, and no other shard may read it.
 
@@ -101,8 +104,8 @@ class Operator(ABC):
     may also exchange tensors that are private to the operator. With `tile_tokens`, a shard runs as
     consecutive shards of about that many tokens, which bounds the size of private tensors.
 
-    The operator reads `rounded_values` only after rounding them to bfloat16. A tensor or parameter
-    that all its readers round travels between nodes in 2 bytes an element.
+    The operator uses each key of `read_encodings` only after rounding it to that encoding. A tensor
+    or parameter that all its readers round alike travels between nodes in that encoding.
 
     Each token block adds `term_count` fixed-point terms to each element of an accumulator, over all
     shards. If there are several, each may reach only that fraction of the block limit.
@@ -119,7 +122,7 @@ class Operator(ABC):
     tile_tokens: int | None = None
     term_count: int = 1
     totals: tuple[Total, ...] = ()
-    rounded_values: tuple[Tensor | Parameter, ...] = ()
+    read_encodings: Mapping[Tensor | Parameter, Encoding] = MappingProxyType({})
 
     @abstractmethod
     def list_passes(self, shard: Shard) -> list[Pass]:

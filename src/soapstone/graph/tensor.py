@@ -2,9 +2,10 @@
 
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Literal, NamedTuple
+from typing import ClassVar, Literal, NamedTuple
 
 from soapstone.graph.dimension import Dimension
+from soapstone.graph.encoding import FLOAT32, Encoding
 
 Reduction = Literal["sum", "max"]
 
@@ -32,6 +33,10 @@ class Region(NamedTuple):
         """The number of elements."""
         return self.row_count * self.column_count
 
+    def get_size_bytes(self, encoding: Encoding) -> int:
+        """Return the size of the rectangle's values in `encoding`."""
+        return encoding.get_size_bytes(self.row_count, self.column_count)
+
     def intersect(self, other: "Region") -> "Region | None":
         """Return the common rectangle, or None if there is none."""
         top, bottom = max(self[0], other[0]), min(self[1], other[1])
@@ -51,15 +56,19 @@ class Region(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Tensor:
-    """A float32 activation of shape (tokens, features). `reduction` combines partial values."""
+    """An activation of shape (tokens, features), which passes read and write in `encoding`.
+
+    `reduction` combines partial values, which only a float32 tensor can have.
+    """
 
     name: str
     features: Dimension
     reduction: Reduction = "sum"
+    encoding: Encoding = FLOAT32
 
     @cached_property
     def gradient(self) -> "Tensor":
-        """The gradient of the summed loss with respect to this tensor."""
+        """The float32 gradient of the summed loss with respect to this tensor."""
         return Tensor(f"{self.name}.gradient", self.features)
 
 
@@ -77,6 +86,7 @@ class Parameter:
     columns: Dimension | None
     initial_mean: float
     initial_deviation: float
+    encoding: ClassVar[Encoding] = FLOAT32
 
     @cached_property
     def region(self) -> Region:

@@ -137,7 +137,7 @@ def _get_training_values(job: Job) -> dict[str, object]:
         "epochs": job.stop_position and find_epoch(get_mixture(job), job.stop_position) + 1,
         "model.init_from": _describe_files(job.model.weights),
         "training.global_batch_size": job.global_batch_size,
-        "training.precision": job.precision,
+        "training.precision": str(job.precision),
         "training.z_loss": job.z_loss,
         "training.token_block": job.token_block,
         "training.validate_every": job.validate_every,

@@ -8,6 +8,7 @@ from soapstone.models.llama_like import LlamaLike
 from soapstone.models.registry import parse_architecture
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
+from soapstone.spec.mode import Mode
 
 _MAX_GAIN_BITS = 120
 """The fixed-point limit at the smallest scale is below 2 ** 120, and float32 ends at 2 ** 128."""
@@ -27,7 +28,7 @@ def check_leading_padding(job: Job) -> None:
     gain_bits = _estimate_gain_bits(model)
     if gain_bits <= _MAX_GAIN_BITS:
         return
-    reader = JobReader(job, training=True)
+    reader = JobReader(job, Mode.TRAINING)
     for sample_id in SampleSchedule(job).get_step(1):
         tokens = reader.read_samples([sample_id])[0].tokens
         if tokens[0] == model.padding_index:

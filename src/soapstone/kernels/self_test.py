@@ -22,6 +22,7 @@ from soapstone.kernels.rowwise import (
     normal,
     rotary,
 )
+from soapstone.spec.precision import Precision
 
 _LIMIT = 2.0**50
 _BLOCKS = np.array([0, 3, 40])
@@ -41,7 +42,7 @@ def _create_matrix(seed: int, row_count: int, column_count: int) -> np.ndarray:
     return values.reshape(row_count, column_count)
 
 
-def _run_matmul(bfloat16: bool) -> list[np.ndarray]:
+def _run_matmul(precision: Precision) -> list[np.ndarray]:
     left, right = _create_matrix(1, 55, 701), _create_matrix(2, 701, 150)
     left[:4] *= 2.0**-62  # Products near the smallest normal value check flush-to-zero.
     right[:, :4] *= 2.0**-62
@@ -51,26 +52,26 @@ def _run_matmul(bfloat16: bool) -> list[np.ndarray]:
         is_transposed = operand is not right
         tree = boundaries, merge_counts
         matmul.multiply(
-            output, left, operand, *tree, transpose_right=is_transposed, bfloat16=bfloat16
+            output, left, operand, *tree, transpose_right=is_transposed, precision=precision
         )
     accumulator = np.zeros((55, 150), np.int64)
     matmul.accumulate_product(
-        accumulator, left.T.copy(), right, boundaries, _LIMIT, bfloat16=bfloat16
+        accumulator, left.T.copy(), right, boundaries, _LIMIT, precision=precision
     )
     return [outputs, accumulator]
 
 
-def _run_attention(*, bfloat16: bool) -> list[np.ndarray]:
+def _run_attention(precision: Precision) -> list[np.ndarray]:
     query, gradient = _create_matrix(1, 150, 48), _create_matrix(2, 150, 48)
     key, value = _create_matrix(3, 150, 24), _create_matrix(4, 150, 24)
     output, query_gradient = np.zeros((2, 150, 48), np.float32)
     key_gradient, value_gradient = np.zeros((2, 150, 24), np.float32)
     log_sums, deltas = np.zeros((2, 150, 2), np.float32)
     problem = attention.AttentionProblem(
-        np.array([0, 9, 150]), range(150), 24, 0.25, 100, bfloat16=bfloat16
+        np.array([0, 9, 150]), range(150), 24, 0.25, 100, precision=precision
     )
     attention.compute_attention(problem, query, key, value, output, log_sums)
-    attention.compute_deltas(output, gradient, deltas, bfloat16=bfloat16)
+    attention.compute_deltas(output, gradient, deltas, precision=precision)
     gradients = query_gradient, key_gradient, value_gradient
     inputs = query, key, value, gradient, log_sums, deltas
     head_terms = np.zeros((2, 150, 48), np.float32)
@@ -170,10 +171,10 @@ def _run_adamw() -> list[np.ndarray]:
 
 
 _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
-    "matmul": (lambda: _run_matmul(bfloat16=False), "fb05343e94c6f597"),
-    "matmul in bfloat16": (lambda: _run_matmul(bfloat16=True), "017f9b708c20487b"),
-    "attention": (lambda: _run_attention(bfloat16=False), "c52e8a5c447e78da"),
-    "attention in bfloat16": (lambda: _run_attention(bfloat16=True), "1a7757545279cadb"),
+    "matmul": (lambda: _run_matmul(Precision.FLOAT32), "fb05343e94c6f597"),
+    "matmul in bfloat16": (lambda: _run_matmul(Precision.BFLOAT16), "017f9b708c20487b"),
+    "attention": (lambda: _run_attention(Precision.FLOAT32), "c52e8a5c447e78da"),
+    "attention in bfloat16": (lambda: _run_attention(Precision.BFLOAT16), "1a7757545279cadb"),
     "rotary": (lambda: _run_rotary(24), "855fdf787ac45f00"),
     "partial rotary": (lambda: _run_rotary(48), "1157ca2c9bc3d497"),
     "cross-entropy": (lambda: _run_cross_entropy(0.0), "0b70b58d5c8d392d"),

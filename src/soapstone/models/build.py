@@ -16,7 +16,7 @@ def build_graph(job: Job) -> Graph:
         token_block=job.token_block,
         sequence_length=min(job.data.sequence_length, job.max_sample_tokens),
         mean_sample_tokens=job.data.mean_sample_tokens,
-        bfloat16=job.precision == "bf16",
+        precision=job.precision,
         z_loss=job.z_loss,
         gradient_version=job.gradient_version,
     )

@@ -23,6 +23,7 @@ from soapstone.graph.operators.linear import Linear
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
 from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.spec.precision import Precision
 
 
 class BuildOptions(NamedTuple):
@@ -32,7 +33,7 @@ class BuildOptions(NamedTuple):
     token_block: int = 1
     sequence_length: int = 1
     mean_sample_tokens: float = 1.0
-    bfloat16: bool = False
+    precision: Precision = Precision.FLOAT32
     z_loss: float = 0.0
     gradient_version: int = 1
 
@@ -112,7 +113,7 @@ class GraphBuilder:
             source,
             table if is_tied else self.create_matrix("head", self._vocabulary),
             token_block=self._options.token_block,
-            bfloat16=self._options.bfloat16,
+            precision=self._options.precision,
             z_loss=self._options.z_loss,
         )
         self.operators.append(loss)
@@ -129,7 +130,7 @@ class GraphBuilder:
         return self._add_linear(name, source, weight, has_bias)
 
     def _add_linear(self, name: str, source: Tensor, weight: Parameter, has_bias: bool) -> Tensor:
-        product = self.add_operator(Linear(name, source, weight, self._options.bfloat16))
+        product = self.add_operator(Linear(name, source, weight, self._options.precision))
         if not has_bias:
             return product
         return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))
@@ -178,7 +179,7 @@ class GraphBuilder:
             dropout=dropout,
             scale=scale,
             mean_sample_tokens=self._options.mean_sample_tokens,
-            bfloat16=self._options.bfloat16,
+            precision=self._options.precision,
         )
         return self.add_operator(attention)
 

@@ -15,6 +15,7 @@ from soapstone.optimizer.scale import MIN_REFINED_HEADROOM, StepScale
 from soapstone.spec.errors import GradientOverflowError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.mode import Mode
 
 
 class PassInspector:
@@ -90,7 +91,7 @@ class PassInspector:
 
     def _describe_sample(self, context: PassContext, row: int) -> str:
         index = int(context.batch.sample_indices[row])
-        if context.training:
+        if context.mode is Mode.TRAINING:
             schedule = SampleSchedule(self._job)
             sample = next(
                 sample
@@ -103,7 +104,7 @@ class PassInspector:
         else:
             sample = get_validation_sample(int(context.batch.epochs[row]), index)
             name = f"validation sample {index}"
-        url, offset = JobReader(self._job, context.training).locate_sample(sample)
+        url, offset = JobReader(self._job, context.mode).locate_sample(sample)
         return f"{name} (from token {offset} of {url})"
 
 

@@ -7,6 +7,7 @@ from statistics import fmean, pstdev
 import msgspec
 
 from soapstone.node.processes import fork_child
+from soapstone.spec.precision import Precision
 
 QUICK_WINDOW_SECONDS, QUICK_WINDOW_COUNT = 0.002, 5
 WINDOW_SECONDS, WINDOW_COUNT = 0.1, 20
@@ -29,7 +30,7 @@ def measure_quickly() -> ComputeSpeed:
     from soapstone.kernels import peak
 
     windows = [
-        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, bfloat16=flag) for flag in (False, True)]
+        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, precision=item) for item in Precision]
         for _ in range(QUICK_WINDOW_COUNT)
     ]
     gflops, bfloat16_gflops = map(max, zip(*windows, strict=True))
@@ -62,7 +63,7 @@ def _measure_windows(thread_count: int) -> ComputeSpeed:
     for window in range(WINDOW_COUNT):
         rates.append(peak.measure_matmul_gflops(WINDOW_SECONDS) / thread_count)
         if window % 4 == 0:
-            gflops = peak.measure_matmul_gflops(WINDOW_SECONDS / 2, bfloat16=True)
+            gflops = peak.measure_matmul_gflops(WINDOW_SECONDS / 2, precision=Precision.BFLOAT16)
             speedups.append(gflops / thread_count / rates[-1])
     deviation = LATER_DEVIATION_RATIO * pstdev(rates) / fmean(rates)
     return ComputeSpeed(fmean(rates), fmean(speedups), deviation)

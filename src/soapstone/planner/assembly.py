@@ -45,8 +45,7 @@ class Assembler:
         self._problem, self._strategy, job = problem, strategy, problem.job
         check_activations(problem, strategy)
         self._lowerings = [
-            lower_strategy(job, problem.graph, strategy, training)
-            for training in ([True, False] if job.validation else [True])
+            lower_strategy(job, problem.graph, strategy, mode) for mode in job.list_modes()
         ]
         fill = get_fill(job, strategy.micro_batch_tokens)
         self._profiles = [

@@ -28,7 +28,7 @@ class Problem:
         # A micro-batch must hold any validation sample too.
         self.job = replace(job, data=replace(job.data, max_sample_tokens=job.max_sample_tokens))
         self.graph = build_graph(job)
-        self.hardware = Hardware(cluster, job.precision == "bf16")
+        self.hardware = Hardware(cluster, job.precision)
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
         self.snapshot_interval = (
             job.checkpoint.snapshot_every

@@ -71,7 +71,7 @@ class ArenaLayout:
         self.staging_elements = max(rows * columns for rows, columns in graph.chunk_shapes)
         self.staging_buffers = [
             self._reserve(2 * self.staging_elements)
-            for _ in range(STAGING_BUFFER_COUNT if graph.rounded_values else 0)
+            for _ in range(STAGING_BUFFER_COUNT if graph.narrowed_encodings else 0)
         ]
         self.receive_buffers = [
             self._reserve(self.message_bytes) for _ in range(RECEIVE_BUFFER_COUNT)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.graph.dimension import TreePath, count_merges
+from soapstone.graph.encoding import FLOAT32, Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Access
 from soapstone.graph.tensor import Region, Tensor
@@ -56,13 +57,11 @@ class Dataflow:
         self._complete: dict[Tensor, dict[Location, list[View]]] = defaultdict(dict)
         self._channels = count()
 
-    def allocate_view(
-        self, region: Region, pool: Pool = Pool.SCRATCH, element_bytes: int = 4
-    ) -> View:
+    def allocate_view(self, region: Region, encoding: Encoding, pool: Pool = Pool.SCRATCH) -> View:
         """Return a new activation buffer for `region`."""
         row_count = self._budget.get_capacity(region.row_start, region.row_stop)
-        size_bytes = element_bytes * row_count * region.column_count
-        return View(Buffer(region, size_bytes, pool, element_bytes=element_bytes), region)
+        size_bytes = encoding.get_size_bytes(row_count, region.column_count)
+        return View(Buffer(region, encoding, size_bytes, pool), region)
 
     def discard_tensor(self, tensor: Tensor) -> None:
         """Forget the pieces of `tensor`, which will be computed again."""
@@ -73,6 +72,8 @@ class Dataflow:
         self, tensor: Tensor, path: TreePath, view: View, location: Location, phase: Phase
     ) -> None:
         """Record a written piece. Sibling pieces on one rank combine at once, to send less."""
+        if path and tensor.encoding is not FLOAT32:
+            raise ValueError(f"{tensor.name} has partial values in {tensor.encoding.name}")
         pieces = self._pieces[tensor]
         while path:
             key = ((*path[:-1], 1 - path[-1]), location, view.region)
@@ -81,7 +82,7 @@ class Dataflow:
                 break
             pieces.remove(sibling)
             sources = [(path[-1:], view), (sibling.path[-1:], sibling.view)]
-            path, view = path[:-1], self.allocate_view(view.region)
+            path, view = path[:-1], self.allocate_view(view.region, FLOAT32)
             self._get_template(location).phases[phase] += _build_combines(tensor, view, sources)
         pieces.append(_Piece(path, location, view))
 
@@ -106,7 +107,7 @@ class Dataflow:
         if len(pieces) == 1 and pieces[0].view.region == region and not pieces[0].path:
             result = self._fetch_piece(tensor, pieces[0], None, location, phase, pending)
         else:
-            result, sources = self.allocate_view(region), []
+            result, sources = self.allocate_view(region, tensor.encoding), []
             _check_coverage(access, pieces)
             for piece in pieces:
                 target = View(result.buffer, piece.view.region)
@@ -130,11 +131,11 @@ class Dataflow:
         """Return a view of `piece` on `location`, received into `target` where that is possible."""
         if piece.location == location:
             return piece.view
-        element_bytes = 4 if piece.path else self._graph.get_sent_bytes(tensor)
-        if element_bytes == 4:
-            return self._transfer_piece(piece, target, element_bytes, location, phase, pending)
-        received = self._transfer_piece(piece, None, element_bytes, location, phase, pending)
-        target = target or self.allocate_view(received.region)
+        encoding = tensor.encoding if piece.path else self._graph.get_sent_encoding(tensor)
+        if encoding is tensor.encoding:
+            return self._transfer_piece(piece, target, encoding, location, phase, pending)
+        received = self._transfer_piece(piece, None, encoding, location, phase, pending)
+        target = target or self.allocate_view(received.region, tensor.encoding)
         pending[location.rank].before.append(Combine(target, (received,), _COPY_TREE, "sum"))
         return target
 
@@ -142,7 +143,7 @@ class Dataflow:
         self,
         piece: _Piece,
         target: View | None,
-        element_bytes: int,
+        encoding: Encoding,
         location: Location,
         phase: Phase,
         pending: dict[int, PendingInstructions],
@@ -150,19 +151,19 @@ class Dataflow:
         sender, receiver = self._get_template(piece.location), self._get_template(location)
         channel, source = next(self._channels), piece.view
         if piece.location.stage == location.stage:
-            if not source.is_contiguous or element_bytes != 4:
-                source = self._copy_view(source, Pool.SCRATCH, element_bytes, sender.phases[phase])
+            if not source.is_contiguous or encoding is not source.buffer.encoding:
+                source = self._copy_view(source, Pool.SCRATCH, encoding, sender.phases[phase])
             send = Send(channel, source, location)
-            target = target or self.allocate_view(source.region, Pool.SCRATCH, element_bytes)
+            target = target or self.allocate_view(source.region, encoding)
             receive = Receive(channel, target, piece.location)
             receiver.phases[phase].append(receive)
             pending[piece.location.rank].after.append(Wait(send))
         else:
             is_forward = piece.location.stage < location.stage
             phase = Phase.FORWARD if is_forward else Phase.INPUT_GRADIENT
-            source = self._copy_view(source, OUTBOXES[phase], element_bytes, sender.phases[phase])
+            source = self._copy_view(source, OUTBOXES[phase], encoding, sender.phases[phase])
             send = Send(channel, source, location)
-            inbox_view = self.allocate_view(source.region, INBOXES[phase], element_bytes)
+            inbox_view = self.allocate_view(source.region, encoding, INBOXES[phase])
             receive = Receive(channel, inbox_view, piece.location)
             receiver.inbox[phase].append(receive)
             sender.outbox[phase].append(send)
@@ -171,9 +172,9 @@ class Dataflow:
         return receive.view
 
     def _copy_view(
-        self, source: View, pool: Pool, element_bytes: int, instructions: list[Instruction]
+        self, source: View, pool: Pool, encoding: Encoding, instructions: list[Instruction]
     ) -> View:
-        copy = self.allocate_view(source.region, pool, element_bytes)
+        copy = self.allocate_view(source.region, encoding, pool)
         instructions.append(Combine(copy, (source,), _COPY_TREE, "sum"))
         return copy
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import ParameterShard, Pass, Shard
 from soapstone.graph.tensor import Reduction, Region
 from soapstone.spec.plan import Phase
@@ -30,16 +31,13 @@ OUTBOXES = {Phase.FORWARD: Pool.FORWARD_OUTBOX, Phase.INPUT_GRADIENT: Pool.GRADI
 
 @dataclass(eq=False, slots=True)
 class Buffer:
-    """Contiguous memory for `region`, at `offset` bytes in its pool.
-
-    Activations of 2 `element_bytes` are bfloat16, and are only sent, received and converted.
-    """
+    """Contiguous memory for `region` in `encoding`, at `offset` bytes in its pool."""
 
     region: Region
+    encoding: Encoding
     size_bytes: int
     pool: Pool = Pool.SCRATCH
     offset: int = 0
-    element_bytes: int = 4
 
 
 class View(NamedTuple):
@@ -90,7 +88,7 @@ class Compute:
 class Combine:
     """Reduce `sources` into `output` over the tree `merge_counts`. One source is a copy.
 
-    A copy converts between float32 and bfloat16 if the buffers differ in that.
+    A copy converts between the encodings of the two buffers.
     """
 
     output: View
@@ -186,7 +184,7 @@ def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]
         for write in writes
         for read in reads
         if write.buffer.region == write.region == read.region == read.buffer.region
-        and write.buffer.element_bytes == read.buffer.element_bytes
+        and write.buffer.encoding is read.buffer.encoding
     ]
 
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import accumulate
 
+from soapstone.graph.encoding import FIXED_POINT, FLOAT32, Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard, Pass
 from soapstone.graph.tensor import Tensor
@@ -24,6 +25,7 @@ from soapstone.program.instructions import (
 from soapstone.program.layout import lay_out_template
 from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
 from soapstone.spec.job import Job
+from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase, Strategy
 
 _Round = list[tuple[PlacedShard, Pass]]
@@ -35,22 +37,23 @@ class Lowering:
     """`templates[stage][rank]` for a strategy. It depends on neither replicas nor schedule."""
 
     strategy: Strategy
-    training: bool
+    mode: Mode
     templates: list[list[Template]]
 
 
-def lower_strategy(job: Job, graph: Graph, strategy: Strategy, training: bool = True) -> Lowering:
-    """Return the templates of `strategy`. Without `training` they compute only the loss."""
+def lower_strategy(
+    job: Job, graph: Graph, strategy: Strategy, mode: Mode = Mode.TRAINING
+) -> Lowering:
+    """Return the templates of `strategy`. In validation they compute only the loss."""
     templates = [[Template() for _ in range(stage.width)] for stage in strategy.stages]
-    _Lowerer(graph, strategy, TokenBudget(job, strategy.micro_batch_tokens), templates).run(
-        training
-    )
+    budget = TokenBudget(job, strategy.micro_batch_tokens)
+    _Lowerer(graph, strategy, budget, templates).run(mode)
     for stage_templates in templates:
         for template in stage_templates:
             for phase, instructions in template.phases.items():
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
             lay_out_template(template)
-    return Lowering(strategy, training, templates)
+    return Lowering(strategy, mode, templates)
 
 
 class _Lowerer:
@@ -75,13 +78,13 @@ class _Lowerer:
                 self._rounds[-1] += [list(zip(tile, same, strict=True)) for same in passes]
         self._recomputed_by: dict[Tensor, int] = {}
 
-    def run(self, training: bool) -> None:
+    def run(self, mode: Mode) -> None:
         for stage, operators in enumerate(self._operators):
             for operator in operators:
                 rounds = self._select_rounds(operator, [Phase.FORWARD])
-                rounds = [r for r in rounds if training or not r[0][1].is_gradient]
+                rounds = [r for r in rounds if mode is Mode.TRAINING or not r[0][1].is_gradient]
                 self._emit_operator(stage, operator, rounds, Phase.FORWARD)
-        for stage in reversed(range(len(self._stages))) if training else ():
+        for stage in reversed(range(len(self._stages))) if mode is Mode.TRAINING else ():
             self._emit_backward(stage)
 
     def _emit_backward(self, stage: int) -> None:
@@ -126,12 +129,14 @@ class _Lowerer:
         templates, options = self._templates[stage], self._stages[stage]
         work = [(placed.rank, work) for shards in rounds for placed, work in shards]
         weights = _build_uses(
-            ((rank, shard) for rank, w in work for shard in w.weights), options.resident_weights, 4
+            ((rank, shard) for rank, w in work for shard in w.weights),
+            options.resident_weights,
+            FLOAT32,
         )
         accumulators = _build_uses(
             ((rank, shard) for rank, w in work for shard in w.accumulators),
             options.resident_accumulators,
-            8,
+            FIXED_POINT,
         )
         for (rank, shard), use in weights.items():
             if use.buffer:
@@ -174,7 +179,7 @@ class _Lowerer:
                 shard,
                 reads,
                 tuple(weights[rank, weight] for weight in work.weights),
-                tuple(dataflow.allocate_view(write.region) for write in work.writes),
+                tuple(dataflow.allocate_view(w.region, w.tensor.encoding) for w in work.writes),
                 tuple(accumulators[rank, accumulator] for accumulator in work.accumulators),
             )
             pending[rank].before.append(compute)
@@ -188,12 +193,14 @@ class _Lowerer:
 
 
 def _build_uses(
-    keys: Iterable[tuple[int, ParameterShard]], resident: bool, element_bytes: int
+    keys: Iterable[tuple[int, ParameterShard]], resident: bool, encoding: Encoding
 ) -> dict[tuple[int, ParameterShard], ParameterUse]:
     return {
         (rank, shard): ParameterUse(
             shard,
-            None if resident else Buffer(shard.region, element_bytes * shard.region.element_count),
+            None
+            if resident
+            else Buffer(shard.region, encoding, shard.region.get_size_bytes(encoding)),
         )
         for rank, shard in keys
     }

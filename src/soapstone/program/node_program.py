@@ -18,6 +18,7 @@ from soapstone.program.instructions import (
 )
 from soapstone.program.layout import Lifetime, assign_offsets
 from soapstone.program.lowering import Lowering
+from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase, Schedule, Task
 
 
@@ -65,7 +66,8 @@ class Program:
 
     def __init__(self, lowering: Lowering, schedule: Schedule) -> None:
         self.lowering, self.schedule = lowering, schedule
-        order = [t for t in schedule.order if lowering.training or t.phase == Phase.FORWARD]
+        phases = set(Phase) if lowering.mode is Mode.TRAINING else {Phase.FORWARD}
+        order = [task for task in schedule.order if task.phase in phases]
         self._indices = {task: index for index, task in enumerate(order)}
         self._replica_tasks: dict[tuple[int, int], list[Task]] = defaultdict(list)
         for task in order:

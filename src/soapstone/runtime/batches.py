@@ -15,6 +15,7 @@ from soapstone.program.packing import get_prefetch_count, get_sample_cost, pack_
 from soapstone.runtime.coverage import Coverage, get_step_coverage
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
+from soapstone.spec.mode import Mode
 
 
 class FilledBatch(NamedTuple):
@@ -81,11 +82,11 @@ class BatchLoader:
     def __init__(
         self,
         job: Job,
-        training: bool,
+        mode: Mode,
         token_budget: int,
         attention_tokens: float,
     ) -> None:
-        self._reader = JobReader(job, training)
+        self._reader = JobReader(job, mode)
         self._token_block = job.token_block
         self._token_budget = token_budget
         self._attention_tokens = attention_tokens

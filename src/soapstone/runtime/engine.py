@@ -45,6 +45,7 @@ from soapstone.runtime.work_meter import WorkMeter
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.mesh import Mesh, MeshHandler
 
@@ -81,13 +82,12 @@ class Engine:
         self._job, self.graph, owners = job, build_graph(job), plan.list_owners()
         self._node_index, self._node_count = node_index, len(plan.nodes)
         self._lowerings = {
-            training: lower_strategy(job, self.graph, plan.strategy, training)
-            for training in ([True, False] if job.validation else [True])
+            mode: lower_strategy(job, self.graph, plan.strategy, mode) for mode in job.list_modes()
         }
         self._assignment = Assignment(self._lowerings, plan.schedule, node_index, 0)
         self._offered: Future[Assignment] | None = None
         max_task_bytes = max(self._assignment.task_bytes, plan.predicted.peak_memory_bytes)
-        templates = self._assignment.programs[True].get_templates(node_index)
+        templates = self._assignment.programs[Mode.TRAINING].get_templates(node_index)
         layout = ArenaLayout(
             self.graph,
             templates.values(),
@@ -97,7 +97,7 @@ class Engine:
         arena = Arena(layout.size_bytes, max_task_bytes, self._assignment.task_bytes, reservation)
         self.arena, monitor = arena, Monitor()
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
-        routes = ExchangeRoutes(self._lowerings[True])
+        routes = ExchangeRoutes(self._lowerings[Mode.TRAINING])
         self._parameters = Parameters(
             self.graph,
             owners,
@@ -124,8 +124,8 @@ class Engine:
         self._claims = Claims(self._peers, monitor) if plan.may_reassign else None
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {
-            training: BatchLoader(job, training, plan.strategy.micro_batch_tokens, attention_tokens)
-            for training in self._lowerings
+            mode: BatchLoader(job, mode, plan.strategy.micro_batch_tokens, attention_tokens)
+            for mode in self._lowerings
         }
         self._sample_schedule = SampleSchedule(job)
         self._reader = ThreadPoolExecutor(1, "sample-reader")
@@ -195,7 +195,7 @@ class Engine:
         assert batch is not None
         self._prefetch_batch(step + 1)
         self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
-        results = self._run_batch(step, scale, batch, training=True)
+        results = self._run_batch(step, scale, batch, Mode.TRAINING)
         self._reach_failpoint("engine.after_passes", step)
         totals = build_totals(self.graph, results)
         target_tokens = batch.target_tokens
@@ -254,8 +254,10 @@ class Engine:
         """Return the totals of one part of `Job.validation` for the weights of `step`."""
         results = PassResults()
         for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
-            batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
-            results.add_results(self._run_batch(step, scale, batch, training=False))
+            batch = self._loaders[Mode.VALIDATION].load_batch(
+                sample_ids, *self._assignment.micro_batches
+            )
+            results.add_results(self._run_batch(step, scale, batch, Mode.VALIDATION))
         totals, _ = self._sum_over_nodes(build_totals(self.graph, results))
         self._verify_weights(totals)
         return totals
@@ -313,8 +315,9 @@ class Engine:
             number = next(number for number, state in self.states.items() if not state.is_finite())
             raise build_update_error(self._job, metrics, self.graph.chunks[number].parameter)
 
-    def _run_batch(self, step: int, scale: StepScale, batch: Batch, training: bool) -> PassResults:
-        self._reach_failpoint("engine.before_passes" if training else "engine.validating", step)
+    def _run_batch(self, step: int, scale: StepScale, batch: Batch, mode: Mode) -> PassResults:
+        is_training = mode is Mode.TRAINING
+        self._reach_failpoint("engine.before_passes" if is_training else "engine.validating", step)
         assignment = self._assignment
         claims = self._claims
         settings = PassSettings(
@@ -322,8 +325,8 @@ class Engine:
             scale.factor,
             PassInspector(self._job, step, scale) if scale.is_inspected else None,
         )
-        programs = assignment.programs[training], assignment.node_programs[training]
-        if training and claims and (queues := assignment.list_queues(batch)):
+        programs = assignment.programs[mode], assignment.node_programs[mode]
+        if is_training and claims and (queues := assignment.list_queues(batch)):
             claims.open_step(queues)
             if self._node_index in queues:
                 return self._executor.run_claimed(*programs, batch, settings, claims)
@@ -363,5 +366,5 @@ class Engine:
 
     def _load_batch(self, step: int, assignment: Assignment) -> Batch | None:
         if sample_ids := self._sample_schedule.get_step(step):
-            return self._loaders[True].load_batch(sample_ids, *assignment.micro_batches)
+            return self._loaders[Mode.TRAINING].load_batch(sample_ids, *assignment.micro_batches)
         return None

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from typing import NamedTuple
 
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter, Region
@@ -38,9 +39,9 @@ class Ownership:
         """Return the parameter that chunk number `chunk` is a part of."""
         return self._graph.chunks[chunk].parameter
 
-    def is_rounded(self, shard: ParameterShard) -> bool:
-        """Return whether the weights of `shard` travel as bfloat16."""
-        return shard.parameter in self._graph.rounded_values
+    def get_sent_encoding(self, chunk: int) -> Encoding:
+        """Return the encoding in which the weights of chunk number `chunk` travel."""
+        return self._graph.get_sent_encoding(self.get_parameter(chunk))
 
     def get_chunk_index(self, chunk: int, shard_region: tuple[int, ...]) -> tuple[slice, slice]:
         """Return the index, in a chunk's matrix, of the part of it inside `shard_region`."""

@@ -35,14 +35,13 @@ class ActivationData(_Message):
 class WeightRequest(_Message):
     """Asks for the part of `chunks` inside `region`, as of the update of `step`.
 
-    With `is_rounded` it asks for one chunk, as bfloat16.
+    Weights that do not travel as float32 are requested one chunk at a time.
     """
 
     request: int
     step: int
     chunks: list[int]
     region: tuple[int, int, int, int]
-    is_rounded: bool = False
 
 
 class WeightData(_Message):

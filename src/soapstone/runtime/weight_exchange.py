@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.failpoints import reach_failpoint
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.operator import Matrix, ParameterShard
 from soapstone.kernels.checksums import compute_checksum
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
@@ -73,7 +74,7 @@ class _Target(NamedTuple):
     fetch: Fetch
     pieces: list[Matrix]
     keys: list[_PieceKey]
-    is_rounded: bool
+    encoding: Encoding
 
 
 class WeightExchange:
@@ -109,7 +110,7 @@ class WeightExchange:
         self._targets: dict[int, _Target] = {}
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
         self._arrived: dict[_PieceKey, tuple[int, WeightCopy]] = {}  # With the values' step.
-        self._checksums: dict[tuple[_PieceKey, bool], tuple[int, int]] = {}
+        self._checksums: dict[tuple[_PieceKey, Encoding], tuple[int, int]] = {}
         self._unpublished: list[_Pending] = []
         self._unarrived: dict[_PieceKey, list[_Pending]] = defaultdict(list)
         self._ready: list[_Pending] = []
@@ -124,7 +125,6 @@ class WeightExchange:
     ) -> Fetch:
         """Ask other nodes for the weights of `shard` as of the update of `step`."""
         fetch = Fetch(step, shard, matrix, is_resident)
-        is_rounded = self._ownership.is_rounded(shard)
         for source, pieces in self._list_sources(shard, is_resident):
             request, chunks = next(self._request_ids), [piece.chunk for piece in pieces]
             fetch.requests.append(request)
@@ -132,9 +132,9 @@ class WeightExchange:
                 fetch,
                 [matrix[piece.shard_index] for piece in pieces],
                 [(chunk, shard.region) for chunk in chunks if is_resident],
-                is_rounded,
+                self._ownership.get_sent_encoding(chunks[0]),
             )
-            self._peers.send(source, WeightRequest(request, step, chunks, shard.region, is_rounded))
+            self._peers.send(source, WeightRequest(request, step, chunks, shard.region))
         return fetch
 
     def has_arrived(self, fetch: Fetch) -> bool:
@@ -149,7 +149,7 @@ class WeightExchange:
                 source = self._get_piece(*key)
                 target = fetch.matrix[piece.shard_index]
                 if not np.may_share_memory(source, target):
-                    checksum = self._get_checksum(fetch.step, key, is_rounded=False)
+                    checksum = self._get_checksum(fetch.step, key, FLOAT32)
                     fetch.copies.append(WeightCopy(target, checksum))
                     target[:] = source
             self._monitor.wait_until(lambda: self.has_arrived(fetch))
@@ -174,13 +174,13 @@ class WeightExchange:
         """
         if (shard, is_resident) not in self._sources:
             node, groups = self._peers.node, defaultdict(list)
-            is_rounded = self._ownership.is_rounded(shard)
             for owner, pieces in self._ownership.get_pieces(shard).items():
                 for piece in pieces if owner != node else ():
                     source = owner
                     if is_resident:
                         source = self._routes.get_weight_source(shard, piece.chunk, owner, node)
-                    groups[source, source == owner, piece.chunk * is_rounded].append(piece)
+                    is_staged = self._ownership.get_sent_encoding(piece.chunk) is not FLOAT32
+                    groups[source, source == owner, piece.chunk * is_staged].append(piece)
             self._sources[shard, is_resident] = [
                 (source, sorted(pieces)) for (source, *_), pieces in groups.items()
             ]
@@ -220,19 +220,20 @@ class WeightExchange:
                 raise RuntimeError(f"worker {peer} asked for the old weights of step {step}")
             heapq.heappush(self._ready, heapq.heappop(unpublished))
         while self._ready and not self._is_window_full():
-            if self._ready[0].request.is_rounded and not self._free_staging:
+            encoding = self._ownership.get_sent_encoding(self._ready[0].request.chunks[0])
+            if encoding is not FLOAT32 and not self._free_staging:
                 return
             _, _, peer, _, request = heapq.heappop(self._ready)
-            self._send_pieces(peer, request)
+            self._send_pieces(peer, request, encoding)
 
-    def _send_pieces(self, peer: int, request: WeightRequest) -> None:
+    def _send_pieces(self, peer: int, request: WeightRequest, encoding: Encoding) -> None:
         pieces: list[NDArray[Any]] = [self._get_piece(c, request.region) for c in request.chunks]
         checksums = [
-            self._get_checksum(request.step, (chunk, request.region), request.is_rounded)
+            self._get_checksum(request.step, (chunk, request.region), encoding)
             for chunk in request.chunks
         ]
         on_sent = None
-        if request.is_rounded:
+        if encoding is not FLOAT32:
             (piece,), buffer = pieces, self._free_staging.pop()
             pieces = [buffer[: piece.size].reshape(piece.shape)]
             convert_matrix(pieces[0], piece, is_serial=True)
@@ -244,14 +245,14 @@ class WeightExchange:
         payload = [view for piece in pieces for view in get_byte_views(piece)]
         self._peers.send(peer, WeightData(request.request, checksums), payload, on_sent)
 
-    def _get_checksum(self, step: int, key: _PieceKey, is_rounded: bool) -> int:
+    def _get_checksum(self, step: int, key: _PieceKey, encoding: Encoding) -> int:
         """Return the checksum that a copy of the piece `key` must have for `step`."""
         if key[0] not in self._owned:
             return self._arrived[key][1].checksum
-        cached_step, checksum = self._checksums.get((key, is_rounded), (None, 0))
+        cached_step, checksum = self._checksums.get((key, encoding), (None, 0))
         if cached_step != step:
-            checksum = compute_checksum(self._get_piece(*key), is_rounded=is_rounded)
-            self._checksums[key, is_rounded] = (step, checksum)
+            checksum = compute_checksum(self._get_piece(*key), is_rounded=encoding is BFLOAT16)
+            self._checksums[key, encoding] = (step, checksum)
         return checksum
 
     def _release_staging(self, buffer: NDArray[np.uint16]) -> None:
@@ -266,14 +267,14 @@ class WeightExchange:
 
     def _get_buffers(self, message: WeightData, _: int) -> list[memoryview]:
         target = self._targets[message.request]
-        if target.is_rounded:
+        if target.encoding is BFLOAT16:
             return get_byte_views(get_upper_half(target.pieces[0]))
         return [view for piece in target.pieces for view in get_byte_views(piece)]
 
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
-        fetch, pieces, keys, is_rounded = self._targets.pop(message.request)
-        if is_rounded:
+        fetch, pieces, keys, encoding = self._targets.pop(message.request)
+        if encoding is BFLOAT16:
             convert_matrix(pieces[0], get_upper_half(pieces[0]), is_serial=True)
         copies = list(map(WeightCopy, pieces, message.checksums))
         fetch.copies.extend(copies)

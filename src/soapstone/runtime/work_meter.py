@@ -20,6 +20,7 @@ from soapstone.protocol.messages import Span, StepWork
 from soapstone.runtime.executor import TaskTiming
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase
+from soapstone.spec.precision import Precision
 
 MAX_SPAN_COUNT = 20_000
 """About the most spans of one step on all nodes together."""
@@ -39,7 +40,8 @@ class WorkMeter:
         self._last_step, self._step_count = job.last_step, 0
         self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
         self._totals = _read_totals(threading.get_native_id())
-        self._is_bfloat16, self._min_step_seconds = job.precision == "bf16", inf
+        self._precision = job.precision
+        self._min_step_seconds = inf
         self._running: _RunningStep | None = None
         self._idle_cpu_share: float | None = None
         self._full_work = {
@@ -95,7 +97,7 @@ class WorkMeter:
         # A tunnel's bytes appear on two interfaces, so the busiest one counts.
         byte_count = max((totals.interface_bytes - previous.interface_bytes).values(), default=0)
         busy_seconds = sum(timing.busy_seconds for timing in timings)
-        products = Work(work.product_seconds * self._is_bfloat16)
+        products = Work(work.product_seconds * (self._precision == Precision.BFLOAT16))
         return StepWork(
             busy_seconds=busy_seconds,
             preempted_seconds=max(0.0, busy_seconds - sum(t.cpu_seconds for t in timings)),

@@ -5,6 +5,8 @@ from statistics import median
 
 import msgspec
 
+from soapstone.spec.precision import Precision
+
 DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
 DEFAULT_IDLE_MEMORY_BYTES = 45 * 10**6
 CATALOG_ENTRY_BYTES = 600
@@ -46,6 +48,10 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     rack_uplink_gbit_s: float | None = None
     bfloat16_speedup: float = 1.0
     speed_deviation: float = 0.0
+
+    def get_product_speedup(self, precision: Precision) -> float:
+        """Return the rate of matrix products in `precision`, over `gflops_per_core`."""
+        return {Precision.FLOAT32: 1.0, Precision.BFLOAT16: self.bfloat16_speedup}[precision]
 
 
 class Cluster(msgspec.Struct, frozen=True):

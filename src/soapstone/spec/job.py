@@ -5,6 +5,8 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from soapstone.spec.mode import Mode
+from soapstone.spec.precision import Precision
 from soapstone.spec.settings import (
     NonNegativeFloat,
     NonNegativeInt,
@@ -394,7 +396,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     feature_block: int
     arithmetic_version: int
     gradient_version: Literal[1, 2] = 1
-    precision: Literal["fp32", "bf16"] = "fp32"
+    precision: Precision = Precision.FLOAT32
     z_loss: LossWeight = 0.0
     optimizer: Optimizer = Optimizer()
     start_step: int = 0
@@ -434,6 +436,10 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     def count_validation_samples(self, part: DatasetPart) -> int:
         """Return how many samples of `part`, a part of `validation`, are validated."""
         return min(part.sample_count, self.validation_samples or part.sample_count)
+
+    def list_modes(self) -> list[Mode]:
+        """Return the modes in which the job runs its graph."""
+        return list(Mode) if self.validation else [Mode.TRAINING]
 
     def is_validation_step(self, step: int) -> bool:
         """Return whether the validation loss is computed after the update of `step`."""

@@ -2,13 +2,14 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import BatchSize, Checkpoint, LossWeight, Optimizer, Packing, Resources
+from soapstone.spec.precision import Precision
 from soapstone.spec.settings import (
     Duration,
     NonNegativeFloat,
@@ -91,7 +92,7 @@ class TrainingTable(msgspec.Struct, frozen=True):
     """The `[training]` table."""
 
     global_batch_size: BatchSize
-    precision: Literal["fp32", "bf16"] = "fp32"
+    precision: Precision = Precision.FLOAT32
     z_loss: LossWeight = 0.0
     token_block: PositiveInt | None = None
     feature_block: Annotated[int, msgspec.Meta(ge=2, le=2**30, multiple_of=2)] | None = None

@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 import torch
 
+from soapstone.spec.mode import Mode
+from soapstone.spec.precision import Precision
 from tests.support.attention import CASES, DROPOUT_CASE, Case
 from tests.support.sharding import (
     get_relative_error,
@@ -44,7 +46,7 @@ def test_results_match_float64(name):
 
 @pytest.mark.parametrize("name", CASES)
 def test_bfloat16_results_match_float64_to_its_precision(name):
-    case = replace(CASES[name], magnitude=1.0, bfloat16=True)
+    case = replace(CASES[name], magnitude=1.0, precision=Precision.BFLOAT16)
     results, expected = case.run(), compute_expected(case)
     assert get_relative_error(results[0], expected[0]) > 1e-4
     for actual, exact in zip(results, expected, strict=True):
@@ -70,9 +72,9 @@ def test_long_sample_matches_float64_in_its_last_row():
 
 
 @pytest.mark.parametrize("case", [*CASES.values(), DROPOUT_CASE], ids=[*CASES, "dropout"])
-@pytest.mark.parametrize("bfloat16", [False, True])
-def test_bits_do_not_depend_on_cuts_or_threads(case, bfloat16):
-    case = replace(case, bfloat16=bfloat16)
+@pytest.mark.parametrize("precision", Precision)
+def test_bits_do_not_depend_on_cuts_or_threads(case, precision):
+    case = replace(case, precision=precision)
     expected, row_count = hash_arrays(case.run()), sum(case.lengths)
     generator = np.random.default_rng(0)
     for degree in range(1, case.group_count * case.group_heads + 1):
@@ -117,7 +119,7 @@ def test_dropout_masks_are_independent_and_have_the_right_rate():
 
 def test_validation_has_no_dropout():
     expected = replace(DROPOUT_CASE, dropout=0.0).run()[0]
-    np.testing.assert_array_equal(DROPOUT_CASE.run(training=False)[0], expected)
+    np.testing.assert_array_equal(DROPOUT_CASE.run(mode=Mode.VALIDATION)[0], expected)
 
 
 def test_nan_key_reaches_the_output():

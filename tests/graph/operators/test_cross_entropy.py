@@ -6,6 +6,8 @@ import torch
 
 from soapstone.graph.totals import LOSS
 from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.spec.mode import Mode
+from soapstone.spec.precision import Precision
 from tests.support.attention import generate_loss_inputs, run_loss
 from tests.support.sharding import (
     get_relative_error,
@@ -31,22 +33,24 @@ def test_results_match_float64(vocabulary_size, magnitude, tolerance):
     assert get_relative_error(accumulator / 2**FIXED_POINT_BITS, weight.grad.numpy()) < tolerance
 
 
-@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("precision", Precision)
 @pytest.mark.parametrize(
     ("token_cuts", "degree", "thread_count"),
     [((), 2, 1), ((16, 71), 1, 3), ((40,), 3, 2), ((), 7, 4), (range(16, 104, 16), 16, 1)],
 )
-def test_bits_do_not_depend_on_cuts_or_threads(token_cuts, degree, thread_count, bfloat16):
-    expected_context, *expected = run_loss(generate_loss_inputs(), bfloat16=bfloat16)
+def test_bits_do_not_depend_on_cuts_or_threads(token_cuts, degree, thread_count, precision):
+    expected_context, *expected = run_loss(generate_loss_inputs(), precision=precision)
     with use_threads(thread_count):
-        context, *arrays = run_loss(generate_loss_inputs(), token_cuts, degree, bfloat16=bfloat16)
+        context, *arrays = run_loss(generate_loss_inputs(), token_cuts, degree, precision=precision)
     assert context.totals == expected_context.totals
     assert hash_arrays(arrays) == hash_arrays(expected)
 
 
 @pytest.mark.parametrize("degree", [1, 3])
 def test_validation_computes_only_the_loss(degree):
-    context, gradient, accumulator = run_loss(generate_loss_inputs(), degree=degree, training=False)
+    context, gradient, accumulator = run_loss(
+        generate_loss_inputs(), degree=degree, mode=Mode.VALIDATION
+    )
     assert context.totals == run_loss(generate_loss_inputs())[0].totals
     assert gradient is None and not accumulator.any()
 
@@ -56,10 +60,12 @@ def test_validation_computes_only_the_loss(degree):
 def test_non_finite_logit_is_flagged(value, degree):
     source, weight = generate_loss_inputs()
     weight[1001, 5] = value
-    assert run_loss((source, weight), degree=degree, training=False)[0].overflow
+    assert run_loss((source, weight), degree=degree, mode=Mode.VALIDATION)[0].overflow
 
 
 def test_the_loss_has_no_fixed_point_limit():
-    context = run_loss(generate_loss_inputs(), training=False, limit=2.0**FIXED_POINT_BITS * 50)[0]
+    context = run_loss(
+        generate_loss_inputs(), mode=Mode.VALIDATION, limit=2.0**FIXED_POINT_BITS * 50
+    )[0]
     assert not context.overflow
     assert context.totals == run_loss(generate_loss_inputs())[0].totals

@@ -11,6 +11,7 @@ from soapstone.graph.operators.bias import Bias
 from soapstone.graph.operators.dropout import Dropout
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.spec.mode import Mode
 from tests.support.rowwise import (
     CASE_NAMES,
     DROPOUT_PROBABILITY,
@@ -186,7 +187,7 @@ def test_dropout_mask_does_not_depend_on_the_other_samples():
 
 def test_dropout_is_the_identity_in_validation():
     case = build_case("dropout")
-    case.training = False
+    case.mode = Mode.VALIDATION
     output = run_case(case).arrays[case.operator.output]
     assert np.array_equal(output, case.values[case.operator.inputs[0]])
 

@@ -4,9 +4,12 @@ from typing import TYPE_CHECKING
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import Subtree, TreePath, build_head_dimension
+from soapstone.graph.encoding import OPERAND_ENCODINGS
 from soapstone.graph.operator import Access, Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.tensor import Region, Tensor
+from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase
+from soapstone.spec.precision import Precision
 
 if TYPE_CHECKING:
     from soapstone.kernels.attention.causal import AttentionProblem
@@ -19,8 +22,8 @@ class Attention(Operator):
     """Compute softmax(`scale` * query * key^T) * value for each query head.
 
     The one dimension is the query head dimension. With `sliding_window`, a token attends to that
-    many keys, its own included. `mean_sample_tokens` affects only the declared costs. With
-    `bfloat16`, the operands of all tile products are rounded to bfloat16.
+    many keys, its own included. `mean_sample_tokens` affects only the declared costs. All tile
+    products have `precision`.
     """
 
     output: Tensor
@@ -37,13 +40,16 @@ class Attention(Operator):
         dropout: float,
         scale: float,
         mean_sample_tokens: float,
-        bfloat16: bool,
+        precision: Precision,
     ) -> None:
         self.name, self.inputs, self.dimensions = name, (query, key, value), (query.features,)
         self.output = Tensor(name, query.features)
         # Keys are scaled before they are rounded.
-        self.rounded_values = (query, value, self.output.gradient) if bfloat16 else ()
-        self._head_size, self._sliding_window, self._bfloat16 = head_size, sliding_window, bfloat16
+        operands = (query, value, self.output.gradient)
+        self.read_encodings = dict.fromkeys(operands, OPERAND_ENCODINGS[precision])
+        self._head_size = head_size
+        self._sliding_window = sliding_window
+        self._precision = precision
         self._dropout, self._scale, self._mean_sample_tokens = dropout, scale, mean_sample_tokens
         kv_head_count = key.features.size // head_size
         self._group_size = query.features.size // kv_head_count
@@ -93,7 +99,7 @@ class Attention(Operator):
         def run(_: PassContext, output: Matrix, gradient: Matrix, deltas: Matrix) -> None:
             from soapstone.kernels.attention.causal import compute_deltas
 
-            compute_deltas(output, gradient, deltas, bfloat16=self._bfloat16)
+            compute_deltas(output, gradient, deltas, precision=self._precision)
 
         element_count = len(tokens) * heads.size
         return Pass(
@@ -152,13 +158,13 @@ class Attention(Operator):
         from soapstone.kernels.random import derive_stream_key
 
         batch, rows, dropout = context.batch, context.batch.get_rows(shard.tokens), NO_DROPOUT
-        if context.training and self._dropout:
+        if context.mode is Mode.TRAINING and self._dropout:
             identities = (batch.epochs, batch.sample_indices, batch.positions)
             key = derive_stream_key(context.seed, self.name)
             first_head = shard.features[0].start // self._head_size
             later = (values[rows.start :] for values in identities)
             dropout = build_dropout(self._dropout, key, first_head, *later)
-        settings = (self._head_size, self._scale, self._sliding_window, dropout, self._bfloat16)
+        settings = (self._head_size, self._scale, self._sliding_window, dropout, self._precision)
         return AttentionProblem(batch.sample_boundaries, range(rows.start, rows.stop), *settings)
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:

@@ -4,12 +4,15 @@ from dataclasses import replace
 
 from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.dimension import build_uncut_dimension
+from soapstone.graph.encoding import OPERAND_ENCODINGS
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.graph.totals import LOSS, TOKENS
 from soapstone.kernels.constants import OVERFLOW_MASK
+from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase
+from soapstone.spec.precision import Precision
 
 _MIN_TILE_TOKENS = 1024
 """Each tile packs the weights again. journal/tiled-loss.md compares sizes."""
@@ -33,14 +36,14 @@ class LinearCrossEntropy(Operator):
         weight: Parameter,
         *,
         token_block: int,
-        bfloat16: bool,
+        precision: Precision,
         z_loss: float = 0.0,
     ) -> None:
         self.name, self.inputs, self.output = name, (source,), None
         self.parameters, self.dimensions = (weight,), (weight.rows,)
         self.tile_tokens = -(-_MIN_TILE_TOKENS // token_block) * token_block
-        self._projection = Linear(f"{name}.logits", source, weight, bfloat16)
-        self.rounded_values = (source, weight) if bfloat16 else ()
+        self._projection = Linear(f"{name}.logits", source, weight, precision)
+        self.read_encodings = dict.fromkeys((source, weight), OPERAND_ENCODINGS[precision])
         self._z_loss = z_loss
         self._logits = self._projection.output
         self._maxima = Tensor(f"{name}.maximum", build_uncut_dimension("maximum", 1), "max")
@@ -130,7 +133,7 @@ class LinearCrossEntropy(Operator):
                 targets,
                 get_mask(context),
                 *tree,
-                convert=context.training,
+                convert=context.mode is Mode.TRAINING,
                 scale=context.gradient_scale,
                 z_loss=self._z_loss,
             )

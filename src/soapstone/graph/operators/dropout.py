@@ -4,6 +4,7 @@ from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Matrix, Operator, Pass, Shard
 from soapstone.graph.operators.rowwise import list_diagonal_passes
 from soapstone.graph.tensor import Tensor
+from soapstone.spec.mode import Mode
 
 
 class Dropout(Operator):
@@ -31,7 +32,7 @@ class Dropout(Operator):
             from soapstone.kernels.rowwise.dropout import apply_dropout
             from soapstone.kernels.rowwise.elementwise import copy_matrix
 
-            if not context.training:
+            if context.mode is Mode.VALIDATION:
                 copy_matrix(values, output)
                 return
             batch, rows = context.batch, context.batch.get_rows(tokens)

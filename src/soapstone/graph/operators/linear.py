@@ -1,6 +1,7 @@
 """The product of an activation and a weight matrix."""
 
 from soapstone.graph.batch import PassContext
+from soapstone.graph.encoding import OPERAND_ENCODINGS
 from soapstone.graph.operator import (
     Accumulator,
     Cost,
@@ -13,18 +14,18 @@ from soapstone.graph.operator import (
 )
 from soapstone.graph.tensor import Parameter, Region, Tensor
 from soapstone.spec.plan import Phase
+from soapstone.spec.precision import Precision
 
 
 class Linear(Operator):
     """Project `source` through `weight`, either of whose dimensions is `source.features`.
 
-    The dimensions are (output features, input features). With `bfloat16`, the operands of all
-    three products are rounded to bfloat16.
+    The dimensions are (output features, input features). All three products have `precision`.
     """
 
     output: Tensor
 
-    def __init__(self, name: str, source: Tensor, weight: Parameter, bfloat16: bool) -> None:
+    def __init__(self, name: str, source: Tensor, weight: Parameter, precision: Precision) -> None:
         if weight.columns is None or source.features not in (weight.rows, weight.columns):
             raise ValueError(f"{weight.name} is not a matrix over {source.features.name!r}")
         self._rows_are_outputs = weight.columns is source.features
@@ -32,8 +33,9 @@ class Linear(Operator):
         self.name, self.inputs, self.parameters = name, (source,), (weight,)
         self.output = Tensor(name, output_features)
         self.dimensions = (output_features, source.features)
-        self._bfloat16 = bfloat16
-        self.rounded_values = (source, weight, self.output.gradient) if bfloat16 else ()
+        self._precision = precision
+        operands = (source, weight, self.output.gradient)
+        self.read_encodings = dict.fromkeys(operands, OPERAND_ENCODINGS[precision])
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the forward, input-gradient and weight-gradient products."""
@@ -60,7 +62,7 @@ class Linear(Operator):
                     summed.boundaries,
                     summed.merge_counts,
                     transpose_right=is_forward == self._rows_are_outputs,
-                    bfloat16=self._bfloat16,
+                    precision=self._precision,
                 )
 
             return Pass(
@@ -80,7 +82,7 @@ class Linear(Operator):
 
             blocks = context.batch.get_block_boundaries(tokens)
             context.headroom_mask |= accumulate_product(
-                sums, left, right, blocks, context.block_limit, bfloat16=self._bfloat16
+                sums, left, right, blocks, context.block_limit, precision=self._precision
             )
 
         return [

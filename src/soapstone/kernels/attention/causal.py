@@ -22,6 +22,7 @@ from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, load_columns
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
+from soapstone.spec.precision import Precision
 
 _MAX_BLOCK_BYTES = 850 * 2**10
 _MIN_ITEMS_PER_THREAD = 4
@@ -36,7 +37,7 @@ class AttentionProblem(NamedTuple):
     scale: float
     sliding_window: int | None
     dropout: WeightDropout = NO_DROPOUT
-    bfloat16: bool = False
+    precision: Precision = Precision.FLOAT32
 
     @property
     def window(self) -> int:
@@ -61,7 +62,7 @@ def compute_attention(
         problem.rows.start,
         problem.window,
         problem.scale,
-        problem.bfloat16,
+        problem.precision == Precision.BFLOAT16,
         *problem.dropout,
     )
     arrays = (query, key, value, output, log_sums)
@@ -69,9 +70,14 @@ def compute_attention(
 
 
 def compute_deltas(
-    output: Float32Matrix, gradient: Float32Matrix, deltas: Float32Matrix, *, bfloat16: bool = False
+    output: Float32Matrix,
+    gradient: Float32Matrix,
+    deltas: Float32Matrix,
+    *,
+    precision: Precision = Precision.FLOAT32,
 ) -> None:
     """Write the dot product of `output` and its `gradient` for each row and head."""
+    bfloat16 = precision == Precision.BFLOAT16
     _compute_delta_rows.run(count_row_items(output, gradient), output, gradient, deltas, bfloat16)
 
 
@@ -96,7 +102,7 @@ def compute_attention_gradients(
         problem.rows.start,
         problem.window,
         problem.scale,
-        problem.bfloat16,
+        problem.precision == Precision.BFLOAT16,
         *problem.dropout,
     )
     arguments = (blocks, progress, *settings, *arrays[:7], *terms)

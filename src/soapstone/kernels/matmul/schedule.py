@@ -16,6 +16,7 @@ import numpy as np
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.jit.compiler import Int64Matrix
 from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
+from soapstone.spec.precision import Precision
 
 # Columns of the step table. A step resumes the stack's top entry if IS_RESUMED, adds MERGE_COUNT
 # entries, and pushes the sum at LEVEL. Earlier groups pushed the entries below LOCAL_LEVEL.
@@ -40,8 +41,8 @@ class Schedule(NamedTuple):
     block_stack_depth: int
 
 
-def _count_words(length: int, bfloat16: bool) -> int:
-    if not bfloat16:
+def _count_words(length: int, precision: Precision) -> int:
+    if precision == Precision.FLOAT32:
         return length
     return (length + 1) // 2 * (1 if HAS_BFLOAT16_PAIRS else 2)
 
@@ -104,7 +105,7 @@ def _describe_group(steps: list[list[int]], first: int, stop: int) -> list[int]:
 
 
 @functools.lru_cache(maxsize=1024)
-def build_schedule(boundaries: bytes, merge_counts: bytes | None, bfloat16: bool) -> Schedule:
+def build_schedule(boundaries: bytes, merge_counts: bytes | None, precision: Precision) -> Schedule:
     """Return the schedule of a sum tree, or of separate token blocks if `merge_counts` is None.
 
     Both are the bytes of int64 arrays, which makes them cache keys.
@@ -113,7 +114,7 @@ def build_schedule(boundaries: bytes, merge_counts: bytes | None, bfloat16: bool
     steps = _split_leaves(np.frombuffer(boundaries, np.int64).tolist(), merges)
     _assign_levels(steps, merges)
     for step in steps:
-        step[WORD_COUNT] = _count_words(step[STOP] - step[START], bfloat16)
+        step[WORD_COUNT] = _count_words(step[STOP] - step[START], precision)
     group_bounds = _cut_groups(steps, MAX_GROUP_WORDS)
     stack: list[list[int]] = []
     group_words = block_stack_depth = 0

@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.planner.cost.rates import MESSAGE_BYTES, MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
 from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
+from soapstone.spec.precision import Precision
 
 WORKER_BYTES = 175 * 10**6
 """An upper bound on a worker's memory without its arena, kernel scratch and programs."""
@@ -60,7 +61,7 @@ def _number_names(names: Sequence[str | None]) -> tuple[int, ...]:
 class Hardware:
     """Translates computing, sending and storing into the usage of `resources`."""
 
-    def __init__(self, cluster: Cluster, is_bfloat16: bool = False) -> None:
+    def __init__(self, cluster: Cluster, precision: Precision = Precision.FLOAT32) -> None:
         self.cluster, self.nodes = cluster, cluster.nodes
         self._indices: dict[Resource, int] = {}
         self.node_resources = [self._add_node(node) for node in self.nodes]
@@ -72,7 +73,7 @@ class Hardware:
         self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
         self.nic_byte_seconds = [8e-9 / node.network_gbit_s for node in self.nodes]
         self.message_seconds = [self.scale_seconds(i, MESSAGE_SECONDS) for i in range(len(self))]
-        self.product_speedups = [n.bfloat16_speedup if is_bfloat16 else 1.0 for n in self.nodes]
+        self.product_speedups = [node.get_product_speedup(precision) for node in self.nodes]
         self.speed_deviation = median(node.speed_deviation for node in self.nodes)
         disk_rates: dict[int, list[float]] = defaultdict(list)
         for node, resources in zip(self.nodes, self.node_resources, strict=True):

@@ -5,6 +5,7 @@ from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from soapstone.graph.encoding import FLOAT32, Encoding
 from soapstone.graph.operator import Operator, ParameterShard, Pass
 from soapstone.graph.tensor import Region, Tensor
 from soapstone.planner.cost import rates
@@ -70,7 +71,7 @@ class OperatorCosts:
     def get_seconds(self, work: rates.Work) -> float:
         """Return the time of `work` on the reference node."""
         node = self.reference
-        speedup = node.bfloat16_speedup if self._job.precision == "bf16" else 1.0
+        speedup = node.get_product_speedup(self._job.precision)
         return work.get_seconds(node.cores, node.gflops_per_core, speedup)
 
     def get_stage_cost(self, start: int, splits: tuple[Split, ...], tokens: int) -> StageCost:
@@ -111,12 +112,12 @@ class OperatorCosts:
             saved += consumer.get_reads(key, Phase if other.recompute else backward)
             kept += consumer.get_reads(key, Phase if other.recompute else backward[1:])
             gradient_writes += consumer.writes[~key]
-        sent_bytes = structure.sent_bytes[index]
-        moves = [_measure_transfers(producer.writes[own], reads, sent_bytes[0])] * (
+        encodings = structure.sent_encodings[index]
+        moves = [_measure_transfers(producer.writes[own], reads, encodings[0])] * (
             1 + split.recompute
         )
         moves.append(
-            _measure_transfers(gradient_writes, producer.get_reads(~own, Phase), sent_bytes[1])
+            _measure_transfers(gradient_writes, producer.get_reads(~own, Phase), encodings[1])
         )
         fill = get_fill(self._job, tokens)
         byte_count, count, combined_bytes, combine_count = map(sum, zip(*moves, strict=True))
@@ -175,7 +176,7 @@ class OperatorCosts:
                 if tensor in keys:
                     accesses.writes[keys[tensor]].append((rank, region))
                 else:
-                    private_bytes[tile, rank] += 4 * region.element_count
+                    private_bytes[tile, rank] += region.get_size_bytes(tensor.encoding)
                     partial_counts[rank] += bool(path)
         elements, gathered = Counter[int](), Counter[int]()
         for rank, phase, shard in weights:
@@ -220,7 +221,7 @@ def _get_largest_rank_bytes(pieces: _Pieces) -> int:
 
 
 def _measure_transfers(
-    writes: _Pieces, reads: _Pieces, sent_bytes: int
+    writes: _Pieces, reads: _Pieces, sent_encoding: Encoding
 ) -> tuple[int, int, int, int]:
     """Return the bytes and messages of the busiest direction of any rank, and its combines."""
     byte_counts, message_counts = Counter[tuple[int, bool]](), Counter[tuple[int, bool]]()
@@ -228,10 +229,11 @@ def _measure_transfers(
     for reader, region in _list_distinct(reads):
         sources = [(rank, common) for rank, part in writes if (common := part.intersect(region))]
         is_partial = sum(common.element_count for _, common in sources) > region.element_count
+        encoding = FLOAT32 if is_partial else sent_encoding
         for writer, common in sources:
             if writer != reader:
                 for end in ((writer, True), (reader, False)):
-                    byte_counts[end] += (4 if is_partial else sent_bytes) * common.element_count
+                    byte_counts[end] += common.get_size_bytes(encoding)
                     message_counts[end] += 1
         if len(sources) > 1:
             source_elements = sum(common.element_count for _, common in sources)

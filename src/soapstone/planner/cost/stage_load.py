@@ -67,7 +67,9 @@ class StageLoads:
             problem.hardware, reference.cores * reference.gflops_per_core, problem.worker_job_bytes
         )
         self.mean_chunk_elements = graph.parameter_count / len(graph.chunks)
-        sent_bytes = sum(graph.get_sent_bytes(p) * p.region.element_count for p in graph.parameters)
+        sent_bytes = sum(
+            p.region.get_size_bytes(graph.get_sent_encoding(p)) for p in graph.parameters
+        )
         self._weight_bytes = sent_bytes / graph.parameter_count
         self._tied_elements = sum(
             parameter.region.element_count for parameter, n in graph.use_counts.items() if n > 1

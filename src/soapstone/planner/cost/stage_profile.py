@@ -129,7 +129,7 @@ class PhaseProfile:
         return Work(0.0, seconds)
 
     def _record_send(self, rank: int, send: Send) -> None:
-        byte_count = send.view.buffer.element_bytes * self._fill * send.view.region.element_count
+        byte_count = self._fill * send.view.region.get_size_bytes(send.view.buffer.encoding)
         traffic = self.traffic if send.peer.stage == self._stage else self.outbound[send.peer.stage]
         total_bytes, message_count = traffic.get((rank, send.peer.rank), (0.0, 0))
         traffic[rank, send.peer.rank] = (total_bytes + byte_count, message_count + 1)

@@ -3,6 +3,7 @@
 from collections.abc import Hashable
 from itertools import accumulate
 
+from soapstone.graph.encoding import FLOAT32
 from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Tensor
 from soapstone.spec.plan import Phase
@@ -12,8 +13,8 @@ class GraphStructure:
     """Edges, repeated operators and the tensors that the backward pass reads.
 
     Operators of one `kind` have the same costs. Those of one `role` also have the same consumers.
-    `live_features[i]` counts the features that cross a cut before operator i. `sent_bytes[i]` has
-    the bytes of a sent element of its output and of that output's gradient.
+    `live_features[i]` counts the features that cross a cut before operator i. `sent_encodings[i]`
+    has the encodings in which its output and that output's gradient are sent.
     """
 
     def __init__(self, graph: Graph, tokens: int) -> None:
@@ -32,10 +33,10 @@ class GraphStructure:
             self.is_rowwise.append(all(work.cost.kind == "rowwise" for work in passes))
             costs = tuple(work.cost for work in passes)
             kinds.append((type(operator), operator.dimensions, costs))
-        self.sent_bytes = [
-            (graph.get_sent_bytes(op.output), graph.get_sent_bytes(op.output.gradient))
+        self.sent_encodings = [
+            (graph.get_sent_encoding(op.output), graph.get_sent_encoding(op.output.gradient))
             if op.output
-            else (4, 4)
+            else (FLOAT32, FLOAT32)
             for op in operators
         ]
         self.kinds = _number_values(kinds)

@@ -112,7 +112,7 @@ class ExchangeModel:
         totals: _Totals = defaultdict(lambda: [0.0] * 4)
         for shard in shards:
             element_bytes = self._get_gradient_bytes(shard, tokens)
-            weight_bytes = self._graph.get_sent_bytes(shard.parameter)
+            weight_bytes = self._graph.get_sent_encoding(shard.parameter).get_row_bytes(1)
             for chunk, peer, element_count in self._list_pieces(shard):
                 if relay_source is not None:
                     peer = self._routes.get_gradient_hop(shard, chunk, peer, relay_source).target
