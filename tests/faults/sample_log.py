@@ -10,6 +10,7 @@ import msgspec
 from soapstone.runtime.engine import Engine
 from soapstone.runtime.executor import Executor
 from soapstone.runtime.worker import _Worker
+from soapstone.spec.mode import Mode
 from tests.faults.patches import wrap_function
 
 
@@ -36,7 +37,7 @@ def install_sample_log(node_directory: Path):
         return original(engine, step, scale)
 
     def bind_micro_batch(original, executor, micro_batch, settings, training):
-        if training:
+        if training is Mode.TRAINING:
             tokens, start = micro_batch.tokens, current.start
             rows = tokens.sample_boundaries[:-1]
             samples = tuple((int(tokens.epochs[r]), int(tokens.sample_indices[r])) for r in rows)

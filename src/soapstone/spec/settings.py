@@ -7,6 +7,7 @@ import math
 import re
 import tomllib
 from collections.abc import Iterator, Sequence
+from enum import EnumType
 from pathlib import Path
 from types import UnionType
 from typing import Annotated, Any, Literal, TypeVar, Union, get_args, get_origin
@@ -222,8 +223,10 @@ def convert_value(value: object, annotation: Any) -> object:
         return Size(parse_bytes(str(value)))
     if annotation is Duration:
         return Duration(parse_seconds(str(value)))
-    if get_origin(annotation) is Literal and value not in get_args(annotation):
-        raise ValueError(f"expected one of {', '.join(get_args(annotation))}")
+    is_enum = isinstance(annotation, EnumType)
+    choices = list(annotation) if is_enum else get_args(annotation)
+    if (is_enum or get_origin(annotation) is Literal) and value not in choices:
+        raise ValueError(f"expected one of {', '.join(choices)}")
     if annotation == list[Text] and isinstance(value, str):
         value = [value]
     if "\0" in "".join(map(str, value if isinstance(value, list) else [value])):
