@@ -83,6 +83,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [export-publishing](export-publishing.md) | Replacing an export as a whole, and outputs that destroyed inputs |
 | [attachments](attachments.md) | Storing tokenizers at submission, and resumes whose sources have changed |
 | [tokenizer-parity](tokenizer-parity.md) | The same ids in `tokenize`, in Transformers and in exports |
+| [tokenize-inputs](tokenize-inputs.md) | Parquet, compressed corpora and pipes; shards and resuming |
+| [chat-masks](chat-masks.md) | Finding replies in any chat template |
 | [inputs-review](inputs-review.md) | An independent check of inputs, resumes and exports; cutting long documents; the tokenizer cache |
 | [ignored-input](ignored-input.md) | Keys and options that did nothing, and limits on extreme input |
 | [package-layout](package-layout.md) | Packages by layer, and a job fingerprint that survives new fields |

@@ -78,16 +78,16 @@ def open_lock_file(path: Path) -> IO[bytes]:
     return os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666), "r+b")
 
 
+def is_same_file(lock: IO[bytes], path: Path) -> bool:
+    """Return whether `lock` is still at `path`. Its last holder removes it, or its directory."""
+    with suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(lock.fileno()), path.stat())
+    return False
+
+
 @contextmanager
 def hold_lock_file(path: Path) -> Iterator[None]:
     """Wait for the lock on `path`. Raise InputError if its file system has no flock."""
-
-    def is_current(lock: IO[bytes]) -> bool:
-        """The last holder removes the lock file, or replaces the directory that has it."""
-        with suppress(FileNotFoundError):
-            return os.path.samestat(os.fstat(lock.fileno()), path.stat())
-        return False
-
     while True:
         try:
             lock = open_lock_file(path)
@@ -96,11 +96,11 @@ def hold_lock_file(path: Path) -> Iterator[None]:
                 continue
             raise
         with lock:
-            if try_lock(lock.fileno(), path.parent) and is_current(lock):
+            if try_lock(lock.fileno(), path.parent) and is_same_file(lock, path):
                 try:
                     yield
                 finally:
-                    if is_current(lock):
+                    if is_same_file(lock, path):
                         path.unlink()
                 return
         time.sleep(_LOCK_POLL_SECONDS)

@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from soapstone.data import text
+from soapstone.data import input_stream, text
 from soapstone.data.files import read_range
 from soapstone.data.tokenize import tokenize_files
 from soapstone.spec.errors import InputError
@@ -38,7 +38,8 @@ def replace_after_first_block(monkeypatch, path, content):
         return read_range(url, start, stop)
 
     monkeypatch.setattr(text, "_READ_BYTES", BLOCK_BYTES)
-    monkeypatch.setattr(text, "read_range", read_block)
+    monkeypatch.setattr(input_stream, "_READ_BYTES", BLOCK_BYTES)
+    monkeypatch.setattr(input_stream, "read_range", read_block)
 
 
 @pytest.mark.parametrize("skips_invalid", [False, True])
@@ -62,13 +63,16 @@ def test_a_link_that_switches_to_another_file_and_back_is_refused(tmp_path, monk
     link = tmp_path / "a.txt"
     link.symlink_to("old")
 
+    read_numbers = itertools.count()
+
     def read_block(url, start, stop):
         link.unlink()
-        link.symlink_to("new" if start == BLOCK_BYTES else "old")
+        link.symlink_to("new" if next(read_numbers) == 1 else "old")
         return read_range(url, start, stop)
 
     monkeypatch.setattr(text, "_READ_BYTES", BLOCK_BYTES)
-    monkeypatch.setattr(text, "read_range", read_block)
+    monkeypatch.setattr(input_stream, "_READ_BYTES", BLOCK_BYTES)
+    monkeypatch.setattr(input_stream, "read_range", read_block)
     with pytest.raises(InputError, match=r"a\.txt: .*changed"):
         tokenize_files([str(link)], "bytes", tmp_path / "a.bin")
     assert not (tmp_path / "a.bin").exists()

@@ -1,15 +1,23 @@
-"""`tokenize` never takes JSON Lines, compressed or binary input for raw text."""
+"""`tokenize` reads corpora as they are published, and never takes a binary input for text."""
 
 import bz2
 import gzip
+import io
 import lzma
+import os
+import subprocess
+import sys
+import threading
 from pathlib import Path
 
 import numpy as np
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from soapstone.data.tokenize import tokenize_files
 from soapstone.spec.errors import InputError, InputWarning
+from tests.support.file_server import serve_directory
 
 LINES = b'{"text": "red"}\n{"text": "kite"}\n'
 DOCUMENTS = b"red\0kite\0"
@@ -54,10 +62,8 @@ def test_concatenated_files_and_nan_values_are_read():
 @pytest.mark.parametrize(
     ("kind", "convert"),
     [
-        ("gzip", gzip.compress),
-        ("bzip2", bz2.compress),
-        ("xz", lzma.compress),
-        ("Parquet", lambda content: b"PAR1\x15\x04" + content),
+        ("Twice compressed", lambda content: gzip.compress(bz2.compress(content))),
+        ("tar", lambda _: gzip.compress(bytes(257) + b"ustar\0")),
         ("Git LFS pointer", lambda _: b"version https://git-lfs.github.com/spec/v1\n"),
     ],
 )
@@ -78,3 +84,87 @@ def test_invalid_documents_are_counted():
     files = {"a.jsonl": b"\n".join([*invalid_lines, LINES]), "b.txt": b"caf\xe9 au lait"}
     with pytest.warns(InputWarning, match=r"a\.jsonl, line 1"):
         assert tokenize_content(files, skips_invalid=True) == (DOCUMENTS, 6)
+
+
+def compress_zstandard(content):
+    return pyarrow.compress(content, "zstd", asbytes=True)
+
+
+def encode_table(kind, texts=("red", "kite"), key="text"):
+    table = pyarrow.table({"id": range(len(texts)), key: texts})
+    sink = io.BytesIO()
+    if kind == "parquet":
+        pyarrow.parquet.write_table(table, sink, row_group_size=300, write_page_checksum=True)
+    else:
+        with getattr(pyarrow.ipc, f"new_{kind}")(sink, table.schema) as writer:
+            writer.write_table(table, max_chunksize=300)
+    return sink.getvalue()
+
+
+COMPRESSORS = {
+    "gz": gzip.compress,
+    "zst": compress_zstandard,
+    "xz": lzma.compress,
+    "bz2": bz2.compress,
+}
+TABLE_KINDS = ("parquet", "file", "stream")
+
+
+@pytest.mark.parametrize("suffix", COMPRESSORS)
+def test_compressed_inputs_give_the_tokens_of_their_content(suffix):
+    compress = COMPRESSORS[suffix]
+    members = compress(LINES[:20]) + compress(LINES[20:])
+    files = {f"a.jsonl.{suffix}": members, "part-0": members, f"b.txt.{suffix}": compress(b"red")}
+    assert tokenize_content(files) == (2 * DOCUMENTS + b"red\0", 0)
+
+
+@pytest.mark.parametrize("options", [{}, {"skips_invalid": True}])
+@pytest.mark.parametrize("kind", [*COMPRESSORS, *TABLE_KINDS])
+def test_a_truncated_input_is_refused(kind, options):
+    content = COMPRESSORS[kind](LINES * 1000) if kind in COMPRESSORS else encode_table(kind)
+    with pytest.raises(InputError, match="part-0 is truncated or corrupt"):
+        tokenize_content({"part-0": content[:-13]}, **options)
+    assert os.listdir() == ["part-0"]  # noqa: PTH208
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+@pytest.mark.parametrize("kind", TABLE_KINDS)
+def test_each_row_of_a_table_is_one_document(tmp_path, kind, is_served):
+    texts = [f"r\u00f6w {number}" for number in range(1000)]
+    Path("a").write_bytes(encode_table(kind, texts, "body"))
+    with serve_directory(tmp_path) as server:
+        url = f"{server.url}/a" if is_served else "a"
+        result = tokenize_files([url], "bytes", "output.bin", text_key="body")
+    assert bytes(np.fromfile(result.path, result.dtype).tolist()).decode() == "\0".join(
+        [*texts, ""]
+    )
+
+
+@pytest.mark.parametrize("kind", TABLE_KINDS)
+def test_a_bad_row_is_named_with_its_cause(kind):
+    with pytest.raises(InputError, match=r"no column 'text'; its columns are \['id', 'body'\]"):
+        tokenize_content({"a": encode_table(kind, key="body")})
+    texts = pyarrow.array([b"red"] * 400 + [None, b"\xe9", b"kite"]).view(pyarrow.string())
+    with pytest.raises(InputError, match="a, row 401 has null at 'text'"):
+        tokenize_content({"a": encode_table(kind, texts)})
+    with pytest.raises(InputError, match="a, row 1 is not UTF-8"):
+        tokenize_content({"a": encode_table(kind, texts[401:])})
+    with pytest.warns(InputWarning, match="row 401"):
+        result = tokenize_content({"a": encode_table(kind, texts)}, skips_invalid=True)
+    assert result == (b"red\0" * 400 + b"kite\0", 2)
+
+
+@pytest.mark.parametrize("content", [LINES, gzip.compress(LINES), encode_table("stream")])
+def test_a_named_pipe_is_read(content):
+    os.mkfifo("pipe")
+    threading.Thread(target=Path("pipe").write_bytes, args=[content], daemon=True).start()
+    result = tokenize_files(["pipe"], "bytes", "output.bin")
+    assert bytes(np.fromfile(result.path, result.dtype).tolist()) == DOCUMENTS
+
+
+def test_the_standard_input_is_read_unless_it_is_parquet():
+    command = [sys.executable, "-m", "soapstone", "tokenize", "-", "--tokenizer=bytes"]
+    subprocess.run([*command, "--output=a.bin"], input=compress_zstandard(LINES), check=True)
+    assert bytes(np.fromfile("a.bin", "uint16").tolist()) == DOCUMENTS
+    options = {"input": encode_table("parquet"), "capture_output": True}
+    assert b"from a pipe" in subprocess.run([*command, "--output=b.bin"], **options).stderr

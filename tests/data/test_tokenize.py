@@ -7,9 +7,9 @@ import random
 import pytest
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, trainers
 
+from soapstone.data import encoding as encoding_module
 from soapstone.data import text as text_module
 from soapstone.data import text_pieces
-from soapstone.data import tokenize as tokenize_module
 from soapstone.data.tokenize import tokenize_files
 from soapstone.spec.errors import InputError, InputWarning
 from tests.support.token_files import freeze_paths, read_samples
@@ -20,10 +20,10 @@ TEXT = " ".join(random.Random(0).choices(WORDS, k=3000))
 
 @pytest.fixture(autouse=True, params=[math.inf, 0], ids=["threads", "processes"])
 def use_small_blocks(monkeypatch, request):
-    monkeypatch.setattr(tokenize_module, "_MIN_PARALLEL_BYTES", request.param)
+    monkeypatch.setattr(encoding_module, "_MIN_PARALLEL_BYTES", request.param)
     monkeypatch.setattr(text_pieces, "PIECE_CHARACTERS", 40)
     monkeypatch.setattr(text_module, "_READ_BYTES", 101)
-    monkeypatch.setattr(tokenize_module, "_BATCH_BYTES", 300)
+    monkeypatch.setattr(encoding_module, "_BATCH_BYTES", 300)
 
 
 def tokenize_documents(directory, pattern, tokenizer="bytes", **options):
@@ -129,9 +129,11 @@ def test_ids_above_65535_are_kept(tmp_path):
         ("b.jsonl", b'{"text": "a"}\n\n{"text": ', r"b\.jsonl, line 3 is not a JSON object"),
         ("b.jsonl", b'{"text": "a"}\r\n\n' * 60 + b"{", r"b\.jsonl, line 121 is not a JSON object"),
         ("b.jsonl", b'{"content": "a"}', r"line 1 has no key 'text'; its keys are \['content'\]"),
-        ("b.jsonl", b'{"text": 1}', "line 1 .* with a string at 'text'"),
-        ("b.jsonl", b'{"text": "\\ud800"}', "line 1"),
-        ("b.parquet", b"PAR1", "not supported"),
+        ("b.jsonl", b'{"text": 1}', "line 1 has a number at 'text', expected a string"),
+        ("b.jsonl", b'{"text": "\\ud800"}', r"line 1 .* unpaired surrogate \\ud800"),
+        ("b.jsonl", b'{"text": "a"}\n{"text": "\xe9"}', "line 2 is not UTF-8 text: .* byte 0xe9"),
+        ("b.json", b'[\n {"text": "a"}\n]', "is one JSON array"),
+        ("b.parquet", b"PAR1", r"does not start like a \.parquet file"),
         ("b.txt", b"", "no text"),
     ],
 )

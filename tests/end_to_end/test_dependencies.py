@@ -2,6 +2,7 @@
 
 import json
 
+import pyarrow.parquet
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 from typer.testing import CliRunner
@@ -36,9 +37,11 @@ def write_tokenized_job(directory):
     tokenizer_path.mkdir()
     tokenizer.save(str(tokenizer_path / "tokenizer.json"))
     (tokenizer_path / "tokenizer_config.json").write_text(json.dumps({"eos_token": "<eos>"}))
-    (directory / "text.txt").write_text("same bits bits " * 500)
+    (tokenizer_path / "chat_template.jinja").write_text("{{ messages | join(' ', 'content') }}")
+    chats = pyarrow.Table.from_pylist([{"prompt": "same", "completion": "bits bits"}] * 500)
+    pyarrow.parquet.write_table(chats, directory / "chats.parquet")
     arguments = ("--tokenizer", tokenizer_path, "--output", directory / "text.bin")
-    run_command("tokenize", directory / "text.txt", *arguments)
+    run_command("tokenize", directory / "chats.parquet", "--chat", *arguments)
     return write_job_file(directory, data={"paths": ["text.bin"]}, model={"tokenizer": "tokenizer"})
 
 

@@ -1,164 +1,101 @@
-"""Stream the documents of text and JSON Lines files, in blocks of bounded size."""
+"""Stream the documents of text and JSON Lines inputs, in blocks of bounded size."""
 
 import codecs
 import io
-import json
-from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+import re
+from collections.abc import Iterator
 from functools import partial
-from typing import NamedTuple
 
-import msgspec
-import xxhash
-
-from soapstone.data.files import read_range
-from soapstone.data.text_formats import (
-    TextFile,
-    TextFormat,
-    check_unchanged,
-    choose_format,
-    detect_encoding,
+from soapstone.data.input_stream import OpenInput
+from soapstone.data.records import (
+    ParsedBlock,
+    RecordConverter,
+    TextBlock,
+    convert_records,
+    decode_json_line,
 )
+from soapstone.data.text_formats import detect_encoding
 from soapstone.data.text_pieces import BoundaryCheck, Piece, split_piece
-from soapstone.spec.errors import DataUnavailableError, InputError, warn_user
-
-DEFAULT_TEXT_KEY = "text"
+from soapstone.spec.errors import InputError
 
 _READ_BYTES = 1 << 20
+_JSON_ARRAY_START = re.compile(r"\s*\[\s*\{")
 
 
-class ParsedBlock(NamedTuple):
-    """The valid documents in a block, whole or in pieces, and why each other one was skipped."""
-
-    pieces: list[Piece]
-    skip_reasons: list[str]
+class InvalidTextError(InputError):
+    """An input does not decode, or is binary."""
 
 
-class TextBlock(NamedTuple):
-    """The text of `input_bytes` of a file. Any process can call `parse`."""
-
-    input_bytes: int
-    parse: Callable[[], ParsedBlock]
-
-
-class TextOptions(NamedTuple):
-    """The values of `--format`, `--text-key` and `--skip-invalid`. None: not given."""
-
-    text_format: TextFormat | None
-    text_key: str | None
-    skips_invalid: bool
-
-
-def read_text_blocks(
-    file: TextFile, options: TextOptions, is_token_boundary: BoundaryCheck
-) -> Iterator[TextBlock]:
-    """Yield the non-empty documents of `file`."""
-    if choose_format(file, options.text_format, options.text_key is not None) == "jsonl":
-        return _read_json_lines(file, options.text_key or DEFAULT_TEXT_KEY, options.skips_invalid)
-    if options.text_key is not None:
-        warn_user(f"--text-key {options.text_key} has no effect on plain text; see --format")
-    allows_nul = options.text_format == "text"
-    if options.skips_invalid:
-        try:  # The file is one document, so it is checked before any of it is written.
-            deque(_decode_blocks(file, "strict", allows_nul), maxlen=0)
-        except InputError as error:
-            return iter([TextBlock(file.status.size_bytes, partial(_skip_file, str(error)))])
-    return _read_plain_text(file, allows_nul, is_token_boundary)
-
-
-def _decode_blocks(
-    file: TextFile, errors: str, allows_nul: bool
-) -> Iterator[tuple[str, int, bool]]:
-    """Yield (text, its input bytes, whether it is the last), with newlines as LF and no BOM."""
-    url, size = file.url, file.status.size_bytes
-    encoding = detect_encoding(file.head)
-    bytes_decoder = codecs.getincrementaldecoder(encoding)(errors)
+def decode_blocks(
+    source: OpenInput, allows_nul: bool, errors: str = "strict"
+) -> Iterator[tuple[str, bool]]:
+    """Yield (text, whether it is the last), with newlines as LF and no byte-order mark."""
+    bytes_decoder = codecs.getincrementaldecoder(detect_encoding(source.head))(errors)
     decoder = io.IncrementalNewlineDecoder(bytes_decoder, translate=True)
-    digest = xxhash.xxh3_64()
-    for start in range(0, size, _READ_BYTES):
-        stop = min(start + _READ_BYTES, size)
-        content = read_range(url, start, stop)
-        if not content.startswith(file.head[start:stop]):
-            raise DataUnavailableError(f"cannot read {url}: its content changed between two reads")
-        digest.update(content)
-        content_hash = digest.hexdigest() if start else None
+    stop = 0
+    is_last = False
+    while not is_last:
+        content = source.stream.read(_READ_BYTES)
+        stop += len(content)
+        is_last = not source.stream.peek(1)
         try:
-            text = decoder.decode(content, stop == size)
+            text = decoder.decode(content, is_last)
         except UnicodeDecodeError as error:
-            check_unchanged(file, stop, content_hash)  # Two versions may divide a character.
             offset = stop - len(error.object) + error.start
-            raise InputError(
-                f"{url} is not {error.encoding.upper()} text: {error.reason} at byte {offset}"
-            ) from error
+            cause = f"{error.encoding.upper()} text: {error.reason} at byte {offset}"
+            raise InvalidTextError(f"{source.url} is not {cause}") from error
         if not allows_nul and "\0" in text:
-            raise InputError(
-                f"{url} has a NUL character, so it is binary, or UTF-16 without a byte-order mark; "
-                "convert it to UTF-8, or pass --format text if it is text"
+            raise InvalidTextError(
+                f"{source.url} has a NUL character, so it is binary, or UTF-16 without a "
+                "byte-order mark; convert it to UTF-8, or pass --format text if it is text"
             )
-        if stop == size:
-            check_unchanged(file, stop, content_hash)
-        yield text, stop - start, stop == size
+        yield text, is_last
 
 
-def _read_plain_text(
-    file: TextFile, allows_nul: bool, is_token_boundary: BoundaryCheck
+def read_plain_text(
+    source: OpenInput, allows_nul: bool, is_token_boundary: BoundaryCheck
 ) -> Iterator[TextBlock]:
+    """Yield `source` as the pieces of one document."""
     remainder = Piece("", "", ends_document=False)
-    for text, input_bytes, is_last in _decode_blocks(file, "strict", allows_nul):
+    for text, is_last in decode_blocks(source, allows_nul):
         extended = Piece(remainder.context, remainder.text + text, is_last)
         *pieces, remainder = split_piece(extended, is_token_boundary, len(remainder.text))
         if is_last and remainder.text:
             pieces.append(remainder)
-        yield TextBlock(input_bytes, partial(ParsedBlock, pieces, []))
+        yield build_parsed_block(len(text), ParsedBlock(pieces, []))
 
 
-def _read_json_lines(file: TextFile, text_key: str, skips_invalid: bool) -> Iterator[TextBlock]:
+def read_json_lines(source: OpenInput) -> Iterator[TextBlock]:
+    """Yield the lines of `source`. A byte that is not UTF-8 invalidates only its line."""
     line_parts: list[str] = []
     line_number = 1
-    errors = "surrogateescape" if skips_invalid else "strict"  # The JSON parser refuses the line.
-    for text, input_bytes, is_last in _decode_blocks(file, errors, allows_nul=True):
+    if _JSON_ARRAY_START.match(source.head.decode(detect_encoding(source.head), "replace")):
+        raise InputError(
+            f"{source.url} is one JSON array, not JSON Lines; `jq -c '.[]'` converts it"
+        )
+    for text, is_last in decode_blocks(source, allows_nul=True, errors="surrogateescape"):
         lines, newline, remainder = (text + "\n" if is_last else text).rpartition("\n")
         if newline:
             lines = "".join([*line_parts, lines, newline])
             line_parts = []
         line_parts.append(remainder)
-        parse = partial(_parse_lines, lines, text_key, file.url, line_number, skips_invalid)
-        yield TextBlock(input_bytes, parse)
+        yield TextBlock(len(text), partial(_parse_lines, lines, source.url, line_number))
         line_number += lines.count("\n")
 
 
-def _skip_file(reason: str) -> ParsedBlock:
-    return ParsedBlock([], [reason])
+def build_parsed_block(text_bytes: int, parsed: ParsedBlock) -> TextBlock:
+    """Return the block whose `parse` gives `parsed`."""
+    return TextBlock(text_bytes, partial(_get_parsed_block, parsed))
 
 
-def _parse_lines(
-    lines: str, text_key: str, url: str, first_line_number: int, skips_invalid: bool
-) -> ParsedBlock:
-    parsed = ParsedBlock([], [])
-    for number, line in enumerate(lines.split("\n"), first_line_number):
-        line = line.removeprefix("\ufeff")  # Concatenated files keep their byte-order marks.
-        try:
-            document = line.strip() and _parse_line(line, text_key, f"{url}, line {number}")
-        except InputError as error:
-            if not skips_invalid:
-                raise InputError(f"{error}; see --text-key, --format and --skip-invalid") from None
-            parsed.skip_reasons.append(str(error))
-            continue
-        if document:
-            parsed.pieces.append(Piece("", document, ends_document=True))
+def _get_parsed_block(parsed: ParsedBlock, converter: RecordConverter) -> ParsedBlock:
     return parsed
 
 
-def _parse_line(line: str, text_key: str, location: str) -> str:
-    try:
-        record = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
-        if text_key not in record:
-            raise InputError(f"{location} has no key {text_key!r}; its keys are {list(record)}")
-        return msgspec.json.decode(record[text_key], type=str)
-    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
-        with suppress(ValueError, RecursionError, LookupError, TypeError, AttributeError):
-            return json.loads(line)[text_key].encode().decode()  # Python writes NaN, unlike JSON.
-        raise InputError(
-            f"{location} is not a JSON object with a string at {text_key!r}: {error}"
-        ) from error
+def _parse_lines(
+    text: str, url: str, first_line_number: int, converter: RecordConverter
+) -> ParsedBlock:
+    # Concatenated files keep their byte-order marks.
+    lines = (line.removeprefix("\ufeff") for line in text.split("\n"))
+    records = (item for item in enumerate(lines, first_line_number) if item[1].strip())
+    return convert_records(records, decode_json_line, f"{url}, line", converter)

@@ -32,6 +32,8 @@ class Piece(msgspec.Struct, frozen=True):
     context: str
     text: str
     ends_document: bool
+    # In a chat, the (start, stop) characters of each reply of the assistant.
+    target_spans: tuple[tuple[int, int], ...] = ()
 
     @property
     def starts_document(self) -> bool:

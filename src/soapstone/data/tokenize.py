@@ -1,33 +1,32 @@
-"""Tokenize text and JSON Lines files into a Megatron `.bin` and `.idx` pair."""
+"""Tokenize a corpus into Megatron token files, and continue an interrupted run."""
 
-import os
+import math
 import shutil
-import tempfile
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing
-from functools import partial
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing, suppress
+from datetime import datetime
 from pathlib import Path
-from typing import IO, NamedTuple
 
 import msgspec
-import numpy as np
 
-from soapstone.atomic_files import hold_lock_file
-from soapstone.data.files import join_url, read_status, refuse_unreadable_files
+from soapstone.atomic_files import sync_path, write_json
+from soapstone.data.corpus import Corpus, CorpusPosition, TextOptions
+from soapstone.data.encoding import EncodedBatch, encode_blocks
+from soapstone.data.files import join_url, refuse_unreadable_files
 from soapstone.data.hub import get_repository, locate_source
-from soapstone.data.indexes import (
-    MEGATRON_DTYPES,
-    MEGATRON_HEADER,
-    MEGATRON_MAGIC,
-    get_megatron_index_url,
-)
-from soapstone.data.parallel import map_in_processes
-from soapstone.data.roots import is_url
+from soapstone.data.input_stream import STANDARD_INPUT
+from soapstone.data.records import RecordConverter, TextConverter
 from soapstone.data.selection import list_distinct_files
-from soapstone.data.text import TextBlock, TextOptions, read_text_blocks
-from soapstone.data.text_formats import TextFormat, read_head
-from soapstone.data.text_pieces import split_piece
-from soapstone.data.token_source import Tokens
+from soapstone.data.text_formats import TextFormat
+from soapstone.data.token_output import (
+    CHECKPOINT_NAME,
+    check_output_directory,
+    check_output_file,
+    open_staging,
+    publish_output,
+)
+from soapstone.data.token_writer import ShardCounts, ShardWriter
 from soapstone.data.tokenizer import TextEncoder, load_encoder
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
@@ -35,66 +34,57 @@ from soapstone.data.tokenizer_files import (
     list_tokenizer_files,
     resolve_tokenizer,
 )
-from soapstone.failpoints import reach_failpoint
-from soapstone.spec.errors import InputError, refuse_unwritable, warn_user
+from soapstone.spec.errors import DataChangedError, InputError, refuse_unwritable, warn_user
 
-_BATCH_BYTES = 1 << 20
-_MIN_PARALLEL_BYTES = 1 << 23
+DEFAULT_SHARD_TOKENS = 1 << 30
+
+_DEFAULT_TEXT_KEY = "text"
+_CHECKPOINT_SECONDS = 10.0
+_SHARD_DIRECTORY_NAME = "shards"
 
 
 class TokenizeResult(msgspec.Struct, frozen=True):
-    """What was written. `eos_token_id` ends each document, if the tokenizer has one.
-
-    `bos_token_id` starts each document, if set. `skipped_count` documents were invalid.
-    """
+    """What was written to the token file `path`, or to `shard_count` files in that directory."""
 
     path: str
     dtype: str
     token_count: int
     document_count: int
     vocabulary_size: int
+    # The ids that were added after and before each document, if any.
     eos_token_id: int | None
     bos_token_id: int | None
+    # The number of invalid documents.
     skipped_count: int
+    shard_count: int
+    # The number of tokens that the loss masks mark, or None without masks.
+    target_count: int | None
+    # The number of tokens that an interrupted run had written.
+    resumed_token_count: int
 
 
-class _Sequences(NamedTuple):
-    """The ids of the pieces in `input_bytes` of text: all `tokens`, and each piece's length."""
+class _Progress(msgspec.Struct):
+    """The state of a run. Another one continues from it if its settings and inputs are equal."""
 
-    tokens: Tokens
-    lengths: Tokens
-    ends_document: list[bool]
-    input_bytes: int
-    skip_reasons: list[str]
+    settings: str
+    # The time that chat templates print.
+    started_at: datetime
+    inputs_hash: str | None = None
+    position: CorpusPosition = CorpusPosition()
+    shards: list[ShardCounts] = []
+    skipped_count: int = 0
+    target_count: int = 0
+    skips_invalid: bool = False
+    is_inside_document: bool = False
 
-
-class _MegatronWriter:
-    """Writes each piece of text as one sequence, and spools the index's arrays to files."""
-
-    def __init__(self, tokens: IO[bytes], spools: Sequence[IO[bytes]], dtype: str) -> None:
-        self._tokens, self._spools, self._dtype = tokens, spools, np.dtype(dtype)
-        self.token_count = self.document_count = self._sequence_count = 0
-        spools[2].write(bytes(8))
-
-    def write_sequences(self, sequences: _Sequences) -> None:
-        lengths = sequences.lengths
-        offsets = (self.token_count + np.cumsum(lengths) - lengths) * self._dtype.itemsize
-        boundaries = self._sequence_count + 1 + np.flatnonzero(sequences.ends_document)
-        self._tokens.write(sequences.tokens.data)
-        arrays: tuple[Tokens, ...] = (lengths.astype(np.int32), offsets, boundaries)
-        for spool, values in zip(self._spools, arrays, strict=True):
-            spool.write(values.tobytes())
-        self.token_count += int(lengths.sum())
-        self.document_count += len(boundaries)
-        self._sequence_count += len(lengths)
-
-    def write_index(self, index: IO[bytes]) -> None:
-        code = next(code for code, name in MEGATRON_DTYPES.items() if name == self._dtype.name)
-        counts = (self._sequence_count, self.document_count + 1)
-        index.write(MEGATRON_HEADER.pack(MEGATRON_MAGIC, 1, code, *counts))
-        for spool in self._spools:
-            spool.seek(0)
-            shutil.copyfileobj(spool, index)
+    def add_batch(self, batch: EncodedBatch) -> None:
+        """Count `batch`, which has been written."""
+        sequences = batch.sequences
+        self.position = batch.position
+        self.skipped_count += len(batch.skip_reasons)
+        self.target_count += 0 if sequences.mask is None else int(sequences.mask.sum())
+        if len(sequences.lengths):
+            self.is_inside_document = not sequences.ends_document[-1]
 
 
 def tokenize_files(
@@ -105,169 +95,148 @@ def tokenize_files(
     text_key: str | None = None,
     text_format: TextFormat | None = None,
     adds_bos: bool | None = None,
+    is_chat: bool = False,
     skips_invalid: bool = False,
-    report_progress: Callable[[int, int], None] | None = None,
+    shard_tokens: int | None = None,
+    report_progress: Callable[[int, int | None], None] | None = None,
 ) -> TokenizeResult:
-    """Write the tokens of the files that `patterns` name to `output`, and its index beside it.
+    """Write the tokens of the inputs that `patterns` name to `output`, with their index.
 
-    A text file is one document, and so is the `text_key` of each line of a JSON Lines file.
-    With `adds_bos` None, the tokenizer decides. `skips_invalid` counts invalid documents instead
-    of refusing them. `report_progress` receives the input bytes done and their total.
+    An `output` that is a directory or ends with a slash gets shards of `shard_tokens`. With
+    `adds_bos` None, the tokenizer decides. `skips_invalid` counts invalid documents instead of
+    refusing them. `report_progress` receives the input bytes done and their total.
     """
-    output = Path(output).absolute()
-    urls = list_distinct_files(patterns)
-    tokenizer_urls = []
-    hub_id = None
-    if tokenizer != BYTES_TOKENIZER:
-        source = locate_source(tokenizer)
-        hub_id = get_repository(source)
-        tokenizer = resolve_tokenizer(source, "tokenizer")
-        names = (CONFIG_NAME, *list_tokenizer_files(tokenizer))
-        tokenizer_urls = [join_url(tokenizer, name) for name in names]
-    _check_output(output, urls + tokenizer_urls)
-    encoder = load_encoder(tokenizer, adds_bos, hub_id)
-    options = TextOptions(text_format, text_key, skips_invalid)
-    skipped_count = 0
-    dtype = "uint16" if encoder.vocabulary_size <= 1 << 16 else "int32"
-    with refuse_unwritable("output", output):
-        output.parent.mkdir(parents=True, exist_ok=True)
-        temporary_directory = tempfile.TemporaryDirectory(prefix=".tokenize-", dir=output.parent)
-    with (
-        refuse_unreadable_files(),
-        temporary_directory as temporary,
-        ExitStack() as stack,
-    ):
-        statuses = list(map(read_status, urls))
-        total_bytes, done_bytes = sum(status.size_bytes for status in statuses), 0
-        spool_names = ("tokens", "index", "lengths", "offsets", "boundaries")
-        tokens, index, *spools = (
-            stack.enter_context(Path(temporary, n).open("w+b")) for n in spool_names
+    is_directory = str(output).endswith("/") or Path(output).is_dir()
+    output = Path(output).resolve() if is_directory else Path(output).absolute()
+    if shard_tokens is not None and not is_directory:
+        raise InputError(
+            f"--shard-tokens needs a directory as the output, such as {output.parent}/"
         )
-        writer = _MegatronWriter(tokens, spools, dtype)
-        blocks = (
-            block
-            for file in map(read_head, urls, statuses)
-            for block in read_text_blocks(file, options, encoder.is_token_boundary)
-        )
-        results = stack.enter_context(closing(_encode_blocks(blocks, total_bytes, encoder, dtype)))
-        for sequences in results:
-            writer.write_sequences(sequences)
-            if sequences.skip_reasons and not skipped_count:
-                warn_user(f"the first skipped document: {sequences.skip_reasons[0]}")
-            skipped_count += len(sequences.skip_reasons)
-            done_bytes += sequences.input_bytes
-            if report_progress:
-                report_progress(done_bytes, total_bytes)
-        if not writer.token_count:
+    if is_chat and (text_key is not None or adds_bos is not None):
+        raise InputError("--chat takes no --text-key or --bos: the chat template writes the text")
+    options = TextOptions(text_format, text_key, is_chat, skips_invalid)
+    urls = _list_inputs(patterns)
+    tokenizer, hub_id, tokenizer_urls = _locate_tokenizer(tokenizer)
+    (check_output_directory if is_directory else check_output_file)(output, urls + tokenizer_urls)
+    with refuse_unreadable_files(), ExitStack() as stack:
+        corpus = Corpus(urls)
+        encoder = load_encoder(tokenizer, adds_bos, hub_id)
+        token_limit = (shard_tokens or DEFAULT_SHARD_TOKENS) if is_directory else math.inf
+        settings = repr((encoder.fingerprint, text_format, text_key, is_chat, token_limit))
+        stack.enter_context(refuse_unwritable("output", output))
+        staging = stack.enter_context(open_staging(output))
+        progress = _load_progress(staging, settings, corpus, skips_invalid)
+        resumed_token_count = sum(shard.token_count for shard in progress.shards)
+        shard_directory = staging / _SHARD_DIRECTORY_NAME
+        writer = ShardWriter(shard_directory, encoder.dtype, is_chat, token_limit, progress.shards)
+        stack.callback(writer.close)
+        try:
+            _write_corpus(corpus, encoder, options, writer, progress, staging, report_progress)
+        except DataChangedError:
+            _delete_checkpoint(staging)
+            raise
+        _delete_checkpoint(staging)
+        writer.finish_shards()
+        if not (token_count := sum(shard.token_count for shard in writer.shards)):
             raise InputError(f"{', '.join(patterns)}: there is no text to tokenize")
-        writer.write_index(index)
-        _publish_files(tokens, index, output)
+        sync_path(shard_directory)
+        publish_output(shard_directory, output, is_directory)
     return TokenizeResult(
         str(output),
-        dtype,
-        writer.token_count,
-        writer.document_count,
+        encoder.dtype,
+        token_count,
+        sum(shard.document_count for shard in writer.shards),
         encoder.vocabulary_size,
-        encoder.end_ids[-1] if encoder.end_ids else None,
-        encoder.start_ids[0] if encoder.start_ids else None,
-        skipped_count,
+        encoder.end_ids[-1] if encoder.end_ids and not is_chat else None,
+        encoder.start_ids[0] if encoder.start_ids and not is_chat else None,
+        progress.skipped_count,
+        len(writer.shards),
+        progress.target_count if is_chat else None,
+        resumed_token_count,
     )
 
 
-def _check_output(output: Path, input_urls: Sequence[str]) -> None:
-    """Only a token file and its index may be replaced, and neither if it is an input."""
-    if output.suffix == ".idx" or output.is_dir():
-        raise InputError(f"output {output} is a directory or an index; name a .bin file")
-    index_path = Path(get_megatron_index_url(str(output)))
-    for path in filter(Path.exists, (output, index_path)):
-        if any(not is_url(url) and Path(url).exists() and path.samefile(url) for url in input_urls):
-            raise InputError(f"output {path} is an input, and would be lost; name another file")
-    has_content = output.exists() and (output.stat().st_size > 0 or not output.is_file())
-    if has_content and output.suffix != ".bin" and not index_path.exists():
-        raise InputError(f"output {output} exists and is not a token file; name a .bin file")
-    # `train` and `train.bin` have one index. A text file may be named `train` too.
-    other_path = output.with_name(f"{output.name}.bin")
-    if output.suffix == ".bin":
-        other_path = output.with_suffix("")
-    owns_index = other_path.suffix == ".bin" or (index_path.exists() and not output.exists())
-    if other_path.is_file() and owns_index and str(other_path) not in input_urls:
-        raise InputError(
-            f"output {output}: its index {index_path} would be the index of {other_path} too; "
-            "name another file"
-        )
+def _list_inputs(patterns: Sequence[str]) -> list[str]:
+    if STANDARD_INPUT not in patterns:
+        return list_distinct_files(patterns)
+    if len(patterns) > 1:
+        raise InputError(f"{STANDARD_INPUT!r}, the standard input, must be the only input")
+    return [STANDARD_INPUT]
 
 
-def _encode_blocks(
-    blocks: Iterable[TextBlock], total_bytes: int, encoder: TextEncoder, dtype: str
-) -> Generator[_Sequences, None, None]:
-    """Use the tokenizer's own threads for a small input, and otherwise a process for each core.
-
-    Threads are limited by parsing and conversions that hold the GIL (journal/command-timings.md).
-    """
-    encode_batch = partial(_encode_batch, encoder=encoder, dtype=dtype)
-    process_count = min(len(os.sched_getaffinity(0)), total_bytes // _BATCH_BYTES)
-    if process_count < 2 or total_bytes < _MIN_PARALLEL_BYTES:
-        yield from map(encode_batch, _group_blocks(blocks))
-    else:
-        yield from map_in_processes(encode_batch, _group_blocks(blocks), process_count)
+def _locate_tokenizer(name: str) -> tuple[str, str | None, list[str]]:
+    """Return `bytes` or the directory of the tokenizer `name`, its hub id, and its files."""
+    if name == BYTES_TOKENIZER:
+        return name, None, []
+    source = locate_source(name)
+    directory = resolve_tokenizer(source, "tokenizer")
+    urls = [join_url(directory, item) for item in (CONFIG_NAME, *list_tokenizer_files(directory))]
+    return directory, get_repository(source), urls
 
 
-def _group_blocks(blocks: Iterable[TextBlock]) -> Iterator[list[TextBlock]]:
-    """Join small blocks into batches, so that many small files are tokenized in parallel too."""
-    batch, batch_bytes = [], 0
-    for block in blocks:
-        batch.append(block)
-        batch_bytes += block.input_bytes
-        if batch_bytes >= _BATCH_BYTES:
-            yield batch
-            batch, batch_bytes = [], 0
-    yield batch
+def _load_progress(staging: Path, settings: str, corpus: Corpus, skips_invalid: bool) -> _Progress:
+    """Return the checkpoint in `staging` if this run would reach it too. Otherwise start anew."""
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        progress = msgspec.json.decode((staging / CHECKPOINT_NAME).read_bytes(), type=_Progress)
+        depends_on_skipping = progress.skipped_count > 0 or progress.is_inside_document
+        if (
+            progress.settings == settings
+            and progress.inputs_hash == corpus.hash_inputs(progress.position)
+            and (progress.skips_invalid == skips_invalid or not depends_on_skipping)
+        ):
+            progress.skips_invalid = skips_invalid
+            return progress
+        warn_user("an interrupted run had other inputs or options, so this one starts again")
+    _delete_checkpoint(staging)
+    for directory in filter(Path.is_dir, staging.iterdir()):
+        shutil.rmtree(directory)
+    (staging / _SHARD_DIRECTORY_NAME).mkdir()
+    return _Progress(settings, datetime.now(), skips_invalid=skips_invalid)
 
 
-def _encode_batch(batch: list[TextBlock], encoder: TextEncoder, dtype: str) -> _Sequences:
-    """Return the ids of each piece, with the encoder's special ids around each document.
+def _write_corpus(
+    corpus: Corpus,
+    encoder: TextEncoder,
+    options: TextOptions,
+    writer: ShardWriter,
+    progress: _Progress,
+    staging: Path,
+    report_progress: Callable[[int, int | None], None] | None,
+) -> None:
+    """Write the documents after `progress`, and store that in `staging` periodically."""
+    converter: RecordConverter = TextConverter(options.text_key or _DEFAULT_TEXT_KEY)
+    if options.is_chat:
+        from soapstone.data.chat import ChatConverter
 
-    Some tokenizers mark the start of a text, so a piece is encoded after its context, whose ids
-    are then dropped.
-    """
-    parsed_blocks = [block.parse() for block in batch]
-    pieces = [
-        piece
-        for parsed in parsed_blocks
-        for unsplit in parsed.pieces
-        for piece in split_piece(unsplit, encoder.is_token_boundary)
-    ]
-    sequences = encoder.encode_texts([piece.context + piece.text for piece in pieces])
-    for index, piece in enumerate(pieces):
-        if piece.context:
-            sequences[index] = sequences[index][len(encoder.encode_text(piece.context)) :]
-    tokens = np.concatenate(sequences or [np.empty(0, dtype)]).astype(dtype)
-    lengths = np.array([len(sequence) for sequence in sequences], np.int64)
-    ends_document = [piece.ends_document for piece in pieces]
-    starts_document = [piece.starts_document for piece in pieces]
-    for token_id in reversed(encoder.start_ids) if pieces else ():
-        tokens = np.insert(tokens, (np.cumsum(lengths) - lengths)[starts_document], token_id)
-        lengths += starts_document
-    for token_id in encoder.end_ids if pieces else ():
-        tokens = np.insert(tokens, np.cumsum(lengths)[ends_document], token_id)
-        lengths += ends_document
-    input_bytes = sum(block.input_bytes for block in batch)
-    skip_reasons = [reason for parsed in parsed_blocks for reason in parsed.skip_reasons]
-    return _Sequences(tokens, lengths, ends_document, input_bytes, skip_reasons)
+        converter = ChatConverter(encoder.files, encoder.special_tokens, progress.started_at)
+    progress.shards = writer.shards
+    blocks = corpus.read_blocks(
+        progress.position, options, converter.keys, encoder.is_token_boundary
+    )
+    stored_at = time.monotonic()
+    with closing(encode_blocks(blocks, encoder, converter, options)) as batches:
+        for batch in batches:
+            writer.write_sequences(batch.sequences)
+            if batch.skip_reasons and not progress.skipped_count:
+                warn_user(f"the first skipped document: {batch.skip_reasons[0]}")
+            progress.add_batch(batch)
+            if time.monotonic() - stored_at >= _CHECKPOINT_SECONDS:
+                _store_progress(staging, progress, corpus, writer)
+                stored_at = time.monotonic()
+            if report_progress:
+                report_progress(batch.position.done_bytes, corpus.total_bytes)
 
 
-def _publish_files(tokens: IO[bytes], index: IO[bytes], output: Path) -> None:
-    """Rename the files so that `output` never exists beside an index that is not its own."""
-    for file in (tokens, index):
-        file.flush()
-        os.fsync(file.fileno())
-    lock_path = output.with_name(".tokenize.lock")
-    with ExitStack() as stack:
-        try:
-            stack.enter_context(hold_lock_file(lock_path))
-        except InputError:  # Without flock, simultaneous runs cannot be ordered.
-            lock_path.unlink(missing_ok=True)
-        output.unlink(missing_ok=True)
-        Path(index.name).replace(get_megatron_index_url(str(output)))
-        reach_failpoint("tokenize.publishing", output=output)
-        Path(tokens.name).replace(output)
+def _store_progress(
+    staging: Path, progress: _Progress, corpus: Corpus, writer: ShardWriter
+) -> None:
+    progress.inputs_hash = corpus.hash_inputs(progress.position)
+    if progress.inputs_hash is not None:
+        writer.sync_files()
+        sync_path(staging / _SHARD_DIRECTORY_NAME)
+        write_json(staging / CHECKPOINT_NAME, progress)
+
+
+def _delete_checkpoint(staging: Path) -> None:
+    (staging / CHECKPOINT_NAME).unlink(missing_ok=True)
+    sync_path(staging)

@@ -6,10 +6,13 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
-from soapstone.data.text_pieces import BoundaryCheck
+from soapstone.data.chat_tokens import ChatEncoder, MaskedTokens
+from soapstone.data.text_pieces import BoundaryCheck, Piece
 from soapstone.data.token_boundaries import TokenBoundaries
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
@@ -44,7 +47,8 @@ _NO_VOCABULARY = (
 class TextEncoder(NamedTuple):
     """Encoding adds no special tokens. `start_ids` and `end_ids` enclose each document.
 
-    `encode_text` starts no thread, so a process may fork after it.
+    `encode_text` starts no thread, so a process may fork after it. `pipeline` is serialized, and
+    `files` and `special_tokens` are what a chat template needs.
     """
 
     encode_texts: Callable[[Sequence[str]], list[NDArray[np.integer]]]
@@ -53,6 +57,21 @@ class TextEncoder(NamedTuple):
     start_ids: tuple[int, ...]
     end_ids: tuple[int, ...]
     is_token_boundary: BoundaryCheck
+    encode_chats: Callable[[Sequence[Piece]], list[MaskedTokens]]
+    pipeline: str
+    files: Files
+    special_tokens: dict[str, Any]
+
+    @property
+    def dtype(self) -> str:
+        """The type of the ids in a token file."""
+        return "uint16" if self.vocabulary_size <= 1 << 16 else "int32"
+
+    @property
+    def fingerprint(self) -> str:
+        """A hash of everything that decides the ids of a text or a chat."""
+        values = (self.pipeline, self.files, self.start_ids, self.end_ids)
+        return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(values))
 
 
 class ExportedTokenizer(NamedTuple):
@@ -160,6 +179,10 @@ def load_encoder(
             (),
             (BYTES_EOS_TOKEN_ID,),
             lambda left, right: True,
+            encode_chats=lambda chats: [],  # It has no chat template, so no chat is rendered.
+            pipeline=BYTES_TOKENIZER,
+            files={},
+            special_tokens={},
         )
     files = read_tokenizer_files(directory)
     if not any(name in files for name in _VOCABULARY_FILES):
@@ -181,6 +204,10 @@ def load_encoder(
         with _refuse_unencodable_text(directory):
             return tokenizer.encode(text, add_special_tokens=False)
 
+    def encode_chats(chats: Sequence[Piece]) -> list[MaskedTokens]:
+        with _refuse_unencodable_text(directory):
+            return ChatEncoder(tokenizer).encode_chats(chats)
+
     start_ids, end_ids = _find_enclosing_ids(tokenizer, loaded)
     if adds_bos and not start_ids:
         if loaded.bos_token_id is None:
@@ -195,6 +222,10 @@ def load_encoder(
         start_ids,
         end_ids,
         TokenBoundaries(tokenizer, loaded.pipeline, encode).is_boundary,
+        encode_chats,
+        loaded.pipeline,
+        files,
+        loaded.special_tokens,
     )
 
 

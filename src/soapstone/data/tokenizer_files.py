@@ -38,14 +38,14 @@ ADDED_VOCABULARY_FILES = (
 OPAQUE_VOCABULARY_FILES = ("tokenizer.model", *ADDED_VOCABULARY_FILES)
 """Transformers reads these only with further packages, so exports copy them unchecked."""
 
-_TEMPLATE_NAME = "chat_template.jinja"
+TEMPLATE_NAME = "chat_template.jinja"
 _CONVERTED_FILES = (*OPAQUE_VOCABULARY_FILES, "vocab.json", "vocab.txt", "merges.txt")
 TOKENIZER_FILES = (
     PIPELINE_NAME,
     SETTINGS_NAME,
     GENERIC_MODULE_NAME,
     *LEGACY_TOKEN_FILES,
-    _TEMPLATE_NAME,
+    TEMPLATE_NAME,
     "chat_template.json",
     *_CONVERTED_FILES,
 )
@@ -72,7 +72,7 @@ def _list_templates(directory: str, found_names: list[str]) -> list[str]:
     """Transformers saves further templates beside a default one."""
     url = join_url(directory, TEMPLATE_DIRECTORY)
     file_names = list_file_names(url, join_url(directory, found_names[0]))
-    if file_names is None and _TEMPLATE_NAME in found_names:
+    if file_names is None and TEMPLATE_NAME in found_names:
         warn_user(
             f"the server of {remove_query(url)} lists no directories, so exports lack any chat "
             "templates in it; to keep them, name a local copy as model.tokenizer"
