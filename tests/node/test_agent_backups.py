@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.models.build import build_graph
-from soapstone.node import backup_destination, backup_process, backups
+from soapstone.node import backup_destination, backup_process, backup_uploads, backups
 from soapstone.node.backup_service import BackupService
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
@@ -102,8 +102,8 @@ def test_backup_to_a_url_leaves_no_staged_files(store, backup_request, tmp_path)
     ("protocol", "module", "late_function"),
     [
         ("", backup_process, "_write_directory"),
-        ("memory://", backup_destination, "_upload_directory"),
-        ("memory://", backup_destination, "_upload_file"),
+        ("memory://", backup_destination, "upload_directory"),
+        ("memory://", backup_uploads, "_upload_file"),
     ],
 )
 def test_a_deposed_writer_does_not_damage_its_successors_backup(
@@ -119,7 +119,7 @@ def test_a_deposed_writer_does_not_damage_its_successors_backup(
         is_cancelled.set()
         original(*arguments)
 
-    monkeypatch.setattr(backup_destination, "BUFFER_BYTES", 100)
+    monkeypatch.setattr(backup_uploads, "BUFFER_BYTES", 100)
     monkeypatch.setattr(module, late_function, run_successor_first)
     with suppress(StoreError):
         run_backup_in_process(store, request, is_cancelled)
