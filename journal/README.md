@@ -15,6 +15,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [attention](attention.md) | An order of sums that no cut of tokens or heads changes |
 | [tiled-loss](tiled-loss.md) | The head and the loss on one tile of logits at a time |
 | [totals-and-masks](totals-and-masks.md) | Sums that operators declare, the divisor of a masked loss, and a step without targets |
+| [encodings](encodings.md) | The job's precision, and the encodings of tensors, buffers and transfers |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
 | [step-time](step-time.md) | Where a step on one machine spends its time, and the changes outside the kernels |
@@ -49,6 +50,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
 | [integrity](integrity.md) | Checksums without windows, computing each update twice, and finding faulty cores with small slices |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
+| [encryption](encryption.md) | AES-GCM on every connection, against TLS; bounding the ciphertext in memory |
+| [object-store-failures](object-store-failures.md) | Retries, expiring credentials, resumed uploads, and credentials in shared files |
 | [metadata-integrity](metadata-integrity.md) | Checksums, confirmed reads, and why etcd's own corruption checks cause outages |
 | [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback (replaced by the log) |
 | [sealed-jobs](sealed-jobs.md) | Timelines in job ids, successors, exports of lost steps, and the migration to one history |
@@ -81,6 +84,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [export-publishing](export-publishing.md) | Replacing an export as a whole, and outputs that destroyed inputs |
 | [attachments](attachments.md) | Storing tokenizers at submission, and resumes whose sources have changed |
 | [tokenizer-parity](tokenizer-parity.md) | The same ids in `tokenize`, in Transformers and in exports |
+| [tokenize-inputs](tokenize-inputs.md) | Parquet, compressed corpora and pipes; shards and resuming |
+| [chat-masks](chat-masks.md) | Finding replies in any chat template |
 | [inputs-review](inputs-review.md) | An independent check of inputs, resumes and exports; cutting long documents; the tokenizer cache |
 | [ignored-input](ignored-input.md) | Keys and options that did nothing, and limits on extreme input |
 | [package-layout](package-layout.md) | Packages by layer, and a job fingerprint that survives new fields |

@@ -10,6 +10,7 @@ import typer
 from soapstone.cli import options
 from soapstone.cli.connection import is_train_directory, open_job
 from soapstone.spec.errors import InputError
+from soapstone.spec.mode import Mode
 
 
 def run_samples(
@@ -34,17 +35,15 @@ def run_samples(
             raise InputError(
                 f"--step {step}: {reference} trains steps {job.start_step + 1} to {job.last_step}"
             )
-        submitted_at = client.get_status(job_id).submitted_at
         exports = [str(OutputDirectory(Path(reference)).model_path)]
         files = collect_tokenizer(
             job,
             client.read_attachment_block,
             earlier_exports=exports if is_train_directory(reference) else [],
-            submitted_at=submitted_at,
         )
     decode_tokens = _build_decoder(files.get(PIPELINE_NAME))
     schedule = SampleSchedule(job)
-    reader = JobReader(job, training=True)
+    reader = JobReader(job, Mode.TRAINING)
     samples = schedule.get_step(step)
     for sample, (epoch, index, *names) in zip(samples, schedule.list_labels(samples), strict=True):
         url, offset = reader.locate_sample(sample)

@@ -21,10 +21,10 @@ from soapstone.models.build import build_graph
 from soapstone.models.export_layout import PART_DIRECTORIES
 from soapstone.node.backup_destination import (
     BackupReport,
-    ProgressCallback,
     inspect_destination,
     publish_backup,
 )
+from soapstone.node.backup_uploads import ProgressCallback
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import SoapstoneError
@@ -82,9 +82,7 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
             account_id=request.account_id,
             writer_nodes=request.writer_nodes,
         )
-        files = collect_tokenizer(
-            job, request.blocks.get, may_convert=False, submitted_at=request.submitted_at
-        )
+        files = collect_tokenizer(job, request.blocks.get, may_convert=False)
         write_backup(manifest, graph, read_part, directory, tokenizer_files=files)
 
 

@@ -318,7 +318,6 @@ class JobMachine:
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
         if self.replicas.is_surveyed and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
-        self.backups.abort_abandoned_uploads()
 
     def _begin_generation(self, floor: int = 0) -> None:
         self.replicas.raise_generation(floor)
