@@ -75,7 +75,6 @@ class Join(Message, frozen=True, kw_only=True):
     A node whose host is not named by the operator sends its kernel's `boot_id`.
     `miscomputation` is the last report of that kind that a worker of the node has ever sent.
     `free_disk_bytes` holds until the first `Heartbeat`, and defaults to `node.disk_bytes`.
-    A directory that `has_legacy_jobs` has last been used by an earlier release.
     """
 
     versions: Versions
