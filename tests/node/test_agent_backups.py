@@ -209,6 +209,16 @@ def test_an_answer_names_the_first_writer(store, backup_request, is_check_only):
     assert request_answer(store, request).writer_nodes == ("a-0", "a-1")
 
 
+def test_a_backup_without_a_writer_gains_the_first_one_that_is_asked_to_write(
+    store, backup_request
+):
+    run_backup_in_process(store, backup_request)
+    check = replace(backup_request, writer_nodes=("b-0",), is_check_only=True)
+    assert request_answer(store, check).writer_nodes == ()
+    run_backup_in_process(store, replace(backup_request, writer_nodes=("a-0",)))
+    assert request_answer(store, check).writer_nodes == ("a-0",)
+
+
 def test_staging_leaves_the_reserved_disk_space(store, backup_request):
     request = replace(backup_request, reserved_bytes=2**60)
     with pytest.raises(StoreError, match="staging it beside the next steps"):

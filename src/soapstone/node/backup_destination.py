@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from soapstone.atomic_files import write_json
 from soapstone.data.files import exists, read_file
 from soapstone.data.roots import check_access, is_url
 from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
@@ -56,6 +57,8 @@ def publish_backup(
             remove_stagings(directory / path.name / OPTIMIZER_NAME)  # The first release's.
             if not _is_complete(request):
                 write_directory(directory / path.name, record_progress)
+            else:
+                _add_writer(directory / path.name / MANIFEST_NAME, request.writer_nodes)
         return
     if not _is_complete(request):
         write_directory(staging_directory, record_progress)
@@ -91,6 +94,16 @@ def _check_destination(url: str) -> None:
     """Stop once a link leads out of the roots, because the backup would not be at `url`."""
     for relative_path in PART_DIRECTORIES.values():
         check_access(f"{url}/{relative_path}")
+
+
+def _add_writer(manifest_path: Path, writer_nodes: tuple[str, ...]) -> None:
+    """Name `writer_nodes` in a manifest without a writer, so that another host can confirm it."""
+    with suppress(OSError):  # The backup then counts once every host has found one.
+        fields = msgspec.json.decode(manifest_path.read_bytes())
+        if writer_nodes and not fields.get("writer_nodes"):
+            write_json(
+                manifest_path, fields | {"writer_nodes": writer_nodes}, manifest_path.stat().st_mode
+            )
 
 
 def _find_manifest(url: str) -> Manifest | None:

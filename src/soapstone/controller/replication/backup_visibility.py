@@ -16,8 +16,7 @@ class BackupVisibility:
     `failed_hosts` have not found it since the last attempt to write it. Of the job's other backups,
     any host has found `found_steps`, and one of `writer_hosts` lacks each of `absent_steps`.
     `failure_count` attempts of further hosts to write it have failed, and the next is due at
-    `retry_at`. `legacy_copy_hosts` have found a copy of an earlier release, which names no writer.
-    `writer_ids` are the `writer_nodes` of the copy that each host has reported.
+    `retry_at`. `writer_ids` are the `writer_nodes` of the copy that each host has reported.
     """
 
     writer_hosts: list[str] = field(default_factory=list)
@@ -26,7 +25,6 @@ class BackupVisibility:
     absent_steps: set[int] = field(default_factory=set)
     failure_count: int = 0
     retry_at: float = 0.0
-    legacy_copy_hosts: set[str] = field(default_factory=set)
     writer_ids: dict[str, Sequence[str]] = field(default_factory=dict)
 
     def record_copy(self, host: str, writer_nodes: Sequence[str], membership: Membership) -> bool:
@@ -34,16 +32,12 @@ class BackupVisibility:
 
         The copy may be its own, from an attempt whose answer this controller did not get.
         """
-        if writer_nodes:
-            is_shared = host not in list_hosts(writer_nodes, membership)
-            self.writer_ids[host] = writer_nodes
-            if is_shared:  # Its writer has the mount, under any id that it had before a reboot.
-                self.writer_hosts = [
-                    item for item in self.writer_hosts if self.writer_ids.get(item) != writer_nodes
-                ]
-        else:
-            self.legacy_copy_hosts.add(host)
-            is_shared = len(self.legacy_copy_hosts) > 1
+        is_shared = bool(writer_nodes) and host not in list_hosts(writer_nodes, membership)
+        self.writer_ids[host] = writer_nodes
+        if is_shared:  # Its writer has the mount, under any id that it had before a reboot.
+            self.writer_hosts = [
+                item for item in self.writer_hosts if self.writer_ids.get(item) != writer_nodes
+            ]
         if not is_shared and host not in self.writer_hosts:
             self.writer_hosts.append(host)
         return is_shared

@@ -172,7 +172,7 @@ class Backups:
         host = membership.known[self._last_writer].host
         if visibility.record_copy(host, result.writer_nodes, membership):
             visibility.found_steps -= set(result.absent_steps)  # Those are on a local disk.
-            hosts = list_hosts(result.writer_nodes, membership) or visibility.legacy_copy_hosts
+            hosts = list_hosts(result.writer_nodes, membership)
             self._complete_backup(pin, set(visibility.writer_hosts) - hosts)
             return
         self.error, self._failure_count = None, 0
