@@ -9,7 +9,7 @@ import pytest
 
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
-from soapstone.storage import cluster_identity, manifests
+from soapstone.storage import cluster_identity
 from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.faults.cluster import TOKEN, Cluster
 from tests.faults.patches import wrap_function
@@ -25,7 +25,6 @@ def refuse_writes(flag_path, pattern):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         original(path, *arguments, **keywords)
 
-    wrap_function(manifests, "write_atomically", write_unless_full)
     wrap_function(cluster_identity, "write_json", write_unless_full)
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from soapstone.cli import options
 from soapstone.cli.connection import create_client, is_train_directory
@@ -34,7 +35,7 @@ def run_recover(
     with _open_cluster(directory, address, ca_file) as client:
         recovery = client.get_recovery()
         if accepts_loss and recovery.problem is not None:
-            recovery = client.accept_loss()
+            recovery = replace(recovery, successors=client.accept_loss().successors)
             lines = _describe_result(recovery)
         else:
             lines = _describe_proposal(recovery)

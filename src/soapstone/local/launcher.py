@@ -33,13 +33,17 @@ from soapstone.local.sharing import remove_cluster_file, wait_for_readers
 from soapstone.node.options import NodeOptions
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.storage.replica_files import DATABASE_NAME, REPLICA_DIRECTORY_NAME
 
 ETCD_NAMES = ("etcd0", "etcd1", "etcd2")
 START_TIMEOUT_SECONDS = 600
 SLOW_START_SECONDS = 6
 JOIN_TIMEOUT_SECONDS = 30
-PROBE_TIMEOUT_SECONDS = 0.2
+PROBLEM_CHECK_SECONDS = 10
+PROBE_TIMEOUT_SECONDS = 2
 LOOPBACK_HOST = "127.0.0.1"
+
+_REPLICA_PATTERN = f"node*/{REPLICA_DIRECTORY_NAME}/{DATABASE_NAME}"
 
 
 class EmbeddedCluster:
@@ -111,28 +115,24 @@ class EmbeddedCluster:
                 reported_problem = problem
 
     def find_lasting_problem(self) -> str | None:
-        """Return None once a controller is active, or what still prevents that after a timeout."""
-        client = self.create_client(PROBE_TIMEOUT_SECONDS)
-        timeout_seconds = JOIN_TIMEOUT_SECONDS * self._timeout_factor
-
-        def is_active() -> bool:
-            return find_channel_address(self.address.split(",")) is not None
-
-        self._wait_until(lambda: is_active() or all(node.pid for node in self._group.members))
+        """Return None once a controller is active, or a problem that two checks have both found."""
+        interval_seconds = PROBLEM_CHECK_SECONDS * self._timeout_factor
+        addresses = self.address.split(",")
         problem = None
-        changed_at = time.monotonic()
+        check_at = time.monotonic() + interval_seconds
 
         def is_settled() -> bool:
-            nonlocal problem, changed_at
-            previous, problem = problem, None
-            if is_active():
+            nonlocal problem, check_at
+            if find_channel_address(addresses) is not None:
+                problem = None
                 return True
-            with contextlib.suppress(ClusterUnavailableError):
-                log = client.get_metadata_health().log
-                problem = log.problem if log.needed_nodes or log.is_restoring else None
-            if problem is None or problem != previous:
-                changed_at = time.monotonic()
-            return time.monotonic() - changed_at > timeout_seconds
+            if not all(node.pid for node in self._group.members):
+                check_at = time.monotonic() + interval_seconds
+            if time.monotonic() < check_at:
+                return False
+            previous, problem = problem, self._read_problem()
+            check_at = time.monotonic() + interval_seconds
+            return problem is not None and problem == previous
 
         self._wait_until(is_settled)
         return problem
@@ -178,6 +178,13 @@ class EmbeddedCluster:
             if all(member.has_exited for member in members):
                 exits = "; ".join(member.describe_exit() for member in members)
                 raise SoapstoneError(f"{exits}. The same command starts the cluster again.")
+
+    def _read_problem(self) -> str | None:
+        """Return what the controller waits for, unless that is only a copy or a write."""
+        with contextlib.suppress(ClusterUnavailableError):
+            log = self.create_client(PROBE_TIMEOUT_SECONDS).get_metadata_health().log
+            return log.problem if log.needed_nodes or not log.witnesses else None
+        return None
 
     def _wait_until(self, condition: Callable[[], bool]) -> None:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
@@ -225,6 +232,7 @@ class EmbeddedCluster:
                 data_roots=self._data_roots,
                 awaits_client=self._awaits_client,
                 is_embedded=True,
+                has_stored_replicas=any(directory.state_path.glob(_REPLICA_PATTERN)),
                 expected_node_count=len(nodes),
                 timeouts=Timeouts().scale_detection(self._timeout_factor),
             )

@@ -112,7 +112,7 @@ class ReplicaFiles:
 
     def restore_reserve(self) -> None:
         """Allocate the reserve of a node that has a replica, if that leaves as much space free."""
-        if self._get_status().state is None:
+        if not self._reserve_bytes or self._get_status().state is None:
             return
         with suppress(OSError), (self._directory / RESERVE_NAME).open("ab") as file:
             usage = shutil.disk_usage(self._directory)
