@@ -57,21 +57,21 @@ def test_a_clone_with_the_same_name_takes_over_at_most_once(tmp_path, etcd_optio
     assert asyncio.run(run_clones()) <= 2
 
 
-def test_a_clone_that_is_deposed_while_loading_stands_by(tmp_path, etcd_options):
+def test_a_clone_that_is_deposed_while_loading_stands_by(tmp_path, etcd_options, monkeypatch):
     options = ControllerOptions(
         directory=tmp_path, secret=SECRET, token=TOKEN, etcd=etcd_options, timeouts=TIMEOUTS
     )
     metadata, clone = (Metadata(EtcdStore(etcd_options)) for _ in range(2))
     controller = Controller("name", options, metadata, None)
 
-    def take_over():
-        assert clone.begin_term(clone.read_leadership(), "name")
+    def take_over(_):
+        wait_until(lambda: clone.begin_term(clone.read_leadership(), "name"))
         raise DeposedError("the clone has taken over")
 
     async def serve_term():
         await controller._serve_term(await controller._win_election())
 
-    metadata.read_nodes = take_over  # It is called before the first pulse, which would compete.
+    monkeypatch.setattr(Metadata, "read_nodes", take_over)
     with pytest.raises(DeposedError):
         asyncio.run(serve_term())
     assert not controller._is_vacant(clone.read_term())

@@ -7,6 +7,7 @@ from soapstone.controller import prefetch
 from soapstone.controller.election import Controller
 from soapstone.controller.job import specification
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.protocol.identity import hash_bytes
@@ -35,7 +36,7 @@ def test_a_standby_takes_over_with_the_specifications_that_it_has_followed(tmp_p
     store = RecordingStore(tmp_path / "db")
     active, metadata = Metadata(store), Metadata(store)
     standby = Controller("standby", options, metadata, None)
-    standby._detector.prepare_store()
+    upgrade_store(store)
     term = active.begin_term(active.read_leadership(), "active")
 
     async def write_job(job_id, previous, blob):

@@ -12,7 +12,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.election import Controller
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
-from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
 from soapstone.protocol.api import Specification, Submission
 from tests.simulation.training import build_job
@@ -53,7 +53,7 @@ def test_pulse_continues_while_jobs_are_decoded(controller, metadata, monkeypatc
     assert len(pulses) == 3
 
 
-def test_pulse_continues_while_every_record_write_is_blocked(controller, metadata):
+def test_pulse_continues_while_every_record_write_is_blocked(controller, metadata, monkeypatch):
     may_write = threading.Event()
     pulses = set()
 
@@ -75,12 +75,12 @@ def test_pulse_continues_while_every_record_write_is_blocked(controller, metadat
                 task.cancel()
                 may_write.set()
 
-    metadata.write_record = lambda *_: may_write.wait(60)
+    monkeypatch.setattr(Metadata, "write_record", lambda *_: may_write.wait(60))
     asyncio.run(submit_jobs())
     assert len(pulses) == 3
 
 
-def test_losing_the_store_while_jobs_load_logs_no_traceback(controller, metadata, caplog):
+def test_losing_the_store_while_jobs_load_logs_no_traceback(controller, caplog, monkeypatch):
     is_standing_by = threading.Event()
 
     def fail_call(*_):
@@ -93,8 +93,11 @@ def test_losing_the_store_while_jobs_load_logs_no_traceback(controller, metadata
         is_standing_by.set()
         await asyncio.wait(asyncio.all_tasks() - {asyncio.current_task()})
 
-    metadata.write_pulse = fail_call
-    metadata.load_jobs = lambda: fail_call(is_standing_by.wait(60))
+    def lose_term(*_):
+        raise DeposedError("no quorum")
+
+    monkeypatch.setattr(Metadata, "write_pulse", lose_term)
+    monkeypatch.setattr(Metadata, "load_jobs", lambda _: fail_call(is_standing_by.wait(60)))
     # A task logs when it is freed, which a captured warning that refers to it would prevent.
     caplog.set_level(logging.ERROR)
     asyncio.run(take_over())

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import random
-import shutil
+import sqlite3
 
 import msgspec
 import pytest
@@ -11,7 +11,6 @@ from msgspec.msgpack import decode, encode
 
 from soapstone.controller.metadata.checksummed_store import ALL_KEYS
 from soapstone.controller.metadata.checksums import append_checksum, correct_entry, verify_checksum
-from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from soapstone.controller.metadata.layout import Leadership, Metadata, Term
 from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
@@ -106,23 +105,21 @@ def test_an_unreadable_sqlite_file_is_left_as_it_is_with_advice(tmp_path):
     assert path.read_bytes() == content
 
 
-def test_a_restored_file_is_refused_by_a_controller_that_has_seen_a_later_one(tmp_path):
+def test_a_restored_file_is_refused_until_the_rollback_is_accepted(tmp_path):
     path = tmp_path / "metadata.sqlite"
-
-    def write_value():
-        with (
-            contextlib.closing(HighWaterMark(tmp_path / "revision", "controller")) as mark,
-            contextlib.closing(SqliteStore(path, mark)) as store,
-        ):
+    with (
+        contextlib.closing(SqliteStore(path)) as store,
+        contextlib.closing(sqlite3.connect(path)) as connection,
+        contextlib.closing(sqlite3.connect(":memory:")) as snapshot,
+    ):
+        store.apply(Transaction(puts={"key": b"old"}))
+        connection.backup(snapshot)
+        store.apply(Transaction(puts={"key": b"new"}))
+        snapshot.backup(connection)
+        with pytest.raises(RolledBackError, match="from revision 3 to 2"):
             store.read_value("key")
-            store.apply(Transaction(puts={"key": b"value"}))
-
-    write_value()
-    shutil.copy(path, tmp_path / "backup")
-    write_value()
-    shutil.copy(tmp_path / "backup", path)
-    with pytest.raises(RolledBackError, match="from revision 3 to 2"):
-        write_value()
+        store.mark.accept_rollback()
+        assert store.read_value("key") == b"old"
 
 
 @pytest.fixture

@@ -1,14 +1,11 @@
 """An etcd member that has skipped a takeover confirms nothing for the deposed controller."""
 
-import dataclasses
-
 import pytest
 
 from soapstone.controller.metadata.etcd_member import MemberError
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
 from tests.controller.metadata.test_corrupt_member import KEY, corrupt_member, run_cluster
-from tests.support.commands import wait_until
 from tests.support.etcd import call_until_available
 
 pytestmark = pytest.mark.process
@@ -35,16 +32,6 @@ def test_a_write_that_only_the_diverged_member_applies_is_not_applied(cluster):
     transaction = Transaction({"term": b"old"}, {"jobs/job": b"cancelled"})
     outcome = call_until_available(EtcdStore(cluster.options).apply, transaction)
     assert (outcome.is_applied, outcome.values) == (False, {"term": b"new"})
-
-
-def test_a_key_is_on_all_replicas_only_if_every_member_answers_alike(cluster):
-    store = EtcdStore(cluster.options)
-    wait_until(lambda: store.is_on_all_replicas("absent"))
-    assert not store.is_on_all_replicas("term")
-    subset = dataclasses.replace(cluster.options, endpoints=cluster.options.endpoints[1:])
-    assert not EtcdStore(subset).is_on_all_replicas("term")
-    store.members[2].post_request = refuse_request
-    assert not store.is_on_all_replicas("absent")
 
 
 def test_a_member_is_not_believed_while_no_other_answers(cluster):

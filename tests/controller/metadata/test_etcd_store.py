@@ -10,7 +10,6 @@ from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
 from soapstone.controller.options import EtcdOptions
-from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.spec.errors import InputError
 from tests.simulation.training import build_job
 from tests.support.commands import wait_until
@@ -149,9 +148,8 @@ def test_an_invalid_endpoint_is_named(endpoint):
         EtcdStore(EtcdOptions(endpoints=(endpoint,)))
 
 
-def test_a_read_from_another_etcd_cluster_is_suspected(etcd_options):
+def test_a_read_records_the_id_of_the_etcd_cluster(etcd_options):
     store = EtcdStore(etcd_options)
-    store.mark.clear_suspicion()
-    store.mark.record_response("another cluster")
     call_until_available(store.read_value, "key")
-    assert store.mark.suspicion is RollbackCause.NEW_CLUSTER
+    header = store.members[0].post_request("/cluster/member/list", {})["header"]
+    assert store.mark.cluster_id == header["cluster_id"] != ""
