@@ -67,37 +67,8 @@ class Agent(Process):
                         self.send(
                             messages.StoreReached(job_id=job_id, generation=generation, peer=peer)
                         )
-            case messages.PrepareCommit():
-                self.send(self.store.prepare_commit(message))
-            case messages.StoreRegistry():
-                self.send(self.store.store_registry(message))
-            case messages.StoreDeletions():
-                if not self.store.disk.is_failing:
-                    self.store.disk.deletions.update(message.deletions)
-                self.send(messages.DeletionsStored(is_durable=not self.store.disk.is_failing))
-            case messages.ReadDeletions():
-                deletions = tuple(sorted(self.store.disk.deletions))
-                self.send(messages.DeletionsRead(deletions=deletions))
-            case messages.StoreRows():
-                self.send(self.store.store_rows(message))
-            case messages.ReadRows():
-                self.send(self.store.read_rows(message))
-            case messages.ReadDigest(job_id=job_id, holding=holding):
-                chunks = iterate_chunks(holding.chunks)
-                values = {chunk: self.store.read(job_id, holding.key, chunk) for chunk in chunks}
-                digest = training.compute_digest(values, holding.key.step)
-                self.send(
-                    messages.DigestRead(
-                        job_id=job_id,
-                        generation=message.generation,
-                        holding=holding,
-                        partial_digest=digest,
-                    )
-                )
             case messages.Retain():
                 self.store.retain(message)
-            case messages.StoreManifest():
-                self.send(self.store.store_manifest(message))
             case messages.DeleteJob():
                 self.store.delete_job(message.job_id)
             case messages.CopyChunks() | messages.WriteBackup():
@@ -147,9 +118,7 @@ class Agent(Process):
             store_address=(self.name, 1),
             job_ids=tuple(self.store.disk.records),
             draining=self.draining,
-            registry=self.store.disk.registry,
             miscomputation=self.store.disk.miscomputation,
-            is_from_version_1=self.store.disk.is_from_version_1,
         )
 
     def _copy_chunks(self, session, request):

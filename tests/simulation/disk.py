@@ -5,13 +5,9 @@ import functools
 from collections import defaultdict
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.lineage import get_version
 from soapstone.protocol.ranges import build_ranges
-from soapstone.protocol.record import Manifest
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from tests.simulation.training import apply_gradient
 
@@ -34,13 +30,10 @@ class Disk:
     def __init__(self, disk_id):
         self.disk_id = disk_id
         self.records = {}
-        self.manifests = {}
-        self.registry = self.miscomputation = None
-        self.deletions = set()
-        self.rows = defaultdict(dict)
+        self.miscomputation = None
         self.segments = defaultdict(dict)
         self.logged = {}
-        self.is_failing = self.is_from_version_1 = False
+        self.is_failing = False
 
     def copy(self):
         return copy.deepcopy(self)
@@ -78,85 +71,20 @@ class Store:
             self._world.checker.check_foreign_job(fence.job_id, self._ledgers[fence.job_id].record)
             self._remove_job(fence.job_id)
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
-        ledger.compare_history(fence, lambda step: self.disk.rows[fence.job_id].values())
-        if ledger.has_lost_rows(fence) and not self.disk.is_failing:
-            self.disk.rows.pop(fence.job_id, None)
         if (record := ledger.decide_fence(fence)) and not self.disk.is_failing:
             ledger.record = self.disk.records[fence.job_id] = record
-        return self.attach_manifest(ledger.build_inventory(fence), fence.lineage)
+        return ledger.build_inventory(fence)
 
-    def attach_manifest(self, inventory, lineage):
-        if (manifest := self.disk.manifests.get(inventory.job_id)) is None:
-            return inventory
-        version = get_version(manifest.record.lineage)
-        is_known = lineage is None or manifest.record.is_ancestor_of(lineage)
-        return replace(inventory, manifest_version=version, manifest=None if is_known else manifest)
 
-    def store_manifest(self, request):
-        ledger = self._ledgers.get(request.job_id)
-        is_fenced = ledger is not None and ledger.accepts_generation(request.generation)
-        if is_durable := is_fenced and not self.disk.is_failing:
-            previous = self.disk.manifests.get(request.job_id)
-            specification = request.specification
-            if previous and previous.record.specification_id == request.record.specification_id:
-                specification = specification or previous.specification
-            self.disk.manifests[request.job_id] = Manifest(request.record, specification)
-        return messages.ManifestStored(
-            job_id=request.job_id,
-            generation=request.generation,
-            version=get_version(request.record.lineage),
-            is_durable=is_durable,
-        )
 
-    def store_registry(self, request):
-        if not self.disk.is_failing:
-            self.disk.registry = request.registry
-            self.disk.deletions.update(request.deletions)
-        is_durable = not self.disk.is_failing
-        return messages.RegistryStored(sequence=request.sequence, is_durable=is_durable)
 
-    def store_rows(self, request):
-        job_id, step = request.job_id, None
-        record = self.disk.records.get(job_id)
-        if record and record.generation == request.generation and not self.disk.is_failing:
-            self.disk.rows[job_id] |= {row.metrics.step: row for row in request.rows}
-            step = request.last_step
-            while step + 1 in self.disk.rows[job_id]:
-                step += 1
-        return messages.RowsStored(job_id=job_id, generation=request.generation, last_step=step)
 
-    def read_rows(self, request):
-        rows = self.disk.rows[request.job_id].items()
-        ledger = self._ledgers.get(request.job_id)
-        return messages.RowsRead(
-            job_id=request.job_id,
-            generation=request.generation,
-            page=request.page,
-            rows=tuple(
-                row for step, row in rows if step // messages.ROW_PAGE_STEPS == request.page
-            ),
-            has_unchecked_rows=ledger is not None and ledger.has_unchecked_rows,
-        )
 
-    def prepare_commit(self, request):
-        ledger = self._ledgers.get(request.job_id)
-        record = ledger and not self.disk.is_failing and ledger.decide_prepare(request)
-        if record:
-            ledger.record = self.disk.records[request.job_id] = record
-        return messages.CommitPrepared(
-            job_id=request.job_id,
-            generation=request.generation,
-            key=request.checkpoint.key,
-            is_durable=bool(record),
-        )
 
     def retain(self, retain):
         ledger = self._ledgers.get(retain.job_id)
         if ledger and (record := ledger.decide_retain(retain)) and not self.disk.is_failing:
-            if ledger.has_obsolete_rows(retain):
-                self.disk.rows.pop(retain.job_id, None)
             ledger.record = self.disk.records[retain.job_id] = record
-            self.disk.rows[retain.job_id][retain.confirmed.key.step] = retain.confirmed.row
             for segment_id in ledger.remove_obsolete(retain):
                 with self._world.checker.check_deletion(retain.job_id, segment_id.key, self.disk):
                     self.disk.segments[retain.job_id].pop(segment_id, None)
@@ -184,9 +112,8 @@ class Store:
         self._remove_job(job_id)
 
     def _remove_job(self, job_id):
-        for table in (self._ledgers, self.disk.records, self.disk.segments, self.disk.manifests):
+        for table in (self._ledgers, self.disk.records, self.disk.segments):
             table.pop(job_id, None)
-        self.disk.rows.pop(job_id, None)
 
     def write(self, job_id, generation, key, values, on_result):
         """Write a segment, and call `on_result` with whether it is durable."""

@@ -267,20 +267,6 @@ def test_an_archived_child_without_a_step_keeps_its_archived_parents_pin(world, 
     world.run_until(lambda: list_stored_steps(world, parent_id) == [4, 5])
 
 
-def test_restored_metadata_does_not_show_an_archived_job_that_was_resumed_since(world):
-    job_id = submit_job(world, "operator", last_step=20)
-    world.wait_for_status(job_id, min_step=3)
-    world.run_command(commands.cancel_job, job_id)
-    wait_for_archive(world)
-    backup = dict(world.store.entries)
-    load_job(world, job_id)
-    world.run_command(commands.resume_job, job_id)
-    world.wait_for_status(job_id, "finished")
-    wait_for_archive(world)
-    world.store.entries = backup
-    world.checker.records.clear()
-    fail_over(world)
-    assert world.wait_for_status(job_id).step == 20
 
 
 @pytest.mark.parametrize("lost_prefix", [archive.TOTALS_KEY, archive.INDEX_PREFIX])

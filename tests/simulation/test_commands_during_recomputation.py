@@ -27,7 +27,7 @@ from tests.simulation.world import World, build_node
 
 @pytest.fixture
 def world():
-    return World(seed=1, node_count=2, snapshot_interval=1, stores_registry=True)
+    return World(seed=1, node_count=2, snapshot_interval=1)
 
 
 def erase_steps(world, job_id, name, steps):

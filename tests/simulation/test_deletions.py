@@ -19,7 +19,7 @@ from tests.simulation.test_recomputation import (
     wait_for_recomputed_step,
     wait_for_result,
 )
-from tests.simulation.test_restore import restore_metadata
+from tests.simulation.actions import restore_metadata
 from tests.simulation.test_scenarios import finish_job, list_stored_steps, start_job
 from tests.simulation.training import build_job
 from tests.simulation.world import World, build_node
@@ -48,39 +48,10 @@ def count_copies(world, job_id):
     return {s.step: world.checker.count_copies(job_id, s.checkpoint.key) for s in checkpoints}
 
 
-def restore_and_diverge(world, job_id, entries):
-    """Restore `entries`, and add a pin before any store can tell what they lack."""
-    names = [name for name, agent in world.agents.items() if agent.is_alive]
-    for name in names:
-        world.agents[name].kill()
-    restore_metadata(world, entries)
-    world.run_command(commands.pin_step, job_id, "other", api.PinRequest(30))
-    for name in names:
-        world.restart_node(name)
-    world.queue.run_for(20)
 
 
-def test_a_restore_does_not_prefer_a_lost_kept_step_to_its_rebuilt_copies(world, job_id):
-    entries = dict(world.store.entries)
-    replace_nodes(world, job_id)
-    world.run_command(rebuild_job, job_id)
-    wait_for_result(world, job_id)
-    world.queue.run_for(2)
-    del world.agents["node0"], world.agents["node1"]
-    restore_and_diverge(world, job_id, entries)
-    assert list_stored_steps(world, job_id) == [10, 20, 30]
 
 
-def test_a_restore_keeps_both_steps_of_a_pin_that_has_moved(world, job_id):
-    world.run_command(commands.pin_step, job_id, "best", api.PinRequest(10))
-    world.run_command(commands.pin_step, job_id, "export", api.PinRequest(20, 5.0))
-    world.run_command(commands.unpin_step, job_id, "kept-20")
-    world.queue.run_for(1)
-    entries = dict(world.store.entries)
-    world.run_command(commands.pin_step, job_id, "best", api.PinRequest(20))
-    world.queue.run_for(10)
-    restore_and_diverge(world, job_id, entries)
-    assert count_copies(world, job_id) == {10: 2, 20: 2, 30: 2}
 
 
 def test_lowering_keep_latest_leaves_the_only_complete_step(world, job_id):

@@ -1,7 +1,7 @@
 """A new controller gives the nodes time to leave its predecessor."""
 
-from tests.simulation.test_late_nodes import kill_nodes
-from tests.simulation.test_restore_wait import fail_over
+from tests.simulation.actions import kill_nodes
+from tests.simulation.actions import fail_over
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World
 

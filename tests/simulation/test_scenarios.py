@@ -362,25 +362,6 @@ def test_deletion_reaches_a_node_that_returns_later(world):
     world.run_until(lambda: not list_stored_steps(world, job_id))
 
 
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_old_or_lost_metadata_adopts_the_stores_step_before_it_is_served(world, is_lost):
-    job_id = start_job(world)
-    backup = {} if is_lost else dict(world.store.entries)
-    world.wait_for_status(job_id, min_step=12)
-    hold_job(world, job_id)
-    step = world.get_status(job_id).step
-    world.controllers[-1].kill()
-    world.store.entries = backup
-    world.checker.records.clear()
-    world.checker.check_transaction(backup)
-    world.take_over()
-    if is_lost:
-        world.queue.run_for(10)
-        world.submit_job(build_job(30))
-    status = world.wait_for_status(job_id)
-    assert (status.step, status.reason) == (step, "paused by a user")
-    world.run_command(commands.resume_job, job_id)
-    assert world.wait_for_status(job_id, "finished").step == 30
 
 
 def test_another_job_with_the_key_of_a_restored_job_is_refused(world):
@@ -398,18 +379,6 @@ def test_another_job_with_the_key_of_a_restored_job_is_refused(world):
     assert list_stored_steps(world, job_id) == [30]
 
 
-def test_stored_state_of_another_job_with_the_same_id_is_neither_adopted_nor_deleted(world):
-    job_id = start_job(world)
-    finish_job(world, job_id)
-    world.controllers[-1].kill()
-    world.store.entries, world.checker = {}, type(world.checker)(world)
-    world.store.on_change = world.checker.check_transaction
-    world.take_over()
-    world.submit_job(build_job(30, seed=2))  # Once a node has joined, the key is the old job's.
-    status = world.wait_for_status(job_id, "failed")
-    assert status.step == 0
-    assert "stores a different job" in status.reason
-    assert list_stored_steps(world, job_id) == [30]
 
 
 def test_incompatible_and_duplicate_nodes_are_refused_by_name(world):

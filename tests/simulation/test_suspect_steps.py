@@ -18,7 +18,7 @@ from tests.simulation.test_recomputation import (
     start_child,
     wait_for_recomputed_step,
 )
-from tests.simulation.test_restore import restore_metadata
+from tests.simulation.actions import restore_metadata
 from tests.simulation.test_scenarios import finish_job, hold_job
 from tests.simulation.training import build_job
 from tests.simulation.world import World

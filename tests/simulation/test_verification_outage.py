@@ -6,7 +6,7 @@ from soapstone.controller.queue.reservations import set_drained
 from soapstone.protocol.record import Origin
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_descendants import delete_job, train_parent
-from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
+from tests.simulation.actions import kill_nodes, restart_nodes
 from tests.simulation.test_recomputation import wait_for_recomputed_step
 from tests.simulation.test_suspect_steps import quarantine_node
 from tests.simulation.training import build_job
@@ -17,7 +17,7 @@ HOLDERS = ("node1", "node2")
 
 @pytest.fixture
 def world():
-    return World(seed=1, node_count=3, stores_registry=True)
+    return World(seed=1, node_count=3)
 
 
 @pytest.fixture(params=["stored parent", "deleted parent"])
