@@ -11,6 +11,7 @@ from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chai
 from tests.simulation import training
 from tests.simulation.disk import Gradient, Store
 from tests.simulation.events import Process, Session
+from tests.simulation.witness import WitnessService
 
 COMPUTE_SECONDS = 0.5
 
@@ -22,12 +23,15 @@ class Agent(Process):
         super().__init__(world.queue, node.name)
         self.world, self.node, self.draining = world, node, draining
         self.store = Store(world, self, disk)
+        self.witness = WitnessService(self)
         self.session = self.worker = None
         self._heard_at = 0.0
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
 
     def kill(self, is_silent=False):
         self.close_session(is_silent)
+        if not is_silent:
+            self.witness.close_sessions()
         self.is_alive = False
 
     def close_session(self, is_silent=False):
@@ -57,6 +61,8 @@ class Agent(Process):
         worker = self.worker
         is_same_job = worker is not None and worker.job_id == getattr(message, "job_id", None)
         match message:
+            case messages.Welcome():
+                self.store.disk.has_cluster_file = True
             case messages.Fence():
                 if is_same_job and worker.generation < message.generation:
                     self.kill_worker()
@@ -118,6 +124,7 @@ class Agent(Process):
             store_address=(self.name, 1),
             job_ids=tuple(self.store.disk.records),
             draining=self.draining,
+            has_cluster_file=self.store.disk.has_cluster_file,
             miscomputation=self.store.disk.miscomputation,
         )
 
@@ -167,6 +174,7 @@ class Agent(Process):
 
     def _run_timer(self):
         timeouts = self.world.timeouts
+        self.witness.connect_controllers()
         if self.queue.now - self._heard_at > timeouts.silence_seconds:
             self.close_session()
         if self.session is None:
@@ -179,8 +187,8 @@ class Agent(Process):
         network = self.world.network
         controllers = [
             controller
-            for controller in self.world.controllers
-            if controller.is_responsive and network.is_reachable(self.name, controller.name)
+            for controller in self.world.list_serving_controllers()
+            if network.is_reachable(self.name, controller.name)
         ]
         if controllers:
             self.session = Session(self, self.queue.random.choice(controllers))

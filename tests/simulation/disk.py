@@ -10,6 +10,7 @@ from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from tests.simulation.training import apply_gradient
+from tests.simulation.witness import ReplicaFile
 
 CORRUPT = None
 
@@ -30,6 +31,8 @@ class Disk:
     def __init__(self, disk_id):
         self.disk_id = disk_id
         self.records = {}
+        self.replica_file = ReplicaFile(f"replica-{disk_id}")
+        self.has_cluster_file = False
         self.miscomputation = None
         self.segments = defaultdict(dict)
         self.logged = {}

@@ -1,0 +1,106 @@
+"""A node's real replica of the metadata, in memory, and its sessions with all controllers."""
+
+import math
+import sqlite3
+
+from msgspec.structs import replace
+
+from soapstone.protocol.versions import VERSIONS
+from soapstone.protocol.witness import Append, Promise, ReadStatus, WitnessHello
+from soapstone.storage.replica import Replica
+from tests.simulation.events import Session
+
+
+class ReplicaFile:
+    """`set_aside_states` are those of the replicas that a copy of another history has replaced."""
+
+    def __init__(self, replica_id, content=None):
+        self._connection = sqlite3.connect(":memory:", isolation_level=None)
+        if content is not None:
+            self._connection.deserialize(content)
+        self.set_aside_states = []
+        self.replica = Replica(self._connection, replica_id, self._set_aside)
+
+    def __deepcopy__(self, memo):
+        content = self._connection.serialize() if self.replica.write_count else None
+        return ReplicaFile(self.status.replica_id, content)
+
+    @property
+    def status(self):
+        return self.replica.status
+
+    def _set_aside(self):
+        self.set_aside_states.append(self.status.state)
+
+
+class WitnessService:
+    """Lives as long as its agent. While `is_hung`, it keeps its sessions and answers nothing."""
+
+    def __init__(self, agent):
+        self.is_hung = False
+        self._agent = agent
+        self._disk = agent.store.disk
+        self._network = agent.world.network
+        self._sessions = {}
+        self._deadlines = {}
+
+    def connect_controllers(self):
+        """End the silent sessions, and begin one with each reachable controller that has none."""
+        agent = self._agent
+        for controller, session in list(self._sessions.items()):
+            if agent.queue.now > self._deadlines[controller]:
+                self._close_session(session)
+        for controller in agent.world.controllers:
+            is_reachable = self._network.is_reachable(agent.name, controller.name)
+            if controller not in self._sessions and controller.is_responsive and is_reachable:
+                session = self._sessions[controller] = Session(agent, controller)
+                self._deadlines[controller] = agent.queue.now + agent.world.timeouts.silence_seconds
+                self._send(session, self._build_hello())
+
+    def close_sessions(self):
+        for session in list(self._sessions.values()):
+            self._close_session(session)
+
+    def handle_close(self, session):
+        if self._sessions.get(session.controller) is session:
+            del self._sessions[session.controller]
+
+    def receive(self, session, request):
+        controller = session.controller
+        if self._sessions.get(controller) is not session:
+            return
+        timeout_seconds = self._agent.world.timeouts.silence_seconds
+        if isinstance(request, ReadStatus):
+            timeout_seconds = request.timeout_seconds
+        deadline = math.inf if self.is_hung else self._agent.queue.now + timeout_seconds
+        self._deadlines[controller] = deadline
+        if self.is_hung:
+            return
+        if self._disk.is_failing and isinstance(request, Append | Promise | ReadStatus):
+            self._send(session, self._get_status())
+            return
+        self._send(session, self._disk.replica_file.replica.handle_request(request))
+
+    def _get_status(self):
+        error = "the disk is failing" if self._disk.is_failing else None
+        return replace(self._disk.replica_file.status, error=error)
+
+    def _build_hello(self):
+        node = self._agent.node
+        return WitnessHello(
+            versions=VERSIONS,
+            name=node.name,
+            host=node.host,
+            rack=node.rack,
+            status=self._get_status(),
+            has_joined=self._disk.has_cluster_file,
+        )
+
+    def _send(self, session, message):
+        controller = session.controller
+        self._network.transmit(self._agent, controller, controller.driver.receive, session, message)
+
+    def _close_session(self, session):
+        controller = session.controller
+        del self._sessions[controller]
+        self._network.transmit(self._agent, controller, controller.driver.handle_close, session)
