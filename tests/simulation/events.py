@@ -30,11 +30,14 @@ class EventQueue:
     def draw_delay(self, mean):
         return self.random.expovariate(1 / mean)
 
+    def run_next_event(self):
+        self.now, _, callback, arguments = heapq.heappop(self._events)
+        callback(*arguments)
+
     def run_for(self, seconds):
         deadline = self.now + seconds
         while self._events and self._events[0][0] <= deadline:
-            self.now, _, callback, arguments = heapq.heappop(self._events)
-            callback(*arguments)
+            self.run_next_event()
         self.now = deadline
 
 

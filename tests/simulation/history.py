@@ -1,0 +1,447 @@
+"""Runs a history: a list of commands, faults and expectations, such as `kill 0 1; restore; refused`.
+
+Each event calls the method `handle_EVENT` of `History`. Numbers name nodes or steps. `(a|b)` gives
+one history for each alternative. Job commands apply to the last submitted or selected job, and
+wait for their acknowledgement unless `unacknowledged` precedes them.
+
+The world's checker and the client check every step of a history. At its end all faults are
+repaired, and every job must finish with the reference's digests, its kept steps and its backups.
+"""
+
+import ast
+import contextlib
+import copy
+import itertools
+import re
+
+from msgspec.structs import replace
+
+from soapstone.controller import commands, quarantine, recomputation_commands
+from soapstone.controller.archive import archiver
+from soapstone.controller.job.ancestry import extend_ancestors
+from soapstone.controller.queue import accounts, reservations
+from soapstone.controller.replication.draining import find_drain_blocker
+from soapstone.protocol import api
+from soapstone.protocol.identity import OPERATOR, hash_token
+from soapstone.protocol.record import Origin
+from soapstone.protocol.registry import Account, Reservation
+from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation.client import PIN_PREFIX, Client
+from tests.simulation.events import require
+from tests.simulation.outcome import TIMEOUT_SECONDS, check_commands, check_outcome, load_job, wait_for_service
+from tests.simulation.training import build_job
+from tests.simulation.witness import ReplicaFile
+from tests.simulation.world import World, build_node
+
+REFUSAL_SECONDS = 40.0
+
+
+def expand_alternatives(text):
+    """Return each history of `text`, by the indices of its alternatives."""
+    choices = [enumerate(part.split("|")) for part in re.split(r"[()]", text)]
+    return {
+        "".join(str(index) for index, _ in parts[1::2]): "".join(part for _, part in parts)
+        for parts in itertools.product(*choices)
+    }
+
+
+def parse_value(text):
+    with contextlib.suppress(ValueError, SyntaxError):
+        return ast.literal_eval(text)
+    return text
+
+
+class History:
+    """The first event is `nodes COUNT`. Even seeds use the redo log."""
+
+    def __init__(self, seed, monkeypatch):
+        self._seed = seed
+        self._monkeypatch = monkeypatch
+        self._job_ids = {}
+        self._job_name = None
+        self._snapshots = {}
+        self._saved_disks = {}
+        self._export = ()
+        self._expects_acknowledgement = True
+        self._uncommitted_name = None
+
+    def run(self, text):
+        for event in text.split(";"):
+            try:
+                self._handle_event(*event.split())
+            except Exception as error:
+                error.add_note(f"at the event {event.strip()!r} of: {text}")
+                raise
+        self.handle_repair_disks("all")
+        self.handle_repair_backups()
+        agents = self.world.agents.items()
+        self.handle_start(*(n for n, agent in agents if not agent.is_alive or agent.witness.is_hung))
+        check_outcome(self.world, self.client)
+
+    # Nodes
+
+    def handle_nodes(self, count):
+        self.world = World(self._seed, count, snapshot_interval=1 if self._seed % 2 else 4)
+        self.client = Client(self.world)
+        self.handle_wait(3)
+
+    def handle_wait(self, seconds):
+        self.world.queue.run_for(seconds)
+
+    def handle_kill(self, *nodes):
+        for agent in self._list_agents(nodes):
+            agent.kill()
+
+    def handle_start(self, *nodes, gap=0):
+        """Restart or add `nodes`, `gap` seconds after each other."""
+        for name in self._list_names(nodes):
+            if name in self.world.agents:
+                self.world.restart_node(name)
+            else:
+                self.world.add_node(build_node(name))
+            self.handle_wait(gap)
+
+    def handle_start_others(self):
+        """Start all nodes but the first witness that has stored the step of `kill_at_commit`."""
+        self.handle_start(*(name for name in self.world.agents if name != self._uncommitted_name))
+
+    def handle_wipe(self, *nodes):
+        for name in self._list_names(nodes):
+            self.world.restart_node(name, is_wiped=True)
+
+    def handle_replace_disks(self, *nodes, is_drained):
+        """Replace each disk as soon as its drain has ended, or else 30 s after the previous one."""
+        for name in self._list_names(nodes):
+            if is_drained:
+                self.handle_drain(name)
+                self.handle_wait_for_drain(name)
+            self.handle_wipe(name)
+            if is_drained:
+                self.handle_undrain(name)
+            self.handle_wait(5 if is_drained else 30)
+
+    def handle_erase_replicas(self, *nodes):
+        for agent in self._list_agents(nodes):
+            self._replace_replica(agent, ReplicaFile(f"replica{next(self.world.sequence)}"))
+
+    def handle_save_disks(self):
+        self._saved_disks = {n: agent.store.disk.copy() for n, agent in self.world.agents.items()}
+
+    def handle_revert_disks(self, *nodes):
+        for name in self._list_names(nodes):
+            self.world.restart_node(name, self._saved_disks[name].copy())
+
+    def handle_revert_replicas(self, *nodes):
+        for agent in self._list_agents(nodes):
+            self._replace_replica(agent, copy.deepcopy(self._saved_disks[agent.name].replica_file))
+
+    def handle_erase_chunks(self):
+        for name, agent in list(self.world.agents.items()):
+            agent.store.disk.segments.clear()
+            self.world.restart_node(name)
+        self.handle_wait(10)
+
+    def handle_hang(self, *nodes):
+        for agent in self._list_agents(nodes):
+            agent.witness.is_hung = True
+
+    def handle_fail_disks(self, *nodes):
+        for agent in self._list_agents(nodes):
+            agent.store.disk.is_failing = True
+
+    def handle_repair_disks(self, *nodes):
+        for agent in self._list_agents(nodes):
+            agent.store.disk.is_failing = False
+
+    def handle_fail_backups(self):
+        self.world.read_only_backup_nodes = {f"node{index}" for index in range(10)}
+
+    def handle_repair_backups(self):
+        self.world.read_only_backup_nodes = set()
+
+    def handle_kill_at_commit(self, step, copies=2):
+        """Kill all nodes once the metadata store, and `copies` witnesses, have the commit."""
+        world = self.world
+        records = world.checker.records
+        while self._job_id not in records or records[self._job_id].step < step:
+            world.queue.run_next_event()
+        position = world.checker.log.position
+        while len(names := world.checker.log.list_holders(position)) < copies:
+            world.queue.run_next_event()
+        self._uncommitted_name = min(names, default=None)
+        self.handle_kill("all")
+
+    # Metadata
+
+    def handle_snapshot(self, name="first"):
+        self._snapshots[name] = dict(self.world.store.entries)
+
+    def handle_restore(self, *words):
+        """Restore a snapshot. If it is `unmarked`, only the witnesses can show that."""
+        name = next((word for word in words if word not in ("marked", "unmarked")), "first")
+        self.world.restore_metadata(self._snapshots[name], is_marked="unmarked" not in words)
+
+    def handle_lose_metadata(self):
+        self.world.restore_metadata({}, is_marked=True)
+
+    def handle_corrupt(self, prefix):
+        self.world.store.corrupt_values(prefix)
+        self.handle_failover()
+
+    def handle_interrupt_copy(self):
+        """Kill the controller once it has begun to copy a replica to the metadata store."""
+        while self.world.checker.log.position is not None or not self.world.store.has_jobs():
+            require(not self.world.list_serving_controllers(), "the copy was not interrupted")
+            self.world.queue.run_next_event()
+        self.handle_failover()
+
+    def handle_failover(self, count=1, steps=0):
+        for _ in range(count):
+            self.world.controllers[-1].kill()
+            self.world.take_over()
+            if steps:
+                self.handle_train(self._load_job().record.step + steps)
+
+    def handle_override(self):
+        """Accept the loss, and select the successors."""
+        self.world.controllers[-1].log.override()
+        coordinator = wait_for_service(self.world).coordinator
+        self._wait_until(lambda: coordinator.list_successors() is not None, "successors")
+        self._select_successors()
+
+    def handle_archive(self):
+        self._monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+        key = f"jobs/{self._job_id}"
+        self._wait_until(lambda: key not in self.world.store.entries, "archived job")
+
+    # Jobs
+
+    def handle_submit(self, name="job", last_step=30, origin=None, **settings):
+        start_step = origin.step if origin else 0
+        keys = settings.keys() & set(Resources.__struct_fields__)
+        job = build_job(
+            last_step,
+            start_step=start_step,
+            start_position=4 * start_step,
+            resources=Resources(**{key: settings.pop(key) for key in keys}),
+            checkpoint=_change_checkpoint(Checkpoint(), settings),
+        )
+        controller = wait_for_service(self.world)
+        self._job_name = name
+        job_id = self._job_ids[name] = self.world.find_job_id(name)
+        self._send_job_command(controller, lambda: self.world.submit_job(job, name, origin), job_id)
+
+    def handle_fork(self, name, step=None):
+        """Resume a new job from a step of the selected one."""
+        record = self._load_job().record
+        self.handle_submit(name, record.last_step, Origin(record.job_id, step or record.step))
+
+    def handle_select(self, name):
+        self._job_name = name
+
+    def handle_train(self, step):
+        self.world.wait_for_status(self._job_id, min_step=step, seconds=TIMEOUT_SECONDS)
+
+    def handle_finish(self):
+        self.world.wait_for_status(self._job_id, "finished", seconds=TIMEOUT_SECONDS)
+        self.handle_wait(3)
+
+    def handle_pause(self):
+        self._change_job(commands.pause_job)
+
+    def handle_resume(self):
+        self._change_job(commands.resume_job)
+
+    def handle_cancel(self):
+        self._change_job(commands.cancel_job)
+
+    def handle_delete(self):
+        self._change_job(lambda _: commands.delete_job(self.world.coordinator, self._job_id, True))
+
+    def handle_update(self, skip_steps=None, **settings):
+        def update_job(machine):
+            job = replace(
+                machine.job,
+                name=f"name{next(self.world.sequence)}",
+                skip_steps=(skip_steps,) if skip_steps else machine.job.skip_steps,
+                checkpoint=_change_checkpoint(machine.job.checkpoint, settings),
+            )
+            commands.update_job(machine, api.Specification(job))
+
+        self._change_job(update_job)
+
+    def handle_pin(self, name, step=None, lifetime=None):
+        self._change_job(commands.pin_step, PIN_PREFIX + name, api.PinRequest(step, lifetime))
+
+    def handle_unpin(self, name):
+        self._change_job(commands.unpin_step, PIN_PREFIX + name)
+
+    def handle_verify(self):
+        self._change_job(recomputation_commands.verify_job, api.VerifyRequest())
+
+    def handle_cancel_verify(self):
+        self._change_job(recomputation_commands.cancel_verification)
+
+    def handle_rebuild(self):
+        self._change_job(recomputation_commands.rebuild_job)
+
+    def handle_fail_job(self):
+        self._change_job(lambda machine: machine.fail("the loss is not finite"))
+
+    def handle_miscompute(self, step):
+        """Make node0 miscompute `step` the first time that it computes it for the job."""
+        self.world.miscompute_once("node0", self._job_id, step)
+
+    def handle_skip_samples(self, step):
+        self.world.empty_steps.add(step)
+
+    def handle_export(self, step=None):
+        machine = self._load_job()
+        cluster_id = self.world.coordinator.membership.cluster_id
+        self._export = extend_ancestors(machine.record, step or machine.record.step, cluster_id)
+
+    # Registry
+
+    def handle_drain(self, *nodes):
+        self._change_registry(reservations.set_drained, self._list_names(nodes), True)
+
+    def handle_undrain(self, *nodes):
+        self._change_registry(reservations.set_drained, self._list_names(nodes), False)
+
+    def handle_retire(self, *nodes):
+        """Drain `nodes` while the controller waits for witnesses."""
+        self.world.controllers[-1].log.retire_nodes(self._list_names(nodes))
+
+    def handle_quarantine(self, node):
+        self._change_registry(quarantine.quarantine_node, f"node{node}", "core 3 is wrong")
+
+    def handle_unquarantine(self, node):
+        self._change_registry(quarantine.lift_quarantine, f"node{node}")
+
+    def handle_reserve(self, name):
+        reservation = Reservation(users=(OPERATOR,), node_count=1)
+        self._change_registry(reservations.set_reservation, name, reservation)
+
+    def handle_unreserve(self, name):
+        self._change_registry(reservations.remove_reservation, name)
+
+    def handle_add_account(self, name):
+        self._change_registry(accounts.add_account, name, Account(hash_token(name)))
+
+    # Expectations
+
+    def handle_unacknowledged(self, *words, **options):
+        self._expects_acknowledgement = False
+        getattr(self, f"handle_{words[0]}")(*words[1:], **options)
+        self._expects_acknowledgement = True
+
+    def handle_refused(self, *nodes):
+        """No controller serves for a long time, and the last one asks for `nodes`."""
+        self.handle_wait(REFUSAL_SECONDS)
+        require(not self.world.list_serving_controllers(), "a controller serves")
+        status = self.world.controllers[-1].log.get_status()
+        missing = [name for name in self._list_names(nodes) if name not in status.problem]
+        require(not missing, f"the refusal {status.problem!r} does not name {missing}")
+
+    def handle_served(self):
+        check_commands(self.world, self.client)
+
+    def handle_step_is(self, step):
+        actual = self._load_job().record.step
+        require(actual >= step, f"the job is at step {actual}, before step {step}")
+
+    def handle_export_is(self, expected):
+        """The last export is `wrong`, `suspect`, either of them (`doubtful`), or `clean`."""
+        self.handle_wait(5)
+        verdicts = wait_for_service(self.world).coordinator.verdicts
+        self._wait_until(lambda: verdicts.update_ancestors(self._export), "verdict")
+        error, suspicion = verdicts.judge_ancestors(self._export)
+        actual = "wrong" if error else "suspect" if suspicion else "clean"
+        allowed = ("wrong", "suspect") if expected == "doubtful" else (expected,)
+        require(actual in allowed, f"verdict: the export is {actual}, and not {expected}")
+
+    def handle_wait_for_drain(self, *nodes):
+        for name in self._list_names(nodes):
+            self._wait_until(
+                lambda name=name: not find_drain_blocker(self.world.coordinator, name), "drain"
+            )
+
+    def handle_wait_for_recomputation(self):
+        self._wait_for_record(lambda record: not record.is_recomputing)
+
+    def handle_wait_for_verification(self):
+        self.handle_wait(3)
+        self._wait_for_record(lambda record: record.suspect_steps is None)
+
+    def handle_wait_for_verdict(self, step):
+        self._wait_for_record(lambda record: record.wrong_step == step)
+
+    def handle_wait_for_time_limit(self):
+        self._wait_for_record(lambda record: record.state == "cancelled")
+
+    @property
+    def _job_id(self):
+        return self._job_ids[self._job_name]
+
+    def _handle_event(self, name, *words):
+        options = dict(word.split("=") for word in words if "=" in word)
+        arguments = [parse_value(word) for word in words if "=" not in word]
+        getattr(self, f"handle_{name}")(
+            *arguments, **{key: parse_value(value) for key, value in options.items()}
+        )
+
+    def _list_names(self, nodes):
+        if "all" in nodes:
+            return list(self.world.agents)
+        return [node if isinstance(node, str) else f"node{node}" for node in nodes]
+
+    def _list_agents(self, nodes):
+        return [self.world.agents[name] for name in self._list_names(nodes)]
+
+    def _replace_replica(self, agent, replica_file):
+        agent.store.disk.replica_file = replica_file
+        if agent.is_alive:
+            self.world.restart_node(agent.name)
+
+    def _select_successors(self):
+        successor_ids = self.world.coordinator.list_successors() or {}
+        self._job_ids = {key: successor_ids.get(item, item) for key, item in self._job_ids.items()}
+
+    def _load_job(self):
+        return load_job(self.world, self._job_id)
+
+    def _wait_until(self, condition, description):
+        self.world.run_until(condition, TIMEOUT_SECONDS, f"no {description}")
+
+    def _wait_for_record(self, condition):
+        self._wait_until(lambda: condition(self._load_job().writer.confirmed), "expected record")
+
+    def _change_job(self, command, *arguments):
+        machine = self._load_job()
+        controller = self.world.controllers[-1]
+        self._send_job_command(controller, lambda: command(machine, *arguments), self._job_id)
+
+    def _send_job_command(self, controller, command, job_id):
+        self._wait_for_answer(self.client.send_job_command(controller, job_id, command))
+
+    def _change_registry(self, command, *arguments):
+        controller = wait_for_service(self.world)
+        self._wait_for_answer(
+            self.client.send_registry_command(
+                controller, lambda: command(controller.coordinator, *arguments)
+            )
+        )
+
+    def _wait_for_answer(self, command):
+        """The next event follows the acknowledgement at once."""
+        deadline = self.world.queue.now + (60 if self._expects_acknowledgement else 10)
+        while not command.is_acknowledged and self.world.queue.now < deadline:
+            self.world.queue.run_next_event()
+            self.client.collect_acknowledgements()
+        is_expected = command.is_acknowledged == self._expects_acknowledgement
+        require(is_expected, f"the command has is_acknowledged = {command.is_acknowledged}")
+
+
+def _change_checkpoint(checkpoint, settings):
+    url = "/backups" if "backup_every" in settings else checkpoint.backup_url
+    return replace(checkpoint, backup_url=url, **settings)
