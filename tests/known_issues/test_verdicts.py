@@ -7,7 +7,6 @@ from soapstone.controller.job import ancestry
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.spec.errors import InputError
 from tests.simulation import test_descendants as descendants
-from tests.simulation import test_repeated_restores as repeated
 from tests.simulation.actions import kill_nodes, restart_nodes
 from tests.simulation.actions import restore_metadata
 from tests.simulation.world import World, build_node

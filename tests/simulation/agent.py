@@ -309,7 +309,7 @@ class Worker(Process):
         if self.applied_step != step - 1 or self._committed_step < step - 1:
             return
         error = self._world.miscompute(self.name, step)
-        is_wrong = (self.job_id, step) in self._world.miscomputed_steps
+        is_wrong = self._world.is_miscomputed(self.job_id, step, self.generation)
         gradient = Gradient(training.compute_gradient(self._job, step) + is_wrong, self._key)
         self._values = {
             chunk: training.apply_gradient(value, gradient.value) + error

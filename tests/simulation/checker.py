@@ -3,26 +3,26 @@
 from collections import defaultdict
 from contextlib import contextmanager
 
-from msgspec.msgpack import decode
-
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.values import decode_stored
+from soapstone.protocol.identity import get_timeline
 from soapstone.protocol.record import JobRecord
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require
+from tests.simulation.log_checker import LogChecker
 from tests.simulation.training import CHUNK_COUNT, compute_reference_digest
 
 
 class Checker:
-    """`records` are the job records as of the last transaction that was applied."""
+    """`records` are the job records as of the last transaction that the log has written."""
 
     def __init__(self, world):
         self.records = {}
         self.miscomputed_job_ids = set()
-        self.branched_job_ids = set()
+        self.log = LogChecker(world)
         self._world = world
         self._fsynced_hosts = defaultdict(set)
         self._seen_steps = defaultdict(int)
-        self._commit_indices = {}
 
     def note_fsync(self, host, job_id, key, values):
         """A gradient counts only on a host that has also fsynced the previous state."""
@@ -32,21 +32,35 @@ class Checker:
                 self._fsynced_hosts[job_id, key, chunk].add(host)
 
     def check_transaction(self, puts):
-        for key, value in puts.items():
-            if key.startswith("jobs/"):
-                self._check_record(decode(value, type=JobRecord))
+        values = (value for key, value in puts.items() if key.startswith("jobs/"))
+        records = {item.job_id: item for item in (decode_stored(v, JobRecord) for v in values)}
+        if (version := self.log.add_version(puts, records)) is None:
+            return
+        self.records.clear()
+        self.records.update(version.records)
+        for job_id, record in records.items():
+            self._check_record(record, version.parent.records.get(job_id))
 
-    def check_status(self, status):
+    def check_status(self, status, timeline=0):
         """Calls are in real-time order, across all clients and controllers."""
-        seen_step = self._seen_steps[status.job_id]
+        seen_step = self._seen_steps[timeline, status.job_id]
         require(status.step >= seen_step, f"P2: clients saw step {seen_step}, then {status.step}")
-        self._seen_steps[status.job_id] = status.step
+        self._seen_steps[timeline, status.job_id] = status.step
+
+    def list_needed_keys(self, job_id):
+        """Return the states that the job's own timeline has released, or may be about to."""
+        timeline = get_timeline(job_id)
+        released = self.log.released[timeline]
+        require(job_id in released.records, f"P1: a store deleted for the unreleased job {job_id}")
+        head = self.log.head
+        is_later = head and head.state.position.timeline == timeline and released.precedes(head)
+        records = (item.records[job_id] for item in (released, head if is_later else released))
+        return {stored.checkpoint.key for item in records for stored in item.list_checkpoints()}
 
     @contextmanager
     def check_deletion(self, job_id, key, disk):
         """The body deletes a segment of `key` from `disk`."""
-        record = self.records[job_id]
-        needed = [stored.checkpoint.key for stored in record.list_checkpoints()]
+        needed = sorted(self.list_needed_keys(job_id))
         require(key not in needed, f"P1: a store deleted {key}, which the record needs")
         later = [other for other in needed if other > key]
         chunks = [disk.list_valid_chunks(job_id, other) for other in later]
@@ -57,7 +71,7 @@ class Checker:
     @contextmanager
     def check_discard(self, job_id, key, disk):
         """The body deletes surplus chunks of `key` from `disk`."""
-        needed = [stored.checkpoint.key for stored in self.records[job_id].list_checkpoints()]
+        needed = self.list_needed_keys(job_id)
         before = {other: disk.list_valid_chunks(job_id, other) for other in needed}
         yield
         for other, chunks in before.items():
@@ -68,13 +82,12 @@ class Checker:
                 require(has_copy, f"P1: a store deleted the last copy of chunk {chunk} of {key}")
 
     def check_job_deletion(self, job_id):
-        require(self.records[job_id].is_deleted, f"a store deleted the live job {job_id}")
+        records = filter(None, (item.records.get(job_id) for item in self.log.released.values()))
+        require(any(item.is_deleted for item in records), f"P1: a store deleted the job {job_id}")
 
     def check_foreign_job(self, job_id, store_record):
         """A store is about to remove the job of `store_record` as another one with the same id."""
-        if (confirmed := store_record.confirmed) is not None:
-            rows = Metadata(self._world.store).read_history(job_id, confirmed.key.step - 1, 1)
-            require(confirmed.row not in rows, f"P1: a store removed {job_id} as a foreign job")
+        require(not store_record.confirmed, f"P1: a store removed {job_id} as a foreign job")
 
     def check_allocation(self, coordinator):
         runs = [job.run for job in coordinator.jobs.values() if job.run is not None]
@@ -86,8 +99,12 @@ class Checker:
         rows = Metadata(self._world.store).read_history(job_id, 0, 1000)
         steps = range(record.start_step + 1, record.step + 1)
         require([row.metrics.step for row in rows] == list(steps), "P3: the history has a gap")
-        expected = [compute_reference_digest(self._world.seeds[job_id], step) for step in steps]
+        expected = [compute_reference_digest(self._world.get_seed(job_id), step) for step in steps]
         require([row.digest for row in rows] == expected, "P4: the history has a wrong digest")
+
+    def is_miscomputed(self, record):
+        job_ids = (record.job_id, *(ancestor.job_id for ancestor in record.ancestors))
+        return not self.miscomputed_job_ids.isdisjoint(job_ids)
 
     def count_copies(self, job_id, key):
         """Return the least number of hosts whose disks hold a valid copy of a chunk."""
@@ -110,34 +127,17 @@ class Checker:
                     return False
         return True
 
-    def _index_commit(self, record):
-        """Number the last commit of `record` in order of first appearance, across restores."""
-        if record.latest is None:
-            return -1
-        row = record.latest.checkpoint.row
-        key = record.job_id, record.step, row.generation, row.digest
-        return self._commit_indices.setdefault(key, len(self._commit_indices))
-
-    def _check_record(self, record):
-        commit_index = self._index_commit(record)
-        previous = self.records.get(record.job_id)
-        self.records[record.job_id] = record
+    def _check_record(self, record, previous):
         if record.is_deleted or previous is None:
             return
-        # A restored record may yield to a shorter history that was trained later.
-        is_rewound = commit_index > self._index_commit(previous)
-        is_rewound = is_rewound and record.job_id in self.branched_job_ids
-        require(
-            record.step >= previous.step or is_rewound,
-            f"P2: step {previous.step} became {record.step}",
-        )
+        require(record.step >= previous.step, f"P2: step {previous.step} became {record.step}")
         if record.latest is None:
             return
         key = record.latest.checkpoint.key
-        expected = compute_reference_digest(self._world.seeds[record.job_id], record.step)
+        expected = compute_reference_digest(self._world.get_seed(record.job_id), record.step)
         is_right = record.latest.checkpoint.row.digest == expected
         require(
-            is_right or record.job_id in self.miscomputed_job_ids, f"P4: {key} has a wrong digest"
+            is_right or self.is_miscomputed(record), f"P4: {key} has a wrong digest"
         )
         for chunk in range(CHUNK_COUNT):
             hosts = self._fsynced_hosts[record.job_id, key, chunk]

@@ -1,134 +1,97 @@
-"""The real coordinator and metadata layer, on a simulated network and metadata store."""
+"""The real coordinator, metadata layer and log, on a simulated network and metadata store."""
+
+from functools import partial
 
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import Rebalance
 from soapstone.controller.listing import JobListing
+from soapstone.controller.log.witness_sets import describe_roles
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
-from soapstone.controller.metadata.rollback import read_rollback, write_rollback
-from soapstone.controller.metadata.store import MetadataUnavailableError, Outcome
-from soapstone.controller.restore.registry_mirror import RegistryMirror
+from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol import messages
 from soapstone.spec.cluster import Cluster
 from tests.simulation import training
 from tests.simulation.events import Process
+from tests.simulation.log_driver import LogDriver
 
 TICK_SECONDS = 0.4
 PULSE_SECONDS = 2.0
 
 
-class MemoryStore:
-    """A linearizable store. With a `queue`, `timeout_rate` of its transactions time out."""
-
-    def __init__(self, queue=None, on_change=lambda puts: None):
-        self.entries = {}
-        self.timeout_rate = 0.0
-        self._queue = queue
-        self.on_change = on_change
-
-    def read_value(self, key):
-        return self.entries.get(key)
-
-    def read_range(self, prefix, after, limit):
-        keys = sorted(key for key in self.entries if key.startswith(prefix) and key > after)
-        return [(key, self.entries[key]) for key in keys[:limit]]
-
-    def read_prefixes(self, prefixes):
-        return [entry for prefix in prefixes for entry in self.read_range(prefix, "", None)]
-
-    def list_corrupt_keys(self, prefix):
-        return []
-
-    def apply(self, transaction):
-        """A transaction that times out is applied at once, later or never."""
-        if self._queue is None or self._queue.random.random() >= self.timeout_rate:
-            return self.apply_now(transaction)
-        draw = self._queue.random.random()
-        if draw < 0.4:
-            self.apply_now(transaction)
-        elif draw < 0.8:
-            self._queue.schedule(self._queue.draw_delay(2.0), self.apply_now, transaction)
-        raise MetadataUnavailableError("timed out")
-
-    def apply_now(self, transaction):
-        values = {key: self.entries.get(key) for key in transaction.conditions}
-        if values != transaction.conditions:
-            return Outcome(False, values)
-        if prefixes := transaction.deleted_prefixes:
-            self.entries = {k: v for k, v in self.entries.items() if not k.startswith(prefixes)}
-        for key in transaction.deleted_keys:
-            self.entries.pop(key, None)
-        self.entries.update(transaction.puts)
-        self.on_change(transaction.puts)
-        return Outcome(True)
-
-    def compact(self):
-        pass
-
-    def close(self):
-        pass
-
-
 class SimulatedController(Process):
-    """One term. It goes on after a takeover until one of its writes shows that it is deposed."""
+    """One term. It goes on after a takeover until one of its writes shows that it is deposed.
+
+    It has no `coordinator` until the log serves. `stored_registry` is the last released one.
+    """
 
     def __init__(self, world, term):
         super().__init__(world.queue, term.controller)
         self.term = term
-        self.metadata = Metadata(world.store)
+        self.driver = LogDriver(self, world)
+        self.log = self.driver.log
+        self.metadata = Metadata(self.driver)
+        self.coordinator = self.stored_registry = None
         self._world = world
         self._sessions = {}
         self._ended_sessions = set()
-        self._is_advance_due = False
-        known = [agent.node for agent in world.agents.values()] if term.number > 1 else []
-        if world.stores_registry:
-            known = self.metadata.read_nodes()
-        membership = Membership(self, world.timeouts, known)
-        self.coordinator = Coordinator(
-            self.name, self, world.timeouts, membership, Cluster(()), self.metadata.load_registry()
-        )
-        self.mirror = RegistryMirror(self.coordinator, "token") if world.stores_registry else None
-        self.listing = JobListing(self.coordinator)
-        store = self._archive_store = ArchiveStore(self.metadata, term)
-        add_stored_jobs(
-            self.coordinator, self.metadata.load_jobs(), store.totals, store.execute_request
-        )
-        if (rollback := read_rollback(world.store)) is not None:
-            self.coordinator.restoration.resume_rollback(rollback)
+        self._stored_nodes = {}
+        self._is_advance_due = self._is_loading = self._is_storing_registry = False
         self.schedule(0.0, self._run_timer)
+        self.schedule(0.0, self._send_heartbeats)
         self.schedule(PULSE_SECONDS, self._write_pulse)
 
+    @property
+    def epoch(self):
+        return self.log.state.position.epoch
+
+    @property
+    def timeline(self):
+        return self.log.state.position.timeline
+
+    @property
+    def is_current(self):
+        """Whether it would answer a request that arrives now."""
+        is_serving = self.is_responsive and self.coordinator is not None
+        if not is_serving or self._world.checker.log.is_provisional(self.log.state):
+            return False
+        return Metadata(self._world.store).read_term() == self.term
+
     def kill(self, is_silent=False):
-        for name in [] if is_silent else list(self._sessions):
-            self.disconnect(name)
+        if not self.is_alive:
+            return
+        if not is_silent:
+            self.driver.close_sessions()
+            for name in list(self._sessions):
+                self.disconnect(name)
         self.is_alive = False
         self._world.controllers.remove(self)
+        self.driver.end_calls()
+
+    def find_writer(self, job_id):
+        machine = self.coordinator.jobs.get(job_id)
+        return machine.writer if machine else self.coordinator.deleted.get(job_id)
 
     def read_status(self, job_id):
         """Answer as the status route does, or return None if the job is not served."""
-        if not self.coordinator.restoration.is_complete:
-            return None
-        job = self.listing.find_job(job_id)
-        return (
-            self.listing.build_status(job)
-            if job and self.listing.are_served([job]) and self.metadata.read_term() == self.term
-            else None
-        )
+        job = self.is_current and self.listing.find_job(job_id)
+        return self.listing.build_status(job) if job and self.listing.are_served([job]) else None
+
+    def handle_log_advance(self):
+        if self.log.is_serving and self.is_alive and not self._is_loading:
+            self._is_loading = True
+            self.driver.start_call(self._load_coordinator)
 
     def receive(self, session, message):
         name = session.agent.name
         if self._sessions.get(name) is session:
             self.coordinator.handle_message(name, message)
-            if isinstance(message, messages.RegistryStored) and self.mirror is not None:
-                self.mirror.handle_answer(name, message)
         elif self._is_valid_join(session, message):
             self.handle_close(self._sessions.get(name, session))
             self._sessions[name] = session
             self.coordinator.handle_join(message)
-            if self.mirror is not None:
-                self.mirror.handle_join(message)
         if not isinstance(message, messages.Heartbeat):
             self.advance_soon()
 
@@ -162,10 +125,16 @@ class SimulatedController(Process):
         self._world.network.transmit(self, session.agent, session.agent.handle_close, session)
 
     def write_record(self, write):
-        self.schedule(self.queue.draw_delay(0.03), self._attempt_write, write)
+        self._call_later(
+            partial(self.metadata.write_record, self.term, write),
+            lambda _: self.coordinator.handle_written(write.record.job_id),
+        )
 
     def access_archive(self, request):
-        self.schedule(self.queue.draw_delay(0.03), self._attempt_archive_access, request)
+        self._call_later(
+            partial(self._archive_store.execute_request, request),
+            lambda result: self.coordinator.archive.handle_result(result),
+        )
 
     def request_plan(self, request):
         result = training.plan_job(request, self.queue.random)
@@ -177,8 +146,12 @@ class SimulatedController(Process):
         )
 
     def request_history(self, request):
-        rows = self.metadata.read_history(request.job_id, request.steps[0] - 1, len(request.steps))
-        self.schedule(self.queue.draw_delay(0.3), self.coordinator.handle_history, request, rows)
+        arguments = request.job_id, request.steps[0] - 1, len(request.steps)
+        self._call_later(
+            partial(self.metadata.read_history, *arguments),
+            lambda rows: self.coordinator.handle_history(request, rows),
+            mean_seconds=0.3,
+        )
 
     def request_rebalance(self, request):
         result = Rebalance(b"", self.queue.random.random())
@@ -189,33 +162,28 @@ class SimulatedController(Process):
         is_new = isinstance(message, messages.Join) and session not in self._ended_sessions
         return is_new and self.coordinator.check_join(message) is None
 
-    def _attempt_write(self, write):
-        try:
-            self.metadata.write_record(self.term, write)
-        except MetadataUnavailableError:
-            self.schedule(self.queue.draw_delay(0.5), self._attempt_write, write)
-        except DeposedError:
-            self.kill()
-        else:
-            self.schedule(self.queue.draw_delay(0.03), self._confirm_write, write.record.job_id)
-
-    def _attempt_archive_access(self, request):
-        try:
-            result = self._archive_store.execute_request(request)
-        except MetadataUnavailableError:
-            self.schedule(self.queue.draw_delay(0.5), self._attempt_archive_access, request)
-        except DeposedError:
-            self.kill()
-        else:
-            self.schedule(self.queue.draw_delay(0.03), self._deliver_archive_result, result)
-
-    def _deliver_archive_result(self, result):
-        self.coordinator.archive.handle_result(result)
+    def _load_coordinator(self):
+        timeouts = self._world.timeouts
+        self._stored_nodes = {node.name: node for node in self.metadata.read_nodes()}
+        registry = self.stored_registry = self.metadata.load_registry()
+        membership = Membership(self, timeouts, self._stored_nodes.values())
+        coordinator = Coordinator(
+            self.name, self, timeouts, membership, Cluster(()), registry, timeline=self.timeline
+        )
+        store = self._archive_store = ArchiveStore(self.metadata, self.term)
+        add_stored_jobs(coordinator, self.metadata.load_jobs(), store.totals, store.execute_request)
+        membership.start_timers()
+        self.listing = JobListing(coordinator)
+        self.coordinator = coordinator
         self.advance_soon()
 
-    def _confirm_write(self, job_id):
-        self.coordinator.handle_written(job_id)
-        self.advance_soon()
+    def _call_later(self, function, on_result, mean_seconds=0.01):
+        def deliver_result(result):
+            on_result(result)
+            self.advance_soon()
+
+        delay = self.queue.draw_delay(mean_seconds)
+        self.schedule(delay, self.driver.start_call, function, deliver_result)
 
     def _deliver_plan(self, request, result):
         self.coordinator.handle_plan(request, result)
@@ -223,30 +191,45 @@ class SimulatedController(Process):
 
     def _advance(self):
         self._is_advance_due = False
-        if self.mirror is not None:
-            self._store_registry()
-        self.coordinator.advance()
-        self._world.checker.check_allocation(self.coordinator)
+        if (coordinator := self.coordinator) is None:
+            return
+        membership = coordinator.membership
+        self.log.update_nodes(describe_roles(membership))
+        membership.log_problem = self.log.get_status().problem
+        membership.needed_witnesses = self.log.list_needed_nodes()
+        coordinator.advance()
+        self._world.checker.check_allocation(coordinator)
+        registry = coordinator.queue.registry
+        is_stored = registry is self.stored_registry and membership.known == self._stored_nodes
+        if not (is_stored or self._is_storing_registry):
+            self._is_storing_registry = True
+            self.driver.start_call(partial(self._store_registry, registry, dict(membership.known)))
 
-    def _store_registry(self):
-        restoration = self.coordinator.restoration
-        write_rollback(self.metadata.store, self.term, restoration.get_unresolved_rollback())
-        if not restoration.is_awaiting_nodes:
-            self.metadata.write_nodes(self.term, list(self.coordinator.membership.known.values()))
-        self.metadata.write_registry(self.term, self.coordinator.queue.registry)
-        self.mirror.publish_registry(self.coordinator.queue.registry)
-        self.mirror.advance()
+    def _store_registry(self, registry, nodes):
+        if nodes != self._stored_nodes:
+            self.metadata.write_nodes(self.term, list(nodes.values()))
+        if registry is not self.stored_registry:
+            self.metadata.write_registry(self.term, registry)
+        self.stored_registry = registry
+        self._stored_nodes = nodes
+        self._is_storing_registry = False
 
     def _run_timer(self):
         self.advance_soon()
+        self.driver.advance_soon()
         self.schedule(TICK_SECONDS, self._run_timer)
+
+    def _send_heartbeats(self):
+        self.driver.close_silent_sessions()
+        self.driver.send_heartbeats()
+        self.schedule(self._world.timeouts.heartbeat_seconds, self._send_heartbeats)
 
     def _write_pulse(self):
         self.schedule(PULSE_SECONDS, self._write_pulse)
-        if self.mirror is not None and self.coordinator.queue.has_unrecorded_usage():
+        if self.coordinator is not None and self.coordinator.queue.has_unrecorded_usage():
             self.coordinator.queue.update_registry()
         try:
-            self.metadata.write_pulse(self.term)
+            Metadata(self._world.store).write_pulse(self.term)
         except MetadataUnavailableError:
             pass
         except DeposedError:

@@ -99,3 +99,4 @@ class Session:
     def __init__(self, agent, controller):
         self.agent = agent
         self.controller = controller
+        self.heard_at = agent.queue.now

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from soapstone.controller import commands, quarantine, recomputation_commands
 from soapstone.controller.archive import archiver
 from soapstone.controller.job.ancestry import extend_ancestors
+from soapstone.controller.log.stored_log import read_head
 from soapstone.controller.queue import accounts, reservations
 from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import api
@@ -26,6 +27,7 @@ from soapstone.protocol.identity import OPERATOR, hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Reservation
 from soapstone.spec.job import Checkpoint, Resources
+from soapstone.storage import replica
 from tests.simulation.client import PIN_PREFIX, Client
 from tests.simulation.events import require
 from tests.simulation.outcome import TIMEOUT_SECONDS, check_commands, check_outcome, load_job, wait_for_service
@@ -165,8 +167,8 @@ class History:
         records = world.checker.records
         while self._job_id not in records or records[self._job_id].step < step:
             world.queue.run_next_event()
-        position = world.checker.log.position
-        while len(names := world.checker.log.list_holders(position)) < copies:
+        version = world.checker.log.head
+        while len(names := world.checker.log.list_holders(version)) < copies:
             world.queue.run_next_event()
         self._uncommitted_name = min(names, default=None)
         self.handle_kill("all")
@@ -190,7 +192,9 @@ class History:
 
     def handle_interrupt_copy(self):
         """Kill the controller once it has begun to copy a replica to the metadata store."""
-        while self.world.checker.log.position is not None or not self.world.store.has_jobs():
+        self._monkeypatch.setattr(replica, "MAX_PAGE_BYTES", 2000)
+        store = self.world.store
+        while read_head(store).fault != "partial" or not store.read_range("history/", "", 4)[3:]:
             require(not self.world.list_serving_controllers(), "the copy was not interrupted")
             self.world.queue.run_next_event()
         self.handle_failover()
@@ -289,8 +293,8 @@ class History:
         self._change_job(lambda machine: machine.fail("the loss is not finite"))
 
     def handle_miscompute(self, step):
-        """Make node0 miscompute `step` the first time that it computes it for the job."""
-        self.world.miscompute_once("node0", self._job_id, step)
+        """Make the workers miscompute `step` until it is committed."""
+        self.world.miscompute_once(self._job_id, step)
 
     def handle_skip_samples(self, step):
         self.world.empty_steps.add(step)

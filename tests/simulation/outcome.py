@@ -104,7 +104,7 @@ def _check_job(world, job_id, may_lose_chunks):
     machine = load_job(world, job_id)
     if machine.record.state != "finished":
         return
-    if job_id not in checker.miscomputed_job_ids:
+    if not checker.is_miscomputed(machine.record):
         checker.check_history(job_id)
     _check_kept_steps(machine)
     if machine.job.checkpoint.backup_every and not may_lose_chunks:

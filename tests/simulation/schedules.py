@@ -54,6 +54,7 @@ class Schedule:
         self._check_replication()
         if not self.may_lose_chunks:
             world.run_until(self._has_last_backups, FINISH_SECONDS, "a backup was not written")
+        world.close()
 
     def inject_node_crash(self):
         agent = self._choose_agent()
@@ -127,7 +128,7 @@ class Schedule:
             self.world.controllers[-1].frozen_until = self.queue.now + self.queue.draw_delay(6.0)
 
     def inject_takeover(self):
-        self.world.take_over()
+        self.world.start_controller()
 
     def inject_pin(self):
         name = self.random.choice("ab")
@@ -171,8 +172,7 @@ class Schedule:
 
     def _send_command(self, command, *arguments, job_id=None):
         """Send a command to any controller that believes that it is active."""
-        controllers = [item for item in self.world.controllers if item.is_responsive]
-        if controllers:
+        if controllers := self.world.list_serving_controllers():
             controller = self.random.choice(controllers)
             with contextlib.suppress(InputError):
                 job_id = job_id or self.random.choice(self._job_ids)

@@ -18,7 +18,6 @@ from tests.simulation.test_recomputation import (
     wait_for_recomputed_step,
     wait_for_result,
 )
-from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import finish_job, start_job
 from tests.simulation.test_skip_steps import update_skip_steps
 from tests.simulation.training import build_job
@@ -118,19 +117,6 @@ def test_a_users_pin_of_version_1_is_not_taken_for_that_of_a_verdict(world):
     assert world.coordinator.queue.registry.verdicts[job_id].verified_step == 13
 
 
-@pytest.mark.parametrize("is_finished", [False, True])
-def test_a_restore_does_not_start_a_cancelled_verification_again(world, is_finished):
-    job_id = start_job(world, min_step=50, last_step=60 if is_finished else 1000)
-    world.wait_for_status(job_id, min_step=60)
-    world.run_command(verify_job, job_id, VerifyRequest())
-    wait_for_recomputed_step(world, job_id, 5)
-    backup = dict(world.store.entries)
-    world.run_command(cancel_verification, job_id)
-    world.queue.run_for(0.5)
-    restore_with_join_order(world, backup, list(world.agents), gap_seconds=2)
-    result = world.wait_for_status(job_id).recomputation
-    assert (result.is_active, result.error) == (False, "cancelled by a user")
-    assert all(pin.name != PROGRESS_PIN for pin in world.coordinator.jobs[job_id].record.pins)
 
 
 def test_a_new_backup_url_of_a_cancelled_job_applies_during_verify(world):

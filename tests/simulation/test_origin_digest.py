@@ -11,17 +11,8 @@ from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from tests.simulation.test_descendants import build_child, load_job, train_parent
 from tests.simulation.actions import kill_nodes, restart_nodes
-from tests.simulation.test_lost_history import HOLDERS
-from tests.simulation.test_repeated_restores import (
-    NEW_HOLDERS,
-    build_world,
-    pause_at_step,
-    read_digests,
-    rebuild_on_new_holders,
-)
 from tests.simulation.actions import finish_job
 from tests.simulation.test_suspect_steps import start_job
-from tests.simulation.test_unacknowledged_commands import request_state, resume_job
 
 
 
@@ -46,15 +37,3 @@ def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other
 
 
 
-def test_a_job_of_the_second_release_may_have_the_origin_digest_of_another_job(monkeypatch):
-    world = build_world()
-    parent_id = train_parent(world, wrong_steps=())
-    with monkeypatch.context() as patch:  # That release neither checked nor recorded the digest.
-        patch.setattr(commands.ancestry, "get_origin_digest", lambda *_: None)
-        job = build_child(20, origin_digest="other")
-        job_id = world.submit_job(job, "child", Origin(parent_id, 20))
-    world.coordinator.jobs[job_id].writer.update(origin_digest=None)
-    finish_job(world, job_id)
-    world.run_command(verify_job, job_id, VerifyRequest())
-    world.queue.run_for(30)
-    assert load_job(world, job_id).record.recomputation.matched_step == 23

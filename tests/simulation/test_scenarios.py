@@ -355,7 +355,7 @@ def test_deletion_reaches_a_node_that_returns_later(world):
     world.agents[absent].kill()
     commands.delete_job(world.coordinator, job_id).flush()
     world.queue.run_for(1)
-    assert sorted(key.split("/")[0] for key in world.store.entries) == ["jobs", "pulse", "term"]
+    assert [key for key in world.store.entries if job_id in key] == [f"jobs/{job_id}"]
     assert list_stored_steps(world, job_id) == [30]
     world.take_over()
     world.restart_node(absent)

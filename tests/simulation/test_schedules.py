@@ -14,9 +14,10 @@ from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol.messages import Retain
 from soapstone.storage.ledger import Ledger
 from soapstone.storage.snapshots import SnapshotSchedule
-from tests.simulation.controller import MemoryStore, SimulatedController
+from tests.simulation.controller import SimulatedController
 from tests.simulation.disk import Store
 from tests.simulation.events import ViolationError
+from tests.simulation.metadata_store import MemoryStore
 from tests.simulation.schedules import Schedule
 
 SCHEDULE_COUNT = 2000

@@ -6,7 +6,7 @@ import sqlite3
 from msgspec.structs import replace
 
 from soapstone.protocol.versions import VERSIONS
-from soapstone.protocol.witness import Append, Promise, ReadStatus, WitnessHello
+from soapstone.protocol.witness import Append, Promise, ReadPage, ReadStatus, WitnessHello
 from soapstone.storage.replica import Replica
 from tests.simulation.events import Session
 
@@ -28,6 +28,12 @@ class ReplicaFile:
     @property
     def status(self):
         return self.replica.status
+
+    def read_entries(self):
+        entries = {}
+        while page := self.replica.handle_request(ReadPage(max(entries, default=""))).entries:
+            entries |= page
+        return entries
 
     def _set_aside(self):
         self.set_aside_states.append(self.status.state)
