@@ -2,14 +2,9 @@
 
 import pytest
 
-from soapstone.controller import commands, quarantine
-from soapstone.controller.job import ancestry
-from soapstone.controller.queue.reservations import set_drained
 from soapstone.spec.errors import InputError
 from tests.simulation import test_descendants as descendants
-from tests.simulation.actions import kill_nodes, restart_nodes
-from tests.simulation.actions import restore_metadata
-from tests.simulation.world import World, build_node
+from tests.simulation.world import World
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="clusters share no state")

@@ -136,9 +136,7 @@ class Checker:
         key = record.latest.checkpoint.key
         expected = compute_reference_digest(self._world.get_seed(record.job_id), record.step)
         is_right = record.latest.checkpoint.row.digest == expected
-        require(
-            is_right or self.is_miscomputed(record), f"P4: {key} has a wrong digest"
-        )
+        require(is_right or self.is_miscomputed(record), f"P4: {key} has a wrong digest")
         for chunk in range(CHUNK_COUNT):
             hosts = self._fsynced_hosts[record.job_id, key, chunk]
             require(len(hosts) >= 2, f"P1: chunk {chunk} of {key} was fsynced on {sorted(hosts)}")

@@ -78,12 +78,6 @@ class Store:
             ledger.record = self.disk.records[fence.job_id] = record
         return ledger.build_inventory(fence)
 
-
-
-
-
-
-
     def retain(self, retain):
         ledger = self._ledgers.get(retain.job_id)
         if ledger and (record := ledger.decide_retain(retain)) and not self.disk.is_failing:

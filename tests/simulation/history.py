@@ -30,7 +30,13 @@ from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import replica
 from tests.simulation.client import PIN_PREFIX, Client
 from tests.simulation.events import require
-from tests.simulation.outcome import TIMEOUT_SECONDS, check_commands, check_outcome, load_job, wait_for_service
+from tests.simulation.outcome import (
+    TIMEOUT_SECONDS,
+    check_commands,
+    check_outcome,
+    load_job,
+    wait_for_service,
+)
 from tests.simulation.training import build_job
 from tests.simulation.witness import ReplicaFile
 from tests.simulation.world import World, build_node
@@ -77,7 +83,9 @@ class History:
         self.handle_repair_disks("all")
         self.handle_repair_backups()
         agents = self.world.agents.items()
-        self.handle_start(*(n for n, agent in agents if not agent.is_alive or agent.witness.is_hung))
+        self.handle_start(
+            *(n for n, agent in agents if not agent.is_alive or agent.witness.is_hung)
+        )
         check_outcome(self.world, self.client)
 
     # Nodes

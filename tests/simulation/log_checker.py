@@ -68,7 +68,9 @@ class LogChecker:
         known = self.released.setdefault(timeline, version)
         if self.is_provisional(state) or version.precedes(known):
             return
-        invariant = "no loss" if state.released.epoch > known.state.position.epoch else "one history"
+        invariant = (
+            "no loss" if state.released.epoch > known.state.position.epoch else "one history"
+        )
         require(known.precedes(version), f"{invariant}: {version} is released without {known}")
         self.released[timeline] = version
 

@@ -267,8 +267,6 @@ def test_an_archived_child_without_a_step_keeps_its_archived_parents_pin(world, 
     world.run_until(lambda: list_stored_steps(world, parent_id) == [4, 5])
 
 
-
-
 @pytest.mark.parametrize("lost_prefix", [archive.TOTALS_KEY, archive.INDEX_PREFIX])
 def test_a_job_outlives_a_corrupt_index_entry_or_total(world, lost_prefix):
     job_ids = archive_jobs(world, 2)

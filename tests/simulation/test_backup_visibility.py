@@ -9,10 +9,9 @@ from soapstone.controller.replication import retention
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
+from tests.simulation.actions import drop_messages, finish_job
 from tests.simulation.test_copies import list_backup_steps, update_checkpoint
 from tests.simulation.test_kept_steps import skip_backup_as_first_release
-from tests.simulation.actions import finish_job
-from tests.simulation.actions import drop_messages
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from soapstone.controller import commands
 from soapstone.controller.job import recomputation
 from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import cancel_verification, rebuild_job, verify_job
+from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.record import PROGRESS_PIN, Pin
 from soapstone.protocol.storage_notes import describe_doubt
@@ -115,8 +115,6 @@ def test_a_users_pin_of_version_1_is_not_taken_for_that_of_a_verdict(world):
     run_verification(world, job_id)
     assert {"verified-13", "verified-30"} <= {pin.name for pin in machine.record.pins}
     assert world.coordinator.queue.registry.verdicts[job_id].verified_step == 13
-
-
 
 
 def test_a_new_backup_url_of_a_cancelled_job_applies_during_verify(world):

@@ -19,7 +19,6 @@ from tests.simulation.test_recomputation import (
     wait_for_recomputed_step,
     wait_for_result,
 )
-from tests.simulation.actions import restore_metadata
 from tests.simulation.test_scenarios import finish_job, list_stored_steps, start_job
 from tests.simulation.training import build_job
 from tests.simulation.world import World, build_node
@@ -46,12 +45,6 @@ def job_id(world):
 def count_copies(world, job_id):
     checkpoints = world.checker.records[job_id].list_checkpoints()
     return {s.step: world.checker.count_copies(job_id, s.checkpoint.key) for s in checkpoints}
-
-
-
-
-
-
 
 
 def test_lowering_keep_latest_leaves_the_only_complete_step(world, job_id):

@@ -8,7 +8,7 @@ from soapstone.controller.archive import archiver
 from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
 from soapstone.controller.job import ancestry
 from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.controller.recomputation_commands import verify_job
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol import registry
 from soapstone.protocol.api import PinRequest, VerifyRequest
@@ -16,9 +16,7 @@ from soapstone.protocol.messages import StepWork, WorkerFailed
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import InitialState, InputFile
-from tests.simulation.disk import Disk
-from tests.simulation.actions import kill_nodes, restart_nodes
-from tests.simulation.actions import finish_job, restore_metadata
+from tests.simulation.actions import finish_job
 from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.simulation.training import build_job
 from tests.simulation.world import World, build_node
@@ -231,8 +229,6 @@ def test_a_clean_check_outlasts_its_controller(world, monkeypatch):
     assert world.get_status(recent_id).recomputation.matched_step == 23
 
 
-
-
 def test_a_report_that_no_controller_has_stored_returns_with_the_node(world):
     job_id = start_job(world, wrong_steps=[14])
     world.controllers[-1].kill()
@@ -315,8 +311,6 @@ def test_a_child_of_a_backup_fails_at_a_later_verdict(world):
     assert "first wrong step is step 14" in world.wait_for_status(child_id, "failed").reason
 
 
-
-
 def test_an_export_does_not_overtake_the_pass_over_the_archive(world, monkeypatch):
     parent_id = train_parent(world)
     child_id = train_child(world, parent_id, 20)
@@ -327,10 +321,6 @@ def test_an_export_does_not_overtake_the_pass_over_the_archive(world, monkeypatc
     world.run_until(lambda: world.coordinator.verdicts.update_with_ancestors(machine))
     assert machine.record.inherited_suspicion.job_id == parent_id
     check_export_refusal(world, child_id)
-
-
-
-
 
 
 @pytest.mark.parametrize("is_archived", [False, True])
@@ -399,41 +389,3 @@ def test_a_wrong_step_of_a_job_that_the_second_release_deleted_is_refused(world,
     with pytest.raises(InputError, match="first wrong step is step 14"):
         world.submit_job(job, "child")
     assert not world.coordinator.archive.index.entries[parent_id].is_of_version_2
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-

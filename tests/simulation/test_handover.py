@@ -1,7 +1,6 @@
 """A new controller gives the nodes time to leave its predecessor."""
 
-from tests.simulation.actions import kill_nodes
-from tests.simulation.actions import fail_over
+from tests.simulation.actions import fail_over, kill_nodes
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World
 

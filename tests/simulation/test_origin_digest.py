@@ -3,24 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
-from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import verify_job
-from soapstone.protocol.api import VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
-from tests.simulation.test_descendants import build_child, load_job, train_parent
-from tests.simulation.actions import kill_nodes, restart_nodes
 from tests.simulation.actions import finish_job
-from tests.simulation.test_suspect_steps import start_job
-
-
-
-
-
-
-
-
+from tests.simulation.test_descendants import build_child, train_parent
 
 
 def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other():
@@ -33,7 +19,3 @@ def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other
     with pytest.raises(InputError, match="has other weights"):
         world.submit_job(replace(job, origin_digest="other"), "third", origin)
     assert world.wait_for_status(world.submit_job(job, "third", origin), "finished").step == 26
-
-
-
-

@@ -362,8 +362,6 @@ def test_deletion_reaches_a_node_that_returns_later(world):
     world.run_until(lambda: not list_stored_steps(world, job_id))
 
 
-
-
 def test_another_job_with_the_key_of_a_restored_job_is_refused(world):
     job_id = start_job(world)
     finish_job(world, job_id)
@@ -377,8 +375,6 @@ def test_another_job_with_the_key_of_a_restored_job_is_refused(world):
     world.queue.run_for(10)
     assert world.wait_for_status(job_id, "finished").step == 30
     assert list_stored_steps(world, job_id) == [30]
-
-
 
 
 def test_incompatible_and_duplicate_nodes_are_refused_by_name(world):

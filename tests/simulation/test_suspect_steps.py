@@ -13,12 +13,12 @@ from soapstone.protocol.messages import StepWork
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Checkpoint
+from tests.simulation.actions import restore_metadata
 from tests.simulation.test_recomputation import (
     run_verification,
     start_child,
     wait_for_recomputed_step,
 )
-from tests.simulation.actions import restore_metadata
 from tests.simulation.test_scenarios import finish_job, hold_job
 from tests.simulation.training import build_job
 from tests.simulation.world import World

@@ -5,8 +5,8 @@ import pytest
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.protocol.record import Origin
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_descendants import delete_job, train_parent
 from tests.simulation.actions import kill_nodes, restart_nodes
+from tests.simulation.test_descendants import delete_job, train_parent
 from tests.simulation.test_recomputation import wait_for_recomputed_step
 from tests.simulation.test_suspect_steps import quarantine_node
 from tests.simulation.training import build_job
