@@ -1,7 +1,8 @@
 """Measures a real controller and planner against many emulated nodes.
 
-The nodes speak the real protocol over real sockets, but compute and store nothing, so the figures
-are the control plane's own: CPU use, the latency of `status`, and the time of a recovery.
+The nodes speak the real protocol over real sockets, but compute nothing and store only the
+metadata's replicas. So the figures are the control plane's own: CPU use, the latency of `status`,
+and the time of a recovery.
 """
 
 import argparse
@@ -14,6 +15,8 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import psutil
@@ -25,13 +28,14 @@ from soapstone.models.config import get_default_blocks, read_model
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast
-from soapstone.protocol.lineage import get_version
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.versions import VERSIONS
+from soapstone.protocol.witness import ReadStatus, ToWitness, WitnessHello
 from soapstone.spec.cluster import Node
 from soapstone.spec.job import Dataset, Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan
+from soapstone.storage.replica_files import ReplicaFiles
 from soapstone.transport.channel import open_channel
 
 SECRET = "benchmark"
@@ -43,19 +47,22 @@ NODES_PER_RACK = 40
 class EmulatedCluster:
     """The agents, and what their stores would hold."""
 
-    def __init__(self, step_seconds):
+    def __init__(self, directory, step_seconds):
+        self.directory = directory
         self.step_seconds = step_seconds
         self.holdings = defaultdict(lambda: defaultdict(list))
         self.plan_bytes = 0
         self._owned_chunks = {}
 
     def get_owned_chunks(self, start):
-        if start.generation not in self._owned_chunks:
+        key = (start.job_id, start.generation)
+        if key not in self._owned_chunks:
             chunks = defaultdict(list)
             for chunk, owner in enumerate(decompress_broadcast(start.plan, Plan).list_owners()):
                 chunks[owner].append(chunk)
-            self._owned_chunks[start.generation], self.plan_bytes = chunks, len(start.plan)
-        return build_ranges(self._owned_chunks[start.generation][start.node_index])
+            self._owned_chunks[key] = chunks
+            self.plan_bytes = len(start.plan)
+        return build_ranges(self._owned_chunks[key][start.node_index])
 
 
 class EmulatedAgent:
@@ -82,16 +89,34 @@ class EmulatedAgent:
         )
         welcome = await self.channel.receive()
         heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
+        witness = asyncio.create_task(self._serve_replica(address))
         try:
             while True:
                 self._handle_message(await self.channel.receive())
         finally:
+            witness.cancel()
             heartbeats.cancel()
             self.channel.close()
 
     def report_lost_peer(self, peer):
         reason = f"the connection to {peer} failed"
         self._reply(self.start, messages.WorkerFailed, kind="peer", reason=reason, peer=peer)
+
+    async def _serve_replica(self, address):
+        node = self.node
+        files = ReplicaFiles(self.cluster.directory / node.name, reserve_bytes=0)
+        channel = await open_channel(address, SECRET, messages.CHANNEL_LABEL, ToWitness)
+        loop = asyncio.get_running_loop()
+        with closing(channel), ThreadPoolExecutor(1) as executor:
+            status = await loop.run_in_executor(executor, files.handle_request, ReadStatus(0.0))
+            channel.send(
+                WitnessHello(
+                    versions=VERSIONS, name=node.name, host=node.host, rack=node.rack, status=status
+                )
+            )
+            while True:
+                request = await channel.receive()
+                channel.send(await loop.run_in_executor(executor, files.handle_request, request))
 
     async def _send_heartbeats(self, seconds):
         while True:
@@ -109,7 +134,7 @@ class EmulatedAgent:
         )
 
     def _handle_message(self, message):
-        held = self.cluster.holdings[self.node.name]
+        held = self.cluster.holdings[self.node.name, getattr(message, "job_id", None)]
         match message:
             case messages.Fence():
                 holdings = [messages.Holding(key, c) for key in held for c in held[key]]
@@ -117,18 +142,8 @@ class EmulatedAgent:
                 self._reply(
                     message, messages.Inventory, store_generation=generation, holdings=holdings
                 )
-            case messages.StoreRows():
-                self._reply(message, messages.RowsStored, last_step=message.last_step)
-            case messages.StoreManifest():
-                version = get_version(message.record.lineage)
-                self._reply(message, messages.ManifestStored, version=version, is_durable=True)
             case messages.SetGrants(version=version):
                 self.channel.send(messages.GrantsSet(version=version))
-            case messages.StoreRegistry(sequence=sequence):
-                self.channel.send(messages.RegistryStored(sequence=sequence, is_durable=True))
-            case messages.PrepareCommit():
-                key = message.checkpoint.key
-                self._reply(message, messages.CommitPrepared, key=key, is_durable=True)
             case messages.Retain():
                 for key in list(filter(message.is_obsolete, held)):
                     del held[key]
@@ -150,16 +165,17 @@ class EmulatedAgent:
     def _store_step(self, start, step):
         if start is self.start:
             for name in start.holders:
-                self.cluster.holdings[name][StateKey(step, start.generation)].append(self.chunks)
+                held = self.cluster.holdings[name, start.job_id]
+                held[StateKey(step, start.generation)].append(self.chunks)
             metrics, holders = StepMetrics(step, 1.0, 1.0, 1.0, 1), tuple(start.holders)
             self._reply(
                 start, messages.StepStored, metrics=metrics, partial_digest="0", holders=holders
             )
 
 
-def run_nodes(address, node_count, step_seconds, lost_count, is_fault_due):
+def run_nodes(address, directory, node_count, step_seconds, lost_count, is_fault_due):
     async def run_agents():
-        cluster = EmulatedCluster(step_seconds)
+        cluster = EmulatedCluster(directory, step_seconds)
         agents = [EmulatedAgent(cluster, index) for index in range(node_count)]
         tasks = [asyncio.create_task(agent.run(address)) for agent in agents]
         await asyncio.to_thread(is_fault_due.wait)
@@ -238,7 +254,13 @@ def measure_controller(arguments, directory, processes):
     client, process = Client(address, SECRET), psutil.Process(processes[0].pid)
     job_id = client.submit_job(build_job(arguments.config), strategy=arguments.strategy)
     is_fault_due = multiprocessing.Event()
-    settings = [arguments.nodes, arguments.step_seconds, arguments.lost_nodes, is_fault_due]
+    settings = [
+        directory,
+        arguments.nodes,
+        arguments.step_seconds,
+        arguments.lost_nodes,
+        is_fault_due,
+    ]
     processes.append(
         multiprocessing.Process(target=run_nodes, args=[find_channel_address([address]), *settings])
     )

@@ -127,10 +127,10 @@ def version_1_values(store):
     """The content of `store`, without checksums, in more than one page and one response."""
     values = {f"history/job/{index:03}": b"%d" % index for index in range(200)}
     values |= {f"blobs/{index}": os.urandom(MAX_VALUE_BYTES) for index in range(9)}
-    values |= {"term": b"term", "empty": b""}
+    values |= {"term": encode(Term(1, "old")), "empty": b""}
     for key, value in (values | {"version": b"1"}).items():
         store.apply_stored(Transaction(puts={key: value}))
-    return values | {"version": b"4"}
+    return values | {"version": b"4", "term": encode(Term(1, "old", metadata_version=4))}
 
 
 def read_all_values(store):

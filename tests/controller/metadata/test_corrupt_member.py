@@ -8,10 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
+from msgspec.msgpack import encode
 
 from soapstone.controller.metadata.checksummed_store import select_key
 from soapstone.controller.metadata.etcd_scrub import scrub_pages
 from soapstone.controller.metadata.etcd_store import EtcdStore
+from soapstone.controller.metadata.layout import Term
 from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.store import RolledBackError, Transaction
 from soapstone.local.etcd import list_lagging_members
@@ -106,7 +108,7 @@ def test_a_revision_below_the_mark_on_all_members_is_a_rollback(etcd_options, is
 def test_version_1_is_migrated_from_the_majority(tmp_path):
     with run_cluster(tmp_path) as cluster:
         store = EtcdStore(cluster.options)
-        values = {"version": b"1", "term": b"term", KEY: b"record-0"}
+        values = {"version": b"1", "term": encode(Term(1, "old")), KEY: b"record-0"}
         call_until_available(store.apply_stored, Transaction(puts=values))
         with cluster.stop_members(0):
             for pattern in (b"record-0", b"/soapstone/version"):
