@@ -127,6 +127,7 @@ class ActiveController:
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
         self._registry_sequence = registry.sequence
+        self._usage_sequence: int | None = None
         self._maintenance = MetadataMaintenance(
             self.coordinator,
             metadata,
@@ -206,8 +207,12 @@ class ActiveController:
         await self._repeat_call(self.attachments.write_block, block_id, compressed)
 
     async def confirm_registry(self) -> None:
-        """Return once the registry's changes so far are durable, and this term has not ended."""
+        """Return once the registry's changes so far are durable, and this term has not ended.
+
+        The periodic record of usage is not awaited, so `nodes` answers while the log is blocked.
+        """
         sequence = self.coordinator.queue.registry.sequence
+        sequence -= sequence == self._usage_sequence
         await self.wait_until(lambda: self._registry_sequence >= sequence)
         await self.verify_term()
 
@@ -425,6 +430,7 @@ class ActiveController:
             is_due = time.monotonic() - written_at > USAGE_WRITE_SECONDS
             if is_due and queue.has_unrecorded_usage():
                 queue.update_registry()
+                self._usage_sequence = queue.registry.sequence
             registry = queue.registry
             if registry.sequence > self._registry_sequence:
                 await self._repeat_call(self.metadata.write_registry, self._term, registry)

@@ -208,7 +208,7 @@ class Controller:
         options = self.options
         timeout_seconds = 2 * options.timeouts.silence_seconds if options.etcd else None
         threads = MetadataThreads()
-        logged_problem = None
+        logged_problem = log.status.problem
         while True:
             await asyncio.sleep((2 if self.active else 1) * options.timeouts.heartbeat_seconds)
             try:

@@ -80,6 +80,7 @@ class MetadataLog:
         self._write: _Write | None = None  # The store may or may not have it.
         self.unreleased: list[Request] = []
         self._unreleased_since = inf
+        self._growing_since = inf  # Requests wait for the copies that give them two witnesses.
         self._confirmed: dict[str, Position] = {}  # By replica id, within this term's epoch.
         self._followers: list[Peer] = []
         self._retired_ids: tuple[str, ...] = ()
@@ -187,6 +188,8 @@ class MetadataLog:
                 if (peer.is_working if is_overdue else peer.status.error is None)
             }
             problem, needed_nodes = describe_release_problem(self.state, working_ids, self.peers)
+            if self._get_time() - self._growing_since > self._timeouts.silence_seconds:
+                problem = problem or "the metadata is being copied to its first witnesses"
         peers = self.peers.items() if self.state else ()
         source = None if self.state else self.takeover.find_source()
         return LogStatus(
@@ -264,6 +267,7 @@ class MetadataLog:
         )
         newest = next_state.witness_sets[-1] if next_state.witness_sets else ()
         is_growing = len(newest) < min(quorum.COPY_COUNT, len(self._selector.desired))
+        self._growing_since = min(self._growing_since, self._get_time()) if is_growing else inf
         requests: list[Request] = []
         transaction = Transaction()
         position = replace(state.position, sequence=state.position.sequence + 1)
@@ -305,7 +309,10 @@ class MetadataLog:
             logger.info("the witness sets are %s", names)
         if self.state is not None and self.state.position.timeline != write.state.position.timeline:
             raise DeposedError("an override has begun a new timeline")
+        is_first = self.state is None
         self.state = write.state
+        if is_first:
+            self._select_followers(write.state)
         self._unreleased_since = min(self._unreleased_since, self._get_time())
         for peer in self._followers:
             self._replicator.send_change(peer, write.previous, write.state, change)

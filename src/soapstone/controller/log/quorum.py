@@ -81,17 +81,12 @@ def may_restore(state: LogState, fenced_ids: Collection[str]) -> bool:
     )
 
 
-def is_diverged(state: LogState, position: Position) -> bool:
-    """Return whether a replica at `position` may have released transactions that `state` lacks.
-
-    The transaction after the end of an epoch was in flight, and is no evidence of a loss.
-    """
-    if position.epoch == state.position.epoch or position < min(state.epoch_ends, default=position):
+def is_diverged(state: LogState, other: LogState) -> bool:
+    """Return whether `other` knows of a released transaction that the history of `state` lacks."""
+    released = other.released
+    if released.epoch == state.position.epoch or released <= min(state.epoch_ends):
         return False
-    return not any(
-        end.epoch == position.epoch and position.sequence <= end.sequence + 1
-        for end in state.epoch_ends
-    )
+    return not any(end.epoch == released.epoch and released <= end for end in state.epoch_ends)
 
 
 def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:

@@ -22,6 +22,8 @@ class Replicator:
 
     def send_change(self, peer: Peer, previous: Position, state: LogState, change: Change) -> None:
         """Send the transaction from `previous` to `state`, if `peer` has been sent all before."""
+        if peer.sent is None and peer.is_working:
+            peer.sent = peer.progress
         if peer.sent is not None and peer.sent.position == previous:
             self._send_append(peer, peer.sent, state, change, peer.sent.last_key)
         else:
@@ -99,4 +101,4 @@ def has_other_history(peer: Peer, state: LogState) -> bool:
     other = peer.status.state
     if other is None or other.is_provisional:
         return False
-    return other.log_id != state.log_id or quorum.is_diverged(state, other.position)
+    return other.log_id != state.log_id or quorum.is_diverged(state, other)
