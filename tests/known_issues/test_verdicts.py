@@ -16,17 +16,3 @@ def test_another_cluster_refuses_the_backup_of_a_wrong_step():
     first.wait_for_status(parent_id, "failed")
     with pytest.raises(InputError, match="first wrong step is step 14"):
         second.submit_job(job, "child")
-
-
-
-
-
-
-
-
-
-
-
-
-
-

@@ -62,6 +62,7 @@ class Agent(Process):
         is_same_job = worker is not None and worker.job_id == getattr(message, "job_id", None)
         match message:
             case messages.Welcome():
+                self.store.disk.cluster_id = message.cluster_id
                 self.store.disk.has_cluster_file = True
             case messages.Fence():
                 if is_same_job and worker.generation < message.generation:
@@ -124,6 +125,7 @@ class Agent(Process):
             store_address=(self.name, 1),
             job_ids=tuple(self.store.disk.records),
             draining=self.draining,
+            cluster_id=self.store.disk.cluster_id,
             has_cluster_file=self.store.disk.has_cluster_file,
             miscomputation=self.store.disk.miscomputation,
         )
@@ -164,7 +166,7 @@ class Agent(Process):
         elif isinstance(request, messages.WriteBackup) and is_read_only:
             report_result(False)
         elif isinstance(request, messages.WriteBackup):
-            if request.url not in backups:
+            if not self.world.backup_writers.get((disk_name, request.url)):
                 self.world.backup_writers[disk_name, request.url] = request.writer_nodes
             backups[request.url] = training.compute_digest(values, request.source.key.step)
             report_result(True)

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.values import decode_stored
-from soapstone.protocol.identity import get_timeline
+from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.protocol.record import JobRecord
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require
@@ -101,6 +101,17 @@ class Checker:
         require([row.metrics.step for row in rows] == list(steps), "P3: the history has a gap")
         expected = [compute_reference_digest(self._world.get_seed(job_id), step) for step in steps]
         require([row.digest for row in rows] == expected, "P4: the history has a wrong digest")
+
+    def has_digest(self, job_id, step, digest):
+        """Return whether `job_id` or a successor has, or may have had, `digest` at `step`."""
+        for other_id, record in self.records.items():
+            rows = Metadata(self._world.store).read_history(other_id, step - 1, 1)
+            has_digest = any(row.digest == digest for row in rows) or other_id == job_id
+            last_step = record.deleted_steps.last_step if record.deleted_steps else record.step
+            is_related = replace_timeline(other_id, 0) == replace_timeline(job_id, 0)
+            if is_related and last_step >= step and (has_digest or record.is_deleted):
+                return True
+        return False
 
     def is_miscomputed(self, record):
         job_ids = (record.job_id, *(ancestor.job_id for ancestor in record.ancestors))

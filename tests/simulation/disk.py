@@ -32,6 +32,7 @@ class Disk:
         self.disk_id = disk_id
         self.records = {}
         self.replica_file = ReplicaFile(f"replica-{disk_id}")
+        self.cluster_id = f"cluster-{disk_id}"
         self.has_cluster_file = False
         self.miscomputation = None
         self.segments = defaultdict(dict)

@@ -1,4 +1,4 @@
-"""Runs a history: a list of commands, faults and expectations, such as `kill 0 1; restore; refused`.
+"""Runs a history: commands, faults and expectations, such as `kill 0 1; restore; refused`.
 
 Each event calls the method `handle_EVENT` of `History`. Numbers name nodes or steps. `(a|b)` gives
 one history for each alternative. Job commands apply to the last submitted or selected job, and
@@ -14,6 +14,7 @@ import copy
 import itertools
 import re
 
+import pytest
 from msgspec.structs import replace
 
 from soapstone.controller import commands, quarantine, recomputation_commands
@@ -44,13 +45,15 @@ from tests.simulation.world import World, build_node
 REFUSAL_SECONDS = 40.0
 
 
-def expand_alternatives(text):
-    """Return each history of `text`, by the indices of its alternatives."""
-    choices = [enumerate(part.split("|")) for part in re.split(r"[()]", text)]
-    return {
-        "".join(str(index) for index, _ in parts[1::2]): "".join(part for _, part in parts)
-        for parts in itertools.product(*choices)
-    }
+def list_cases(histories):
+    """Return a pytest parameter for each choice of alternatives in each of `histories`, by name."""
+    cases = []
+    for name, text in histories.items():
+        choices = [enumerate(part.split("|")) for part in re.split(r"[()]", text)]
+        for parts in itertools.product(*choices):
+            indices = "".join(f"-{index}" for index, _ in parts[1::2])
+            cases.append(pytest.param("".join(part for _, part in parts), id=name + indices))
+    return cases
 
 
 def parse_value(text):
@@ -82,11 +85,11 @@ class History:
                 raise
         self.handle_repair_disks("all")
         self.handle_repair_backups()
-        agents = self.world.agents.items()
-        self.handle_start(
-            *(n for n, agent in agents if not agent.is_alive or agent.witness.is_hung)
-        )
+        for name, agent in self.world.agents.items():
+            if not agent.is_alive or agent.witness.is_hung:
+                self.handle_start(name)
         check_outcome(self.world, self.client)
+        self.world.close()
 
     # Nodes
 
@@ -215,11 +218,16 @@ class History:
                 self.handle_train(self._load_job().record.step + steps)
 
     def handle_override(self):
-        """Accept the loss, and select the successors."""
         self.world.controllers[-1].log.override()
         coordinator = wait_for_service(self.world).coordinator
         self._wait_until(lambda: coordinator.list_successors() is not None, "successors")
-        self._select_successors()
+
+    def handle_continue(self):
+        """Select the successor of the sealed job, after a `rebuild` if it has no complete step."""
+        if self._load_job().record.successor_job_id is None:
+            self.handle_rebuild()
+        self._wait_for_record(lambda record: record.successor_job_id)
+        self._job_ids[self._job_name] = self._load_job().record.successor_job_id
 
     def handle_archive(self):
         self._monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
@@ -240,7 +248,8 @@ class History:
         )
         controller = wait_for_service(self.world)
         self._job_name = name
-        job_id = self._job_ids[name] = self.world.find_job_id(name)
+        self._wait_until(lambda: self.world.find_job_id(name, controller), "job id")
+        job_id = self._job_ids[name] = self.world.find_job_id(name, controller)
         self._send_job_command(controller, lambda: self.world.submit_job(job, name, origin), job_id)
 
     def handle_fork(self, name, step=None):
@@ -414,10 +423,6 @@ class History:
         agent.store.disk.replica_file = replica_file
         if agent.is_alive:
             self.world.restart_node(agent.name)
-
-    def _select_successors(self):
-        successor_ids = self.world.coordinator.list_successors() or {}
-        self._job_ids = {key: successor_ids.get(item, item) for key, item in self._job_ids.items()}
 
     def _load_job(self):
         return load_job(self.world, self._job_id)

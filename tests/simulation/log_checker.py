@@ -8,8 +8,10 @@ The model in the journal's `replicated-log.md` has the same ones.
 
 from typing import NamedTuple
 
-from soapstone.controller.log.stored_log import HEAD_KEY, UNREPLICATED_KEYS, read_head
-from soapstone.protocol.witness import LogState
+from msgspec.msgpack import decode
+
+from soapstone.controller.log.stored_log import HEAD_KEY, UNREPLICATED_KEYS, Head, read_head
+from soapstone.protocol.witness import LogState, Position
 from tests.simulation.events import require
 
 
@@ -36,8 +38,11 @@ class LogChecker:
     def __init__(self, world):
         self.head = None
         self.released = {}
+        self.last_released = None
         self._world = world
         self._versions = {}
+        self._highest_statuses = {}
+        self._retired_ids = set()
 
     def add_version(self, puts, changed_records):
         """Return the version that `puts` have just written, or None if they are not the log's."""
@@ -52,6 +57,7 @@ class LogChecker:
             previous = parent.entries if parent else {}
             keys = {key for key, _ in entries.items() ^ previous.items()} - puts.keys()
             require(not keys, f"no loss: a takeover from {parent} has other values of {keys}")
+        self._retired_ids.update(state.retired_ids)
         records = (parent.records if parent else {}) | changed_records
         self.head = Version(state, parent, entries, records)
         self._versions[state.log_id, state.position] = self.head
@@ -72,12 +78,56 @@ class LogChecker:
             "no loss" if state.released.epoch > known.state.position.epoch else "one history"
         )
         require(known.precedes(version), f"{invariant}: {version} is released without {known}")
-        self.released[timeline] = version
+        self.released[timeline] = self.last_released = version
 
     def is_provisional(self, state):
         """Return whether `state` is of an empty log that stands in for the lost one."""
         known = self.released.get(0)
         return state.is_provisional and known is not None and known.state.log_id != state.log_id
+
+    def note_status(self, status):
+        known = self._highest_statuses.get(status.replica_id, _get_order(status))
+        self._highest_statuses[status.replica_id] = max(known, _get_order(status))
+
+    def has_misleading_replica(self):
+        """Return whether a replica is old, or has returned after it was given up."""
+        return any(
+            _get_order(status) < self._highest_statuses.get(status.replica_id, ())
+            or status.replica_id in self._retired_ids
+            for status in self._list_statuses()
+        )
+
+    def hides_restore(self, snapshot):
+        """Return whether witnesses that are as old as `snapshot` suffice for a takeover."""
+        if HEAD_KEY not in snapshot:
+            return True
+        head = decode(snapshot[HEAD_KEY], type=Head)
+        if head.fault is not None:
+            return False
+        ahead_ids = {
+            status.replica_id
+            for status in self._list_statuses()
+            if status.state and status.state.position > head.state.position
+        }
+        stale_ids = {status.replica_id for status in self._list_statuses()} - ahead_ids
+        id_sets = ({item.replica_id for item in members} for members in head.state.witness_sets)
+        required_ids = ahead_ids.difference(head.state.retired_ids)
+        return all(len(ids & stale_ids) >= 2 or not ids & required_ids for ids in id_sets)
+
+    def is_intact(self):
+        """Return whether there is one witness set, and all its members have the last release."""
+        sets = self.head.state.witness_sets if self.head else ()
+        agents = self._world.agents
+        names = self.list_holders(self.last_released)
+        replica_ids = {agents[name].store.disk.replica_file.status.replica_id for name in names}
+        is_complete = len(sets) == 1 and all(item.replica_id in replica_ids for item in sets[0])
+        return is_complete and self.last_released.state.witness_sets == sets
+
+    def count_tolerated_losses(self):
+        """Return 0 if the last release needed only one witness of a set, and otherwise 1."""
+        state = self.last_released.state
+        id_sets = ({item.replica_id for item in members} for members in state.witness_sets)
+        return int(all(len(ids.difference(state.retired_ids)) >= 2 for ids in id_sets))
 
     def list_holders(self, version):
         """Return the nodes whose disks have `version`."""
@@ -97,3 +147,10 @@ class LogChecker:
             require(entries == self.head.entries, f"no loss: the replica of {name} differs")
         host_count = len({agent.node.host for agent in agents.values()})
         return len(self.head.state.witness_sets) == 1 and len(names) >= min(5, host_count)
+
+    def _list_statuses(self):
+        return [agent.store.disk.replica_file.status for agent in self._world.agents.values()]
+
+
+def _get_order(status):
+    return status.state.position if status.state else Position(), status.promised_epoch

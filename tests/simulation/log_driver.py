@@ -1,5 +1,7 @@
 """Connects the real log to the simulated network, and lets blocking code wait for its releases."""
 
+import contextlib
+
 from greenlet import getcurrent, greenlet
 
 from soapstone.controller.log.machine import MetadataLog
@@ -8,6 +10,7 @@ from soapstone.protocol.witness import ReadStatus, WitnessHello
 
 STORE_SECONDS = 0.01
 RETRY_SECONDS = 0.3
+MAX_BLOCKED_SECONDS = 1.0
 
 
 class LogDriver:
@@ -31,7 +34,7 @@ class LogDriver:
     def start_call(self, function, on_result=lambda result: None):
         def run_call():
             try:
-                result = function()
+                result = self._repeat_call(function)
             except DeposedError:
                 self._controller.kill()
             else:
@@ -106,7 +109,10 @@ class LogDriver:
     def apply(self, transaction):
         request = self.log.submit(transaction)
         self.advance_soon()
-        self._wait_until(lambda: request.outcome is not None)
+        try:
+            self._wait_until(lambda: request.outcome is not None)
+        finally:
+            self.log.cancel(request)
         return request.outcome
 
     def read_value(self, key):
@@ -127,10 +133,23 @@ class LogDriver:
     def _wait_for_release(self, prefixes):
         self._wait_until(lambda: not any(map(self.log.has_unreleased, prefixes)))
 
+    def _repeat_call(self, function):
+        while True:
+            with contextlib.suppress(MetadataUnavailableError):
+                return function()
+
     def _wait_until(self, condition):
-        while not condition():
-            self._waiting_calls[getcurrent()] = condition
+        """Suspend the current call. Give up after a while if the log reports a problem."""
+        deadline = self._queue.now + MAX_BLOCKED_SECONDS
+
+        def may_continue():
+            return condition() or (self._queue.now > deadline and self.log.get_status().problem)
+
+        while not may_continue():
+            self._waiting_calls[getcurrent()] = may_continue
             getcurrent().parent.switch()
+        if not condition():
+            raise MetadataUnavailableError(self.log.get_status().problem)
 
     def _advance(self):
         self._is_advance_due = False

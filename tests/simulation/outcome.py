@@ -71,7 +71,8 @@ def _finish_jobs(world, client, may_lose_chunks):
         machine = load_job(world, job_id)
         record = machine.record
         is_stopped = machine.context.is_sealed and not record.is_successor_due
-        if is_stopped or record.wrong_step or machine.job.resources.min_nodes > len(world.agents):
+        needs_more_nodes = (machine.job.resources.min_nodes or 1) > len(world.agents)
+        if is_stopped or record.wrong_step or needs_more_nodes:
             continue
         is_finished = False
         command = commands.resume_job

@@ -16,18 +16,95 @@ FAULT_SECONDS = 20.0
 FINISH_SECONDS = 300.0
 
 
-class Schedule:
+class ProcessFaults:
+    """The faults of `world` that lose no stored data."""
+
+    def __init__(self, world):
+        self.world = world
+        self.queue = world.queue
+        self.random = world.queue.random
+
+    def inject_node_crash(self):
+        self._stop_node(self._choose_agent(), 3.0)
+
+    def inject_power_loss(self):
+        for process in [*self.world.agents.values(), *self.world.controllers]:
+            process.kill(is_silent=True)
+        for name in self.world.agents:
+            self.queue.schedule(self.queue.draw_delay(2.0), self._revive_node, name)
+
+    def inject_node_freeze(self):
+        self._choose_agent().frozen_until = self.queue.now + self.queue.draw_delay(3.0)
+
+    def inject_worker_crash(self):
+        agent = self._choose_agent()
+        if agent.worker is not None:
+            agent.worker.fail("crash")
+            agent.kill_worker()
+
+    def inject_worker_freeze(self):
+        if (worker := self._choose_agent().worker) is not None:
+            worker.freeze(self.queue.draw_delay(5.0))
+
+    def inject_disk_failure(self):
+        disk = self._choose_agent().store.disk
+        disk.is_failing = True
+        self.queue.schedule(self.queue.draw_delay(4.0), setattr, disk, "is_failing", False)
+
+    def inject_partition(self):
+        names = [*self.world.agents, *(item.name for item in self.world.controllers)]
+        side = self.random.sample(names, self.random.randint(1, 2))
+        links = {(first, second) for first in side for second in names if second not in side}
+        reverse = {(second, first) for first, second in links}
+        links = self.random.choice([links, reverse, links | reverse])
+        self.world.network.blocked |= links
+        self.queue.schedule(
+            self.queue.draw_delay(4.0), self.world.network.blocked.difference_update, links
+        )
+
+    def inject_controller_crash(self):
+        if self.world.controllers:
+            self.world.controllers[-1].kill(is_silent=self.random.random() < 0.5)
+
+    def inject_controller_freeze(self):
+        if self.world.controllers:
+            self.world.controllers[-1].frozen_until = self.queue.now + self.queue.draw_delay(6.0)
+
+    def inject_takeover(self):
+        self.world.start_controller()
+
+    def _choose_agent(self):
+        return self.random.choice(list(self.world.agents.values()))
+
+    def _heal_faults(self):
+        world = self.world
+        world.network.anomaly_rate = world.store.timeout_rate = 0.0
+        world.network.blocked.clear()
+        for name, agent in world.agents.items():
+            agent.store.disk.is_failing = False
+            self._revive_node(name)
+
+    def _revive_node(self, name):
+        if not self.world.agents[name].is_alive:
+            self.world.restart_node(name)
+
+    def _stop_node(self, agent, mean_seconds):
+        agent.kill(is_silent=self.random.random() < 0.5)
+        self.queue.schedule(self.queue.draw_delay(mean_seconds), self._revive_node, agent.name)
+
+
+class Schedule(ProcessFaults):
     """Every choice comes from the seed. Only some schedules may destroy all copies of a chunk."""
 
     def __init__(self, seed, snapshot_interval=1):
-        self.world = world = World(
+        world = World(
             seed,
             node_count=3 + seed % 5,
             nodes_per_host=1 + seed % 2,
             rack_count=1 + seed % 3,
             snapshot_interval=snapshot_interval,
         )
-        self.queue, self.random = world.queue, world.queue.random
+        super().__init__(world)
         self.may_lose_chunks = self.random.random() < 0.2
         self.fault_counts = Counter()
         self._old_disks = {}
@@ -56,30 +133,6 @@ class Schedule:
             world.run_until(self._has_last_backups, FINISH_SECONDS, "a backup was not written")
         world.close()
 
-    def inject_node_crash(self):
-        agent = self._choose_agent()
-        agent.kill(is_silent=self.random.random() < 0.5)
-        self.queue.schedule(self.queue.draw_delay(3.0), self._revive_node, agent.name)
-
-    def inject_power_loss(self):
-        for process in [*self.world.agents.values(), *self.world.controllers]:
-            process.kill(is_silent=True)
-        for name in self.world.agents:
-            self.queue.schedule(self.queue.draw_delay(2.0), self._revive_node, name)
-
-    def inject_node_freeze(self):
-        self._choose_agent().frozen_until = self.queue.now + self.queue.draw_delay(3.0)
-
-    def inject_worker_crash(self):
-        agent = self._choose_agent()
-        if agent.worker is not None:
-            agent.worker.fail("crash")
-            agent.kill_worker()
-
-    def inject_worker_freeze(self):
-        if (worker := self._choose_agent().worker) is not None:
-            worker.freeze(self.queue.draw_delay(5.0))
-
     def inject_empty_disk(self):
         if (agent := self._choose_expendable_agent()) is not None:
             self.world.restart_node(agent.name, is_wiped=True)
@@ -102,33 +155,6 @@ class Schedule:
     def inject_scrub(self):
         agent = self._choose_agent()
         agent.schedule(0.0, agent.store.scrub)
-
-    def inject_disk_failure(self):
-        disk = self._choose_agent().store.disk
-        disk.is_failing = True
-        self.queue.schedule(self.queue.draw_delay(4.0), setattr, disk, "is_failing", False)
-
-    def inject_partition(self):
-        names = [*self.world.agents, *(item.name for item in self.world.controllers)]
-        side = self.random.sample(names, self.random.randint(1, 2))
-        links = {(first, second) for first in side for second in names if second not in side}
-        reverse = {(second, first) for first, second in links}
-        links = self.random.choice([links, reverse, links | reverse])
-        self.world.network.blocked |= links
-        self.queue.schedule(
-            self.queue.draw_delay(4.0), self.world.network.blocked.difference_update, links
-        )
-
-    def inject_controller_crash(self):
-        if self.world.controllers:
-            self.world.controllers[-1].kill(is_silent=self.random.random() < 0.5)
-
-    def inject_controller_freeze(self):
-        if self.world.controllers:
-            self.world.controllers[-1].frozen_until = self.queue.now + self.queue.draw_delay(6.0)
-
-    def inject_takeover(self):
-        self.world.start_controller()
 
     def inject_pin(self):
         name = self.random.choice("ab")
@@ -158,17 +184,10 @@ class Schedule:
             self._job_ids.append(self.world.submit_job(job, f"key{index}"))
         self.world.run_until(lambda: len(self.world.checker.records) == job_count)
 
-    def _choose_agent(self):
-        return self.random.choice(list(self.world.agents.values()))
-
     def _choose_expendable_agent(self):
         agent = self._choose_agent()
         is_allowed = self.may_lose_chunks or self.world.checker.is_disk_redundant(agent.name)
         return agent if is_allowed else None
-
-    def _revive_node(self, name):
-        if not self.world.agents[name].is_alive:
-            self.world.restart_node(name)
 
     def _send_command(self, command, *arguments, job_id=None):
         """Send a command to any controller that believes that it is active."""
@@ -177,14 +196,6 @@ class Schedule:
             with contextlib.suppress(InputError):
                 job_id = job_id or self.random.choice(self._job_ids)
                 command(commands.find_job(controller.coordinator, job_id), *arguments)
-
-    def _heal_faults(self):
-        world = self.world
-        world.network.anomaly_rate = world.store.timeout_rate = 0.0
-        world.network.blocked.clear()
-        for name, agent in world.agents.items():
-            agent.store.disk.is_failing = False
-            self._revive_node(name)
 
     def _finish_jobs(self):
         """Undo the users' pauses, rebuild what is lost for good, and return whether all is done."""

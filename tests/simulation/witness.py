@@ -85,7 +85,9 @@ class WitnessService:
         if self._disk.is_failing and isinstance(request, Append | Promise | ReadStatus):
             self._send(session, self._get_status())
             return
-        self._send(session, self._disk.replica_file.replica.handle_request(request))
+        replica_file = self._disk.replica_file
+        self._send(session, replica_file.replica.handle_request(request))
+        self._agent.world.checker.log.note_status(replica_file.status)
 
     def _get_status(self):
         error = "the disk is failing" if self._disk.is_failing else None

@@ -177,18 +177,18 @@ class World:
         for controller in list(self.controllers):
             controller.kill(is_silent=True)
 
-    def find_job_id(self, key):
-        """Return the id that a submission with the idempotency `key` gets."""
-        self.run_until(lambda: find_newest_id(self.coordinator, derive_job_id(key)))
-        return find_newest_id(self.coordinator, derive_job_id(key))
+    def find_job_id(self, key, controller):
+        """Return the id that a submission of `key` gets, or None while the archive is read."""
+        return find_newest_id(controller.coordinator, derive_job_id(key))
 
     def get_seed(self, job_id):
         return self.seeds[replace_timeline(job_id, 0)]
 
-    def submit_job(self, job, key="job", origin=None):
+    def submit_job(self, job, key="job", origin=None, controller=None):
         self.seeds[derive_job_id(key)] = job.seed
         submission = api.Submission(api.Specification(job), key, origin)
-        return commands.submit_job(self.coordinator, submission).record.job_id
+        coordinator = (controller or self.controllers[-1]).coordinator
+        return commands.submit_job(coordinator, submission).record.job_id
 
     def run_command(self, command, job_id, *arguments):
         command(commands.find_job(self.coordinator, job_id), *arguments)

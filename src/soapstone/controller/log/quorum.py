@@ -93,15 +93,18 @@ def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
     """Return up to `WITNESS_COUNT` witnesses on different hosts, spread evenly over racks."""
     remaining = list(candidates)
     selected: list[Witness] = []
+    present_count = 0
     rack_counts: Counter[str | None] = Counter()
     while remaining and len(selected) < WITNESS_COUNT:
         witness, preference, _ = min(
             remaining,
             key=lambda c: (c.preference, rack_counts[c.witness.rack], c.rank, c.witness.name),
         )
-        if preference >= Preference.AVOIDED and len(selected) >= COPY_COUNT:
+        copy_count = present_count if preference is Preference.AVOIDED else len(selected)
+        if preference >= Preference.AVOIDED and copy_count >= COPY_COUNT:
             break
         selected.append(witness)
+        present_count += preference in (Preference.USABLE, Preference.AVOIDED)
         rack_counts[witness.rack] += 1
         remaining = [
             item

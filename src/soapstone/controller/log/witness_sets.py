@@ -75,9 +75,11 @@ class WitnessSelector:
             self.desired = current
             return
         selected = {*kept, *(w for w in self.desired if w.name in self._peers and w not in current)}
-        if len(failed := selected - usable) == 1 or now - self._started_at < self._grace_seconds:
-            usable |= {item for item in failed if not self._has_failed(item, now)}
         avoided_names = self.roles.avoided if self.roles else frozenset()
+        usable_hosts = {item.host for item in usable if item.name not in avoided_names}
+        is_restarting = len(failed := selected - usable) == 1 and not self._has_failed(*failed, now)
+        if is_restarting and len(usable_hosts) >= quorum.COPY_COUNT:
+            usable |= failed
         candidates = [
             Candidate(
                 item,
