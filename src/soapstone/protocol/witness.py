@@ -41,7 +41,7 @@ class LogState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     witness_sets: tuple[tuple[Witness, ...], ...] = ()  # Several during a change, the newest last.
     retired_ids: tuple[str, ...] = ()  # Replicas in `witness_sets` that will not return.
     epoch_ends: tuple[Position, ...] = ()  # The last positions of the most recent epochs.
-    is_provisional: bool = False  # It has never had a job, and gives way to a log that has.
+    is_provisional: bool = False  # No witness has stored a job, so another log may replace it.
 
 
 class Change(msgspec.Struct, frozen=True, omit_defaults=True):

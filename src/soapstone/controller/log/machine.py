@@ -278,7 +278,7 @@ class MetadataLog:
             requests, transaction = select_batch(self._waiting, state.position.sequence % 4 == 0)
             self._waiting = [request for request in self._waiting if request not in requests]
             self.unreleased = requests
-        if state.is_provisional and any(key.startswith("jobs/") for key in transaction.puts):
+        if newest and any(key.startswith("jobs/") for key in transaction.puts):
             next_state = replace(next_state, is_provisional=False)
         if requests or next_state != state or self._is_timeline_due:
             next_state = replace(next_state, position=position)

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from soapstone.controller.log.batching import Request, changes_prefix
+from soapstone.controller.log.batching import Request
 from soapstone.controller.log.machine import MetadataLog
 from soapstone.controller.log.sessions import WitnessSessions
 from soapstone.controller.log.state_file import StateFile
@@ -127,7 +127,7 @@ class LogService:
     def _confirm_read(self, result: T, prefixes: Sequence[str]) -> T:
         """Return `result` once every write of `prefixes` that it may contain is released."""
         batch = self.log.unreleased
-        if any(changes_prefix(item.transaction, prefix) for item in batch for prefix in prefixes):
+        if any(map(self.log.has_unreleased, prefixes)):
             with self._has_advanced:
                 while not self._has_advanced.wait_for(
                     lambda: self.log.unreleased is not batch, MAX_BLOCKED_SECONDS
