@@ -152,12 +152,12 @@ def install_disk_faults(node_directory: Path):
         reserve_paths = node_directory.glob(f"{REPLICA_DIRECTORY_NAME}/{RESERVE_NAME}")
         reserve_bytes = sum(path.stat().st_size for path in reserve_paths)
         used_bytes = execute("PRAGMA page_count").fetchone()[0] * BLOCK_BYTES + reserve_bytes
-        capacity_bytes = min(capacity_bytes, used_bytes) if full.exists() else MAX_REPLICA_BYTES
-        page_count = max(1, (capacity_bytes - reserve_bytes) // BLOCK_BYTES)
+        capacity_bytes = (capacity_bytes or used_bytes) if full.exists() else None
+        page_count = max(1, ((capacity_bytes or MAX_REPLICA_BYTES) - reserve_bytes) // BLOCK_BYTES)
         execute(f"PRAGMA max_page_count = {page_count}")
         return original(replica, *arguments)
 
-    capacity_bytes = MAX_REPLICA_BYTES
+    capacity_bytes = None
     wrap_function(Replica, "write_status", write_replica)
     for name in ("pwrite", "preadv", "fsync", "fdatasync"):
         wrap_function(os, name, call_disk)
