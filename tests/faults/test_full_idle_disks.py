@@ -4,12 +4,15 @@ import errno
 import functools
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
 from soapstone.client import Client, ClusterUnavailableError
+from soapstone.models.attachments import collect_tokenizer
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
 from soapstone.storage import cluster_identity
+from soapstone.storage.replica import Replica
 from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.faults.cluster import TOKEN, Cluster
 from tests.faults.patches import wrap_function
@@ -17,15 +20,23 @@ from tests.support.commands import wait_until
 
 
 def refuse_writes(flag_path, pattern):
-    """Fail the writes of paths that match `pattern` while `flag_path` exists."""
+    """Fail the writes of paths that match `pattern` while `flag_path` exists, despite a reserve."""
 
-    def write_unless_full(original, path, *arguments, **keywords):
+    def check_space(path):
         if flag_path.exists() and path.match(pattern):
             flag_path.with_suffix(".refused").touch()
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def write_unless_full(original, path, *arguments, **keywords):
+        check_space(path)
         original(path, *arguments, **keywords)
 
+    def commit_unless_full(original, replica, *arguments):
+        check_space(Path(replica._connection.execute("PRAGMA database_list").fetchone()[2]).parent)
+        original(replica, *arguments)
+
     wrap_function(cluster_identity, "write_json", write_unless_full)
+    wrap_function(Replica, "write_status", commit_unless_full)
 
 
 def report_full_disk(flag_path, node_name):
@@ -59,29 +70,40 @@ def wait_for_refusal(cluster, send_command, expected_text):
 
 def test_a_job_is_acknowledged_only_with_two_copies_of_its_tokenizer(launcher, tmp_path, flag_path):
     job = build_job_with_tokenizer(tmp_path, b"tokenizer")
-    flag_path.touch()
-    with build_cluster(launcher, flag_path, "node1/blocks/*") as cluster:
-        wait_until(lambda: len(cluster.client.list_nodes()) == 2)
-        wait_for_refusal(cluster, lambda client: client.submit_job(job), "node1 have failed")
+    with build_cluster(launcher, flag_path, "node1/replica") as cluster:
+        cluster.wait_for_witnesses(cluster.nodes)
+        flag_path.touch()
+        wait_for_refusal(cluster, lambda client: client.submit_job(job), "missing: node1")
         assert not cluster.client.list_jobs()
         flag_path.unlink()
-        wait_until(lambda: all(any(node.directory.glob("blocks/*")) for node in cluster.nodes))
         job_id = cluster.client.submit_job(job)
         assert [status.job_id for status in cluster.client.list_jobs()] == [job_id]
+        (controller,) = cluster.controllers
+        for member in (controller, cluster.nodes[0]):
+            member.kill()
+            shutil.rmtree(member.directory)
+            member.start()
+        shutil.rmtree(tmp_path / "tokenizer")
+        tokenizer = collect_tokenizer(job, cluster.client.read_attachment_block)
+        assert tokenizer == {"tokenizer.model": b"tokenizer"}
 
 
-def test_a_command_changes_nothing_while_one_of_two_disks_is_full(launcher, flag_path):
+def test_a_command_is_not_acknowledged_or_shown_while_one_of_two_disks_is_full(launcher, flag_path):
+    """The command that meets the full disk applies later. Further ones change nothing."""
     mutation = functools.partial(report_full_disk, flag_path, "node1")
     with build_cluster(launcher, flag_path, "node1/*", mutation) as cluster:
-        client = cluster.client
-        wait_until(lambda: len(client.list_nodes()) == 2)
+        cluster.wait_for_witnesses(cluster.nodes)
         flag_path.touch()
-        wait_until(lambda: any(status.free_disk_bytes == 0 for status in client.list_nodes()))
-        wait_for_refusal(cluster, lambda client: client.add_user("ada"), "two hosts")
-        assert client.list_users() == {}
+        wait_until(lambda: any(item.free_disk_bytes == 0 for item in cluster.client.list_nodes()))
+        with pytest.raises(ClusterUnavailableError, match="the token of user ada is") as error:
+            Client(cluster.address, TOKEN, 2).add_user("ada")
+        wait_until(lambda: cluster.client.get_metadata_health().log.problem)
+        wait_for_refusal(cluster, lambda client: client.add_user("bob"), "missing: node1")
+        wait_for_refusal(cluster, Client.list_users, "missing: node1")
         flag_path.unlink()
-        client.add_user("ada")
-        assert list(client.list_users()) == ["ada"]
+        cluster.client.add_user("eve")
+        assert sorted(cluster.client.list_users()) == ["ada", "eve"]
+        assert Client(cluster.address, str(error.value).split()[-1]).list_jobs() == []
 
 
 def test_the_cluster_file_is_written_once_the_disk_has_space(launcher, flag_path):

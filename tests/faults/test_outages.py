@@ -8,7 +8,7 @@ import time
 import pytest
 
 from tests.faults import checker, disks, history
-from tests.faults.scenario import check_recorded_run, in_both_formats
+from tests.faults.scenario import in_both_formats
 
 CRASH_INTERVAL_SECONDS = 2
 
@@ -140,7 +140,7 @@ def test_wiped_etcd_member_is_replaced_and_carries_the_quorum(create_scenario):
 
 
 def test_restored_metadata_never_shows_an_earlier_step(create_scenario):
-    """The stores supply the last step and the pause. History rows and exports' pins are lost."""
+    """The witnesses supply the last step, the pause, every history row and the exports' pins."""
     scenario = create_scenario()
     (controller,) = scenario.cluster.controllers
     with scenario.kill_members("kill controller", [controller]):
@@ -155,14 +155,7 @@ def test_restored_metadata_never_shows_an_earlier_step(create_scenario):
     assert (restored.step, restored.reason) == (status.step, "paused by a user")
     scenario.client.resume_job(status.job_id)
     scenario.wait_for_progress()
-    violations = check_recorded_run(scenario.recorder)
-    for promise, message in violations:
-        is_lost_pin = message.startswith("export by exporter") and "is not stored" in message
-        assert promise == "P3" or is_lost_pin, message
-    steps = [row.metrics.step for row in scenario.client.get_history(status.job_id)]
-    later_steps = range(status.step, scenario.get_status().step + 1)
-    assert steps == sorted(set(steps))
-    assert steps[-len(later_steps) :] == list(later_steps)
+    scenario.check_promises()
 
 
 @pytest.mark.parametrize("role", ["agent", "controller"])

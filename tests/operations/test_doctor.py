@@ -56,13 +56,11 @@ def test_witnesses_that_lag_or_are_too_few():
     )
     logs = [
         LogStatus(witnesses=witnesses[:2]),
-        LogStatus(witnesses=witnesses[:1]),
         LogStatus(witnesses=witnesses),
         LogStatus(witnesses=witnesses, problem="start d"),
     ]
     assert [describe_findings(judge_witnesses(log)) for log in logs] == [
         ["ok: the metadata is replicated on a, b"],
-        ["warning: the metadata is replicated on a"],
         ["warning: without the latest metadata: c (the disk is full), d (not connected)"],
         ["error: start d"],
     ]

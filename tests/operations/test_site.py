@@ -122,7 +122,7 @@ def test_first_job_lost_disks_and_a_wiped_etcd_member(servers, tmp_path):
     for role in ("node", "controller", "etcd"):
         servers.stop_service(address, role)
     shutil.rmtree(tmp_path / address / "state")
-    checks = {"etcd", "controllers", "nodes"}
+    checks = {"etcd", "controllers", "witnesses", "nodes"}
     wait_until(lambda: "disconnected" in servers.wait_for_problems(checks)["nodes"])
     findings = servers.wait_for_problems(checks)
     assert all(address in findings[check] for check in checks)

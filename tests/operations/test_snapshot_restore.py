@@ -72,6 +72,7 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
     wait_until(lambda: operator.get_status(new_id).state == "finished")
     servers.wait_for_problems(set())
     expected = describe_jobs(operator)
+    histories = {job_id: operator.get_history(job_id) for job_id in (old_id, new_id)}
 
     for role in ("controller", "node", "etcd"):
         for address in servers.addresses:
@@ -83,15 +84,17 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
         servers.start_service(address, "controller")
     get_status = create_client(environment, timeout_seconds=1).get_status
     wait_until(
-        lambda: "restored" in get_exception_text(ClusterUnavailableError, get_status, old_id)
+        lambda: "witnesses" in get_exception_text(ClusterUnavailableError, get_status, old_id)
     )
-    assert servers.addresses[0] in servers.wait_for_problems({"metadata", "nodes"})["metadata"]
+    findings = servers.wait_for_problems({"controllers", "witnesses", "nodes"})
+    assert all(address in findings["witnesses"] for address in servers.addresses)
     for address in servers.addresses:
         servers.start_service(address, "node")
     for client in (removed, revoked):
         with pytest.raises(InputError, match="the token is missing or wrong"):
             client.list_jobs()
     assert describe_jobs(operator) == expected
+    assert {job_id: operator.get_history(job_id) for job_id in histories} == histories
     tokenizer = collect_tokenizer(new_job, ada.read_attachment_block)
     assert tokenizer == {"tokenizer.model": b"vocabulary"}
     assert f"attachments/jobs/{new_id}" in servers.run_etcdctl(

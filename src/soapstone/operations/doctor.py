@@ -7,12 +7,11 @@ from contextlib import suppress
 from pathlib import Path
 
 from soapstone.client import Client, ClusterUnavailableError, parse_address
-from soapstone.controller.log.quorum import COPY_COUNT
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.bucket_checks import check_lifecycle_rules
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
 from soapstone.operations.etcd_checks import check_etcd, check_metadata
-from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, Level, report_items
+from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, JobSummary, LogStatus, NodeStatus
 from soapstone.protocol.checkpoint import Address
 from soapstone.protocol.record import FINAL_STATES
@@ -33,7 +32,7 @@ def examine_cluster(
     probes = {name: result for name, result in results.items() if isinstance(result, Probe)}
     try:
         is_active = any(probe.status.is_active for probe in probes.values())
-        if not is_active and not any(p.status.versions == VERSIONS for p in probes.values()):
+        if not is_active and not any(probe.status.is_waiting for probe in probes.values()):
             raise ClusterUnavailableError("no controller is active")
         if any(p.status.is_active and p.status.versions != VERSIONS for p in probes.values()):
             raise ClusterUnavailableError("the active controller has another version")
@@ -77,8 +76,7 @@ def judge_witnesses(log: LogStatus) -> list[Finding]:
     if log.problem is None:
         findings += report_items("witnesses", "warning", "without the latest metadata", lagging)
     names = ", ".join(item.name for item in log.witnesses) or "no node"
-    level: Level = "ok" if len(log.witnesses) >= COPY_COUNT else "warning"
-    return findings or [Finding("witnesses", level, f"the metadata is replicated on {names}")]
+    return findings or [Finding("witnesses", "ok", f"the metadata is replicated on {names}")]
 
 
 def _check_buckets(client: Client) -> list[Finding]:

@@ -303,7 +303,7 @@ class ControllerStatus(msgspec.Struct, frozen=True):
     """One controller. Nodes join the active one at `channel_port` of the same host.
 
     It has found `corrupt_member_count` members of etcd to be corrupt. A standby can take over only
-    if it `reaches_metadata`.
+    if it `reaches_metadata`. One that `is_waiting` for nodes says why in `MetadataHealth`.
     """
 
     name: str
@@ -312,6 +312,7 @@ class ControllerStatus(msgspec.Struct, frozen=True):
     versions: Versions
     corrupt_member_count: int = 0
     reaches_metadata: bool = True
+    is_waiting: bool = False
 
 
 class WitnessStatus(msgspec.Struct, frozen=True, kw_only=True):

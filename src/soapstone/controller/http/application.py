@@ -56,6 +56,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
                 VERSIONS,
                 corrupt_count,
                 controller.reaches_metadata,
+                is_waiting=controller.problem is not None,
             )
         )
 
