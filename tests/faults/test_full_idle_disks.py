@@ -99,7 +99,8 @@ def test_a_command_is_not_acknowledged_or_shown_while_one_of_two_disks_is_full(l
             Client(cluster.address, TOKEN, 2).add_user("ada")
         wait_until(lambda: cluster.client.get_metadata_health().log.problem)
         wait_for_refusal(cluster, lambda client: client.add_user("bob"), "missing: node1")
-        wait_for_refusal(cluster, Client.list_users, "missing: node1")
+        with pytest.raises(ClusterUnavailableError):
+            Client(cluster.address, TOKEN, 2).list_users()
         flag_path.unlink()
         cluster.client.add_user("eve")
         assert sorted(cluster.client.list_users()) == ["ada", "eve"]
