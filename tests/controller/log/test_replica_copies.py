@@ -174,3 +174,17 @@ def test_restored_accounts_need_the_signature_of_the_current_token(cluster, toke
     wait_for_service(cluster)
     restored = decode_stored(cluster.store.entries["registry"], Registry)
     assert ("ada" in restored.accounts, restored.drained_nodes) == (has_account, ("node9",))
+
+
+def test_witnesses_that_connect_just_after_a_takeover_are_not_replaced():
+    cluster = LogCluster(node_count=5)
+    witnesses = cluster.log.state.witness_sets
+    cluster.replicas |= {name: create_replica(name) for name in ("spare0", "spare1")}
+    cluster.connected_names = {"node0", "node1", "spare0", "spare1"}
+    cluster.take_over()
+    wait_for_service(cluster)
+    cluster.log.update_nodes(NodeRoles(frozenset(cluster.connected_names)))
+    cluster.run_for(2)
+    assert cluster.log.state.witness_sets == witnesses
+    cluster.run_for(5)
+    assert {"spare0", "spare1"} < {item.name for item in cluster.log.get_status().witnesses}

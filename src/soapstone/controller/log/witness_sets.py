@@ -77,9 +77,10 @@ class WitnessSelector:
         selected = {*kept, *(w for w in self.desired if w.name in self._peers and w not in current)}
         avoided_names = self.roles.avoided if self.roles else frozenset()
         usable_hosts = {item.host for item in usable if item.name not in avoided_names}
-        is_restarting = len(failed := selected - usable) == 1 and not self._has_failed(*failed, now)
-        if is_restarting and len(usable_hosts) >= quorum.COPY_COUNT:
-            usable |= failed
+        failed = selected - usable
+        is_starting = now - self._started_at < self._grace_seconds
+        if (len(failed) == 1 or is_starting) and len(usable_hosts) >= quorum.COPY_COUNT:
+            usable |= {item for item in failed if not self._has_failed(item, now)}
         candidates = [
             Candidate(
                 item,
