@@ -54,6 +54,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [object-store-failures](object-store-failures.md) | Retries, expiring credentials, resumed uploads, and credentials in shared files |
 | [metadata-integrity](metadata-integrity.md) | Checksums, confirmed reads, and why etcd's own corruption checks cause outages |
 | [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback (replaced by the log) |
+| [metadata-log](metadata-log.md) | One log on witnesses instead of merging restored metadata; catching up; its cost |
 | [sealed-jobs](sealed-jobs.md) | Timelines in job ids, successors, exports of lost steps, and the migration to one history |
 | [metadata-review](metadata-review.md) | Prepared commits, late and new holders, tokenizer copies, and the start order of etcd members |
 | [concurrent-updates](concurrent-updates.md) | Conditional updates, and account ids |

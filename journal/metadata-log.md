@@ -1,0 +1,88 @@
+# One log instead of merging restored metadata
+
+## The problem
+
+After a restore of etcd, the controller used to rebuild what the snapshot lacked from partial copies on the nodes: manifests,
+prepared commits, row logs, a registry, deletion lists and tokenizer blocks. Each kind had its own replication, acknowledgement and
+merge. Of the 490 entries in [bugs/](bugs/README.md), 104 concern restores, and so do 20 of the 47 that name a regression: 34 come from
+forked histories, 31 from partial copies, 21 from merges, and 18 from detection or waiting. Patching had stopped converging.
+
+The root is that a wait could end by a timeout or a drain, after which jobs trained on. Two acknowledged histories then existed
+under one job id, and no merge of them is right.
+
+| Option | Result |
+|---|---|
+| Patch the merges | They must choose between two acknowledged histories. |
+| Witnesses for each job | Accounts and the list of jobs need a cluster-wide set anyway. Rows, tokenizers and deletions keep their own replication. |
+| A new cluster that imports the jobs | Every restore changes all ids, and the import faces the same stale copies. |
+| Raft among the nodes, without etcd | It needs majorities: three of five for each write, and a lost rack of two stops it. etcd's ordering lets two suffice. |
+| Replicate the whole store below the job logic (chosen) | A restore copies one replica back. Job logic knows nothing of it. |
+
+## The rules
+
+1. Every transaction advances the key `position`, and is conditional on it.
+2. Nothing is acknowledged, shown or deleted before etcd and then two witnesses have it.
+3. A takeover fences two witnesses with a new epoch. The highest position wins as a whole.
+4. With evidence of a rollback, all witnesses but one must answer.
+5. Old and new witness sets overlap until one transaction is released.
+6. An override begins a timeline, with [new job ids](sealed-jobs.md).
+
+A breadth-first model of these rules, with up to five hosts or three restores, held in 2,350,310 states, and gave a counterexample for
+each of 14 removed parts. It also showed the three limits in [the promises](../docs/promises.md). The model is not in the repository:
+the simulator checks the same invariants on the real code, and a model would drift from it.
+
+## What the code changed in the design
+
+**A log may have no witness, or one.** The model began with a full set. A new cluster has no nodes, and `train` submits before they
+have started. Treating the first start as a special case needed a second protocol. Now the set starts empty and grows by ordinary
+changes, a set of n needs min(2, n) copies, and a restore needs max(1, n - 1) answers. MODEL_RESULT
+
+**A new cluster is provisional.** An empty store with a new controller directory looks the same as lost metadata, until an old node
+connects. So the controller waits a second, and a later replica still replaces a log that has no replicated job. At first any job ended
+that state. One submission before the nodes had started then made the whole earlier cluster foreign.
+
+**Each state names the last released position.** The controller's directory was only evidence that something was rolled back. With
+that position it is a lower bound: a restore waits while all replicas that have answered are below it. That closes the three limits
+whenever the controller's directory survives. It also tells a lost release from a write that was merely in flight.
+
+**Epochs are random, and start from the clock.** With a counter, two controllers on either side of an unnoticed rollback can use one
+position for different transactions, and a witness would append to the wrong history. The clock only makes a later term outrank an
+unknown earlier one. No rule depends on it.
+
+**etcd's cluster id is stored with the position,** and not in the controller's directory. A new controller then sees a restore too, and a
+standby does not report one that another has handled.
+
+**`drain` bypasses the log while that is blocked.** It is a command, so it would wait for the release that it is meant to allow. The
+controller retires the absent witnesses first, and answers 503, and the client's repetition is then an ordinary command.
+
+**A former witness keeps its replica.** Deleting it looked harmless. But an old snapshot names the old set, and only those replicas
+point to their successors. Empty ones would count as retired, and the snapshot would be served.
+
+**Selection was the part with bugs,** because the model leaves it open. The simulator found that draining one of three hosts while another
+was absent chose a set with one live member. And after a power loss, the three slower witnesses were each replaced by a whole copy.
+
+## Catching up
+
+Only two witnesses must have a transaction, so a new controller finds the others behind, and has nothing in memory.
+
+| Option | Result |
+|---|---|
+| A whole copy each time | A failover would copy every archived job before it could release. |
+| Witnesses keep their last transactions | The last one may be only in etcd. Nodes need a second table and a retention rule. |
+| etcd keeps the last transactions | It doubles each write. |
+| etcd keeps the changed keys of the last 1,024 transactions (chosen) | One small put each. A catch-up reads those keys' current values, and is one message. |
+
+A whole copy reads its pages between transactions, on the log's own thread, and sends both in one stream. Every message thus leaves a
+replica at exactly one position, and an interrupted copy continues by the same catch-up. Reading pages concurrently would spare
+commits some latency during a copy, but needs a replay and a second kind of consistency. A restore writes only the differences, so
+an interrupted one starts again at the cost of reads.
+
+Nodes keep a session with every controller, standbys too. Discovering the one that takes over would add its polling to each failover,
+and controllers that wait for a migration would split the nodes among them.
+
+## Cost
+
+Transactions are serial, so they are batched, small ones first. One batch is in flight at a time. Writing the next to etcd during
+the witnesses' fsync was not built: it could hide only the shorter of the two, and reads would have to wait for a moving target.
+
+COST_RESULT
