@@ -55,6 +55,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [metadata-integrity](metadata-integrity.md) | Checksums, confirmed reads, and why etcd's own corruption checks cause outages |
 | [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback (replaced by the log) |
 | [sealed-jobs](sealed-jobs.md) | Timelines in job ids, successors, exports of lost steps, and the migration to one history |
+| [witness-replica](witness-replica.md) | A node's SQLite replica: unfinished copies, corruption, and the reserve for a full disk |
 | [metadata-review](metadata-review.md) | Prepared commits, late and new holders, tokenizer copies, and the start order of etcd members |
 | [concurrent-updates](concurrent-updates.md) | Conditional updates, and account ids |
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; takeovers with many jobs; the planner's timeout |

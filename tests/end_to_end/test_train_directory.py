@@ -13,9 +13,11 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError
 from tests.support.commands import (
     BackgroundCommand,
+    check_equals_reference,
     read_json,
     read_steps,
     run_command,
+    run_reference,
     wait_until_ended,
     write_job_file,
 )
@@ -106,3 +108,21 @@ def test_a_temporary_cluster_serves_readers_of_its_own_directory_until_they_end(
             assert client.get_status(job_id).step == 2
         closing.result()
     assert not (base / "cluster.json").exists()
+
+
+def test_recover_continues_a_job_whose_metadata_and_witnesses_are_lost(tmp_path):
+    """One of three replicas remains, and all chunks do."""
+    job_path = write_job_file(tmp_path)
+    output = tmp_path / "output"
+    arguments = ("train", job_path, "--output", output, "--cores-per-node", 1, "--nodes")
+    with block_commit(output, 3), BackgroundCommand(tmp_path / "log", *arguments, 3) as train:
+        train.wait_for_step(output, 2)
+        train.process.send_signal(signal.SIGINT)
+        train.wait_for_exit(130)
+    for name in ("controller0", "node0/replica", "node1/replica"):
+        shutil.rmtree(output / "state" / name)
+    error = run_command(*arguments, 2, status=1).stderr
+    assert "1 of 3 witnesses have answered" in error and f"--directory {output}" in error
+    assert "continues as" in run_command("recover", "--directory", output, "--accept-loss").stdout
+    run_command(*arguments, 2)
+    check_equals_reference(output, run_reference(job_path))

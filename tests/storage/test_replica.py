@@ -1,6 +1,7 @@
 """A replica answers only for what it has stored, through restarts, copies and disk faults."""
 
 import random
+import resource
 import shutil
 import sqlite3
 from contextlib import closing
@@ -211,3 +212,16 @@ def test_the_reserve_takes_writes_on_a_full_disk_until_it_is_used_up(files, dire
     assert files.handle_request(request).state == build_state(3)
     files.restore_reserve()
     assert reserve_path.stat().st_size == RESERVE_BYTES
+
+
+def test_a_write_ahead_log_that_cannot_grow_is_reused_before_the_reserve(files, directory):
+    files.restore_reserve()
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (256 << 10, limits[1]))
+    try:
+        for sequence in range(2, 100):
+            status = files.handle_request(build_append(sequence, puts={"a": b"%d" % sequence}))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert status.state == build_state(99)
+    assert (directory / RESERVE_NAME).stat().st_size == RESERVE_BYTES

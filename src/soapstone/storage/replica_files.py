@@ -30,7 +30,7 @@ REPLICA_DIRECTORY_NAME = "replica"
 DATABASE_NAME = "database.sqlite"
 RESERVE_NAME = "reserve"
 
-_RESERVE_STEP_BYTES = 1 << 20
+_MIN_FREED_BYTES = 16 << 10
 _MAX_RESERVE_FRACTION = 0.01
 _WRITE_COUNT_BYTES = 64
 # An exclusive lock needs no shared-memory file. A secure deletion would need space in the log.
@@ -125,16 +125,34 @@ class ReplicaFiles:
         return self._replica.status if self._replica else ReplicaStatus(replica_id=self._new_id)
 
     def _handle_with_reserve(self, request: ToWitness) -> ReplicaStatus | Page:
-        """Free a part of the reserve after each failure. SQLite reports some as I/O errors."""
+        """After a failure, reuse the write-ahead log's space, and then free parts of the reserve.
+
+        The parts are small, because another writer may take what is left of them. SQLite reports
+        some failures of a full disk as I/O errors.
+        """
+        freed_bytes = None
         while True:
             try:
+                if freed_bytes is not None and self._connection is not None:
+                    self._connection.execute("PRAGMA wal_checkpoint").fetchall()
                 return self._handle_once(request)
             except sqlite3.OperationalError as error:
-                reserve_path = self._directory / RESERVE_NAME
-                byte_count = reserve_path.stat().st_size if reserve_path.exists() else 0
-                if not byte_count or not _is_disk_error(error):
+                if not _is_disk_error(error):
                     raise
-                os.truncate(reserve_path, max(0, byte_count - _RESERVE_STEP_BYTES))
+                if freed_bytes is None:
+                    freed_bytes = 0
+                elif byte_count := self._shrink_reserve(max(_MIN_FREED_BYTES, freed_bytes // 2)):
+                    freed_bytes += byte_count
+                else:
+                    raise
+
+    def _shrink_reserve(self, max_bytes: int) -> int:
+        """Return the number of bytes that were freed."""
+        path = self._directory / RESERVE_NAME
+        size = path.stat().st_size if path.exists() else 0
+        if size:
+            os.truncate(path, max(0, size - max_bytes))
+        return min(size, max_bytes)
 
     def _handle_once(self, request: ToWitness) -> ReplicaStatus | Page:
         self._check_files()
