@@ -4,7 +4,7 @@ It runs each operator whole, with the cluster's kernels and optimizer, and knows
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
@@ -42,13 +42,15 @@ MICRO_BATCH_TOKENS = 4096
 
 _MIN_HUGE_PAGE_ALLOCATION_BYTES = 1 << 20
 _HUGE_PAGE_BYTES = 2 << 20
-_PARAMETER_BYTES = 24
-"""Weights, two moments, the float32 gradient and its int64 accumulator."""
+_PARAMETER_BYTES = {Mode.TRAINING: 24, Mode.VALIDATION: 4}
+"""Training adds two moments, the float32 gradient and its int64 accumulator to the weights."""
 
 _PROCESS_BYTES = 400 << 20
 """The compiled kernels, the input files' buffers and the export's."""
 
 ParameterArrays = dict[Parameter, NDArray[Any]]
+WeightLoader = Callable[[Graph, Mapping[int, NDArray[np.float32]]], None]
+"""Fills the flat array of each chunk number with the chunk's weights."""
 
 
 def _allocate_zeros(shape: tuple[int, int], dtype: DTypeLike) -> NDArray[Any]:
@@ -195,34 +197,38 @@ class _BufferMeter(_GraphWalker):
             self.used_bytes[id(buffer)] = max(self.used_bytes[id(buffer)], stop)
 
 
-def estimate_memory_bytes(job: Job, graph: Graph, max_rows: int, thread_count: int) -> int:
-    """Return a bound on the memory that training needs with micro-batches of `max_rows` tokens."""
+def estimate_memory_bytes(
+    job: Job, graph: Graph, max_rows: int, thread_count: int, mode: Mode = Mode.TRAINING
+) -> int:
+    """Return a bound on the memory that `mode` needs with micro-batches of `max_rows` tokens."""
     meter = _BufferMeter(graph, max_rows)
     batch = MicroBatch([Sample(0, 0, np.zeros(max_rows + 1, np.int64))], job.token_block)
-    meter.run_micro_batch(PassContext(batch, job.seed, Mode.TRAINING, 1.0))
+    meter.run_micro_batch(PassContext(batch, job.seed, mode, 1.0))
     parameter_count = sum(parameter.region.element_count for parameter in graph.parameters)
     return (
-        parameter_count * _PARAMETER_BYTES
+        parameter_count * _PARAMETER_BYTES[mode]
         + sum(map(_round_to_pages, meter.used_bytes.values()))
         + _PROCESS_BYTES
         + thread_count * SCRATCH_BYTES_PER_THREAD
     )
 
 
-def choose_max_rows(job: Job, graph: Graph, thread_count: int, memory_bytes: int | None) -> int:
+def choose_max_rows(
+    job: Job, graph: Graph, thread_count: int, memory_bytes: int | None, mode: Mode = Mode.TRAINING
+) -> int:
     """Return the tokens of a micro-batch: up to MICRO_BATCH_TOKENS, as `memory_bytes` allows."""
     longest = job.max_sample_tokens
     batch_size = apply_planned_size(job).global_batch_size
     max_rows = max(longest, min(MICRO_BATCH_TOKENS, longest * batch_size))
     while memory_bytes is not None:
-        needed_bytes = estimate_memory_bytes(job, graph, max_rows, thread_count)
+        needed_bytes = estimate_memory_bytes(job, graph, max_rows, thread_count, mode)
         if needed_bytes <= memory_bytes:
             break
         if max_rows == longest:
             raise InputError(
                 f"the reference needs {format_bytes(needed_bytes)} of memory "
-                f"({_PARAMETER_BYTES} bytes a parameter, and the activations of one sample of "
-                f"{longest} tokens), but {format_bytes(memory_bytes)} is available. Use a "
+                f"({_PARAMETER_BYTES[mode]} bytes a parameter, and the activations of one sample "
+                f"of {longest} tokens), but {format_bytes(memory_bytes)} is available. Use a "
                 "larger machine, or pass --memory if swap space makes up the difference"
             )
         max_rows = max(longest, max_rows // 2)
@@ -234,6 +240,7 @@ class ReferenceTrainer:
 
     It starts from the job's initial state, or from a copy of `states`, given in chunk order.
     `gradient_exponent` is the one with which the next step starts; set it along with `states`.
+    With `load_weights` it can only validate, and touches no memory but that of the weights.
     """
 
     def __init__(
@@ -242,18 +249,23 @@ class ReferenceTrainer:
         thread_count: int,
         states: Iterable[ChunkState] | None = None,
         memory_bytes: int | None = None,
+        load_weights: WeightLoader | None = None,
     ) -> None:
         self._job, self._thread_count = job, thread_count
         self.gradient_exponent = job.start_gradient_exponent
         self.graph = graph = build_graph(job)
-        self._max_rows = choose_max_rows(job, graph, thread_count, memory_bytes)
+        mode = Mode.TRAINING if load_weights is None else Mode.VALIDATION
+        self._max_rows = choose_max_rows(job, graph, thread_count, memory_bytes, mode)
         pool.start_threads(thread_count)
         fields = [_allocate_parameter_arrays(graph, np.float32) for _ in ChunkState._fields]
         self.states = [
             ChunkState(*(_get_chunk_view(arrays, chunk) for arrays in fields))
             for chunk in graph.chunks
         ]
-        self._fill_states(states)
+        if load_weights is None:
+            self._fill_states(states)
+        else:
+            load_weights(graph, {n: state.weights for n, state in enumerate(self.states)})
         gradients = _allocate_parameter_arrays(graph, np.float32)
         accumulators = _allocate_parameter_arrays(graph, np.int64)
         self.gradients = [_get_chunk_view(gradients, chunk) for chunk in graph.chunks]

@@ -85,7 +85,6 @@ def test_refuses_a_glob_of_only_validation_files(tmp_path):
 @pytest.mark.parametrize(
     ("name", "content"),
     [
-        ("a.ds.loss", b"\1\0" * 50),
         ("labels_mask_part_0000.npy", b"\1\0" * 5000),
         ("a_train_indexmap_100ns_shuffle_idx.npy", None),
         ("b.ds.part", None),
@@ -105,7 +104,7 @@ def test_a_glob_skips_sidecars(tmp_path, name, content):
 
 def test_refuses_a_mask_that_is_named(tmp_path):
     write_files(tmp_path, "a.ds.loss")
-    with pytest.raises(InputError, match="only loss masks"):
+    with pytest.raises(InputError, match="only index or mask files"):
         select_names(tmp_path, ["a.ds.loss"])
 
 
@@ -165,7 +164,7 @@ def test_accepts_tokens_that_resemble_another_file(tmp_path, tokens):
 
 
 def test_a_latin_1_name_is_refused_unless_the_file_is_skipped(tmp_path):
-    write_files(tmp_path, "a.bin", os.fsdecode(b"caf\xe9.ds.loss"))
+    write_files(tmp_path, "a.bin", os.fsdecode(b"caf\xe9.crc"))
     with pytest.warns(InputWarning):
         assert select_names(tmp_path, ["*"])[0] == ["a.bin"]
     write_files(tmp_path, os.fsdecode(b"caf\xe9.bin"))
@@ -202,7 +201,9 @@ def test_a_stored_job_keeps_files_that_a_new_job_would_not_get(tmp_path, pattern
         tmp_path, config={"vocab_size": 32000}, data={"validation_paths": ["d/val.bin"]}
     )
     urls = [str(tmp_path / name) for name in stored_names]
-    data = freeze_dataset(urls, "uint16", 32, "concatenate", None, 32000, checks_content=False)
+    data = freeze_dataset(
+        urls, "uint16", 32, "concatenate", None, 32000, checks_content=False, uses_masks=False
+    )
     stored = replace(resolve_job(job_path), data=data)
     assert resolve_job(job_path, [f"data.paths={json.dumps([pattern])}"], stored) == stored
     changed = resolve_job(job_path, ["data.paths=d/a.ds"], stored)

@@ -13,6 +13,7 @@ from typing import Annotated
 import typer
 
 from soapstone.cli import (
+    evaluate,
     export,
     jobs,
     members,
@@ -43,6 +44,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "reference": reference.run_reference,
         "plan": plan.run_plan,
         "tokenize": tokenize.run_tokenize,
+        "eval": evaluate.run_eval,
     },
     "Jobs on a cluster": {
         "submit": jobs.run_submit,

@@ -22,6 +22,7 @@ from soapstone.data.files import (
 )
 from soapstone.data.fingerprints import Check, choose_check, freeze_file, get_check_time
 from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
+from soapstone.data.masks import freeze_mask
 from soapstone.data.parallel import map_files
 from soapstone.data.selection import format_urls
 from soapstone.data.token_source import TokenSource
@@ -66,14 +67,17 @@ def freeze_dataset(
     vocabulary_size: int,
     full_hash: bool = False,
     checks_content: bool = True,
+    uses_masks: bool = True,
 ) -> Dataset:
     """Return the dataset of the files at `urls`, which are absolute paths or URLs.
 
     With `full_hash`, every byte is hashed whatever the size of the corpus. With `checks_content`,
-    files that are known not to hold tokens are refused.
+    files that are known not to hold tokens are refused. `uses_masks` finds their loss masks.
     """
     sources = [SourceFiles("", urls, dtype, packing, eos_token_id)]
-    dataset = freeze_sources(sources, sequence_length, vocabulary_size, full_hash, checks_content)
+    dataset = freeze_sources(
+        sources, sequence_length, vocabulary_size, full_hash, checks_content, uses_masks
+    )
     return dataset.apply_layout(dataset.parts[0])
 
 
@@ -83,6 +87,7 @@ def freeze_sources(
     vocabulary_size: int,
     full_hash: bool = False,
     checks_content: bool = True,
+    uses_masks: bool = True,
 ) -> Dataset:
     """Return the dataset with one part for each of `sources`, as `freeze_dataset` checks them.
 
@@ -112,10 +117,13 @@ def freeze_sources(
             with source.name_errors():
                 token_file = describe(source.urls[0], source.dtype)
                 _check_tokens(token_file, vocabulary_size, check)
-            return token_file
+                mask = freeze_mask(token_file, freeze_part) if uses_masks else None
+            return replace(token_file, mask=mask)
 
         read_bytes = total_bytes if check is Check.VERSION_OR_HASH else 0
         files = map_files(freeze_source_file, file_sources, urls, read_bytes)
+        if is_small:
+            _check_targets(files, vocabulary_size)
         checked_at_ns = get_check_time((file.file for file in files), start_time_ns)
         pairs = zip(file_sources, files, strict=True)
         packed_files = [pair for pair in pairs if pair[0].packing == "document"]
@@ -204,6 +212,13 @@ def _check_tokens(token_file: TokenFile, vocabulary_size: int, check: Check) -> 
     else:
         stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
         source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)
+
+
+def _check_targets(files: list[TokenFile], vocabulary_size: int) -> None:
+    """Refuse `files` if their masks exclude every token."""
+    masks = (TokenSource(file, vocabulary_size).read_mask(0, file.token_count) for file in files)
+    if all(file.mask for file in files) and not any(mask.any() for mask in masks):
+        raise InputError(f"the loss masks of {format_urls([f.file.url for f in files])} are all 0")
 
 
 def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:

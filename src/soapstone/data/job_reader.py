@@ -21,12 +21,12 @@ class JobReader:
     `has_loss_masks` is whether any of them can have a `Sample.token_mask`.
     """
 
-    has_loss_masks = False
-
     def __init__(self, job: Job, mode: Mode) -> None:
         is_training = mode is Mode.TRAINING
         self._readers: list[SampleReader] = []
-        if (data := job.data if is_training else job.validation) is None:
+        data = job.data if is_training else job.validation
+        self.has_loss_masks = data is not None and data.has_masks
+        if data is None:
             return
         mixture = get_mixture(job) if is_training else build_initial_mixture(data, job.seed)
         layouts = get_layouts(data)
@@ -48,7 +48,11 @@ class JobReader:
 
     def read_samples(self, sample_ids: Iterable[SampleId]) -> list[Sample]:
         """Return the samples, as `MicroBatch` takes them."""
-        return [
-            Sample(s.epoch_key, s.index, self._readers[s.source_index].read_tokens(s.index))
-            for s in sample_ids
-        ]
+        return list(map(self._read_sample, sample_ids))
+
+    def _read_sample(self, sample_id: SampleId) -> Sample:
+        reader = self._readers[sample_id.source_index]
+        mask = reader.read_mask(sample_id.index) if self.has_loss_masks else None
+        return Sample(
+            sample_id.epoch_key, sample_id.index, reader.read_tokens(sample_id.index), mask
+        )

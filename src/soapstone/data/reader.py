@@ -7,6 +7,7 @@ from itertools import accumulate
 from threading import Lock
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.data.block_checksums import CHECKSUM_BYTES, SMALL_BLOCK_BYTES, choose_block_bytes
 from soapstone.data.documents import count_inputs, count_samples
@@ -83,30 +84,39 @@ class SampleReader:
         self._cache = cache or SegmentCache()
 
     def get_input_counts(self, indices: Iterable[int]) -> list[int]:
-        """Return the number of inputs of each sample, which is also its number of targets."""
+        """Return the number of inputs of each sample."""
         if self._dataset.packing == "concatenate":
             return [self._dataset.sequence_length for _ in indices]
         return [stop - start - 1 for _, start, stop in map(self._locate_document_sample, indices)]
 
     def read_tokens(self, index: int) -> Tokens:
         """Return the inputs of sample `index`, followed by its last target."""
+        parts = [item.read_tokens(start, stop) for item, start, stop in self._list_ranges(index)]
+        return np.concatenate(parts, dtype=np.int64, casting="unsafe")
+
+    def read_mask(self, index: int) -> NDArray[np.bool_]:
+        """Return whether each of the tokens of sample `index` is a target."""
+        return np.concatenate(
+            [item.read_mask(start, stop) for item, start, stop in self._list_ranges(index)]
+        )
+
+    def _list_ranges(self, index: int) -> list[tuple[TokenSource, int, int]]:
+        """Return the file and the token offsets of each part of sample `index`."""
         if not 0 <= index < self._dataset.sample_count:
             raise IndexError(f"index={index} is not in range({self._dataset.sample_count})")
         if self._dataset.packing == "document":
-            source, start, stop = self._locate_document_sample(index)
-            return source.read_tokens(start, stop).astype(np.int64)
+            return [self._locate_document_sample(index)]
         start = index * self._dataset.sequence_length
         stop = start + self._dataset.sequence_length + 1
         self._check_covered(stop <= self._file_starts[-1])
-        parts = []
+        ranges = []
         while start < stop:
             number = bisect_right(self._file_starts, start) - 1
             file_start = self._file_starts[number]
             part_stop = min(stop, self._file_starts[number + 1])
-            part = self._sources[number].read_tokens(start - file_start, part_stop - file_start)
-            parts.append(part.astype(np.int64))
+            ranges.append((self._sources[number], start - file_start, part_stop - file_start))
             start = part_stop
-        return np.concatenate(parts)
+        return ranges
 
     def locate_sample(self, index: int) -> tuple[str, int]:
         """Return the URL of the file in which sample `index` starts, and its token offset there."""

@@ -23,10 +23,10 @@ from soapstone.data.roots import is_url
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode, warn_user
 from soapstone.spec.job import Dataset, Job
 
-_INDEX_SUFFIXES = (".idx", ".ds.index", ".ds.metadata")
+_INDEX_SUFFIXES = (".idx", ".loss", ".ds.index", ".ds.metadata")
 _TOKEN_SUFFIXES = (".bin", ".npy", ".ds")
 _SIDECAR_NAME = re.compile(
-    r"\.(loss|index|metadata|csv\.gz|crc)$|^(\._.*|\.DS_Store|_SUCCESS)$"
+    r"\.(index|metadata|csv\.gz|crc)$|^(\._.*|\.DS_Store|_SUCCESS)$"
     r"|[_-](doc|document|sample|shuffle|dataset)_(idx|index)\.npy$"
 )
 _TEMPORARY_NAME = re.compile(r"(\.(tmp|part|partial|incomplete|aria2|lock|bak|orig)|~)$")
@@ -169,7 +169,7 @@ def format_urls(urls: Sequence[str]) -> str:
 def _expand_without_indexes(pattern: str) -> list[str]:
     urls = [url for url in expand_pattern(pattern) if not _get_name(url).endswith(_INDEX_SUFFIXES)]
     if not urls:
-        raise InputError(f"{pattern!r} names only index files; name the .bin or .ds files")
+        raise InputError(f"{pattern!r} names only index or mask files; name the .bin or .ds files")
     return urls
 
 

@@ -9,8 +9,9 @@ from pathlib import Path
 
 from soapstone.atomic_files import hold_lock_file, is_same_file, open_lock_file, sync_path, try_lock
 from soapstone.data.indexes import get_megatron_index_url
+from soapstone.data.masks import MASK_SUFFIX
 from soapstone.data.roots import is_url
-from soapstone.data.token_writer import MASK_SUFFIX, get_shard_path
+from soapstone.data.token_writer import get_shard_path
 from soapstone.failpoints import reach_failpoint
 from soapstone.spec.errors import InputError
 

@@ -25,6 +25,7 @@ class TokenSource:
         self._vocabulary_size = vocabulary_size
         self._checked_at_ns = checked_at_ns
         self._file = self._open_file(token_file.file)
+        self._mask = self._open_file(token_file.mask) if token_file.mask else None
         self._dtype = np.dtype(token_file.dtype)
 
     @cached_property
@@ -40,6 +41,14 @@ class TokenSource:
             header_bytes + start * token_bytes, header_bytes + stop * token_bytes
         )
         return self.decode_tokens(content, start)
+
+    def read_mask(self, start: int, stop: int) -> NDArray[np.bool_]:
+        """Return whether each token from `start` to `stop` is a target."""
+        if self._mask is None:
+            return np.ones(stop - start, bool)
+        header_bytes = self._mask.size_bytes - self.token_file.token_count
+        content = self._mask.read(header_bytes + start, header_bytes + stop)
+        return np.frombuffer(content, np.uint8).astype(bool)
 
     def decode_tokens(self, content: bytes, start: int) -> Tokens:
         """Return the tokens in `content`, which was read from the token offset `start`."""

@@ -11,10 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.data.indexes import MEGATRON_DTYPES, MEGATRON_HEADER, MEGATRON_MAGIC
+from soapstone.data.masks import MASK_SUFFIX
 from soapstone.data.token_source import Tokens
-
-MASK_SUFFIX = ".loss"
-"""Appended to the name of a token file, it names a file with one byte for each token."""
 
 _INDEX_ARRAY_BYTES = {"lengths": 4, "offsets": 8, "boundaries": 8}
 

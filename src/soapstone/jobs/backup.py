@@ -84,7 +84,7 @@ def write_backup(
     """
     job = manifest.job
     with stage_directory(directory, partial(_check_backup_target, job)) as staging:
-        write_small_files(job, staging, tokenizer_files)
+        write_small_files(job, staging, tokenizer_files, is_backup=True)
         (staging / OPTIMIZER_NAME).mkdir()
         for part, relative_path in PART_DIRECTORIES.items():
             read_weights = partial(lambda part, chunk: read_part(chunk, part), part)

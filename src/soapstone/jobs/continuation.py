@@ -259,8 +259,7 @@ def _apply_file_changes(
 
 def _describe_removed(file: TokenFile) -> TokenFile:
     """No node reads a removed file, so the job need not store its block checksums."""
-    index = file.index and replace(file.index, blocks=None)
-    return replace(file, file=replace(file.file, blocks=None), index=index)
+    return file.map_files(lambda part: replace(part, blocks=None))
 
 
 def _append_restored_samples(source: SampleSource, seed: int) -> SampleSource:

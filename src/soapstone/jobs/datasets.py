@@ -29,6 +29,10 @@ def resolve_datasets(
     tables["data"] = SourceTable("", table.paths, validation_paths=table.validation_paths)
     patterns = {key: _resolve_patterns(directory, source) for key, source in tables.items()}
     selections = select_job_files(patterns, previous, directory)
+    if previous is not None and not any(
+        dataset and dataset.has_masks for dataset in (previous.data, previous.validation)
+    ):
+        table = replace(table, loss_masks=False)  # A started job keeps its files.
     if table.sources:
         data, validation = _freeze_sources(table, tables, selections, vocabulary_size)
     else:
@@ -55,6 +59,7 @@ def _freeze_paths(
                 vocabulary_size,
                 table.full_hash,
                 checks_content=not selection.is_stored,
+                uses_masks=table.loss_masks,
             )
 
     data = freeze_urls("data.paths", table.paths, selection.training)
@@ -88,6 +93,7 @@ def _freeze_sources(
                 vocabulary_size,
                 table.full_hash,
                 checks_content=not selections["data"].is_stored,
+                uses_masks=table.loss_masks,
             )
 
     data = freeze_urls([selection.training for selection in selections.values()])

@@ -74,11 +74,6 @@ def accept_versions(job: Job, committed_step: int) -> Job:
 
 def _accept_dataset_versions(dataset: Dataset) -> Dataset:
     start_time_ns = time.time_ns()
-    files = tuple(
-        replace(
-            item, file=accept_version(item.file), index=item.index and accept_version(item.index)
-        )
-        for item in dataset.files
-    )
+    files = tuple(item.map_files(accept_version) for item in dataset.files)
     checked_at_ns = get_check_time((item.file for item in files), start_time_ns)
     return replace(dataset, files=files, checked_at_ns=checked_at_ns)

@@ -104,7 +104,7 @@ def freeze_model(sources: dict[str, str], full_hash: bool, overrides: Mapping[st
         raise InputError(f"{key} = {source!r} changed while it was read; repeat the command")
     model = Model(config, weights, generation_config=generation_config, sources=sources)
     model = override_model(replace(model, ancestors=read_ancestors(directory, urls[0])), overrides)
-    check_checkpoint(parse_architecture(model.config), weights)
+    check_checkpoint(parse_architecture(model.config), weights, "vocab_size" in overrides)
     return model
 
 
@@ -172,7 +172,10 @@ def _check_vocabulary_size(model: Model, exported: ExportedTokenizer) -> None:
         raise InputError(f"{problem}; raise vocab_size, or name another tokenizer")
     if excess_count > exported.trailing_added_count:
         raise InputError(f"{problem}; name another tokenizer")
-    warn_user(f"{problem}; the others are added tokens, which the data must not contain")
+    warn_user(
+        f"{problem}; the others are added tokens, which the data must not contain unless "
+        f"model.overrides.vocab_size = {exported.vocabulary_size}"
+    )
 
 
 def hash_files(files: Files) -> dict[str, str]:

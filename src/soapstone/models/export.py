@@ -21,6 +21,7 @@ from soapstone.models.inference_settings import (
     build_generation_config,
     extend_config_length,
     extend_tokenizer_length,
+    find_end_of_turn_id,
 )
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
@@ -60,20 +61,28 @@ def write_model(
     """
     if dtype not in _DTYPE_CODES:
         raise InputError(f"dtype = {dtype!r} is not one of {', '.join(_DTYPE_CODES)}")
-    files = collect_tokenizer(job) if tokenizer_files is None else tokenizer_files
-    files = convert_stored_tokenizer(job.model, files)
-    files = extend_tokenizer_length(files, job.data.max_sample_tokens)
     with stage_directory(Path(directory), check_model_target) as staging:
         write_ancestors(ancestors, staging)
-        write_small_files(job, staging, files)
+        write_small_files(job, staging, tokenizer_files)
         write_tensors(job, graph, read_weights, staging, dtype, max_shard_bytes, thread_count)
 
 
-def write_small_files(job: Job, directory: Path, tokenizer_files: Files | None) -> None:
-    """Write the generation config and `tokenizer_files` (None: read them from their source)."""
+def write_small_files(
+    job: Job, directory: Path, tokenizer_files: Files | None, is_backup: bool = False
+) -> None:
+    """Write the generation config and `tokenizer_files` (None: read them from their source).
+
+    A backup keeps their bytes, in which a resume finds the job's blocks. Nodes write backups, so
+    those never run the job's chat template.
+    """
     files = collect_tokenizer(job) if tokenizer_files is None else tokenizer_files
+    end_of_turn_id = None
+    if not is_backup:
+        files = convert_stored_tokenizer(job.model, files)
+        files = extend_tokenizer_length(files, job.data.max_sample_tokens)
+        end_of_turn_id = find_end_of_turn_id(files) if job.data.has_masks else None
     write_files(files, directory)
-    if (text := build_generation_config(job, files)) is not None:
+    if (text := build_generation_config(job, files, end_of_turn_id)) is not None:
         (directory / GENERATION_CONFIG_NAME).write_bytes(text.encode())
 
 

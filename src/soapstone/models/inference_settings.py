@@ -2,12 +2,16 @@
 
 import json
 from contextlib import suppress
+from datetime import datetime
 from typing import Any
 
+from soapstone.data.chat_tokens import ChatEncoder
+from soapstone.data.records import InvalidRecordError
 from soapstone.data.tokenizer import find_special_token_ids
-from soapstone.data.tokenizer_files import SETTINGS_NAME, Files
+from soapstone.data.tokenizer_files import PIPELINE_NAME, SETTINGS_NAME, Files
 from soapstone.models.attachments import find_generation_config
 from soapstone.models.registry import parse_architecture
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
 _EOS_KEY = "eos_token_id"
@@ -17,11 +21,13 @@ _DEFAULT_LENGTH = 2048
 _TOKENIZER_LENGTH_KEY = "model_max_length"
 
 
-def build_generation_config(job: Job, tokenizer_files: Files) -> str | None:
+def build_generation_config(
+    job: Job, tokenizer_files: Files, end_of_turn_id: int | None
+) -> str | None:
     """Return the generation config of an export, or None if `config.json` has the right ids.
 
-    `generate` stops at the tokenizer's EOS and at the id that ends the job's documents, beside the
-    stop ids of `init_from`. An id in `model.overrides` replaces all of those.
+    `generate` stops at the tokenizer's EOS, at `end_of_turn_id` and at the id that ends the job's
+    documents, beside the stop ids of `init_from`. An id in `model.overrides` replaces them all.
     """
     model = job.model
     text = find_generation_config(model)
@@ -39,7 +45,7 @@ def build_generation_config(job: Job, tokenizer_files: Files) -> str | None:
     trained_ids = {
         part.eos_token_id for part in job.data.list_parts() if part.packing == "document"
     }
-    trained_ids.add(tokenizer_eos_id)
+    trained_ids |= {tokenizer_eos_id, end_of_turn_id}
     if added_ids := sorted(n for n in trained_ids if n is not None and n not in stop_ids):
         stop_ids += added_ids
         updated[_EOS_KEY] = stop_ids if len(stop_ids) > 1 else stop_ids[0]
@@ -48,6 +54,28 @@ def build_generation_config(job: Job, tokenizer_files: Files) -> str | None:
         if key in model.restated_keys or model.config.get(key) != base_config.get(key):
             updated[key] = model.config.get(key)
     return text if updated == values else json.dumps(updated, indent=2) + "\n"
+
+
+def find_end_of_turn_id(files: Files) -> int | None:
+    """Return the special token with which the chat template of `files` ends a reply, if any."""
+    from tokenizers import Tokenizer
+
+    from soapstone.data.chat import ChatConverter
+
+    if not (ids := find_special_token_ids(files)):
+        return None
+    tokenizer = Tokenizer.from_buffer(files[PIPELINE_NAME])
+    special_tokens = {
+        key.removesuffix("_id"): tokenizer.id_to_token(n) for key, n in ids.items() if n is not None
+    }
+    try:
+        converter = ChatConverter(files, special_tokens, datetime.now())
+        chat = converter.convert_record({"prompt": "question", "completion": "reply"})
+    except (InputError, InvalidRecordError):
+        return None
+    ((tokens, mask),) = ChatEncoder(tokenizer).encode_chats([chat])
+    last_id = int(tokens[mask][-1]) if mask.any() else None
+    return last_id if last_id in tokenizer.get_added_tokens_decoder() else None
 
 
 def extend_config_length(config: dict[str, Any], sequence_length: int) -> dict[str, Any]:

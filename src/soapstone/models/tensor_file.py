@@ -3,6 +3,7 @@
 The safetensors library needs a local file to read and all of a file's tensors in memory to write.
 """
 
+import functools
 import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -20,6 +21,7 @@ ELEMENT_BYTES: Mapping[str, int] = {"F32": 4, "BF16": 2, "F16": 2, "F64": 8}
 _BFLOAT16_NAN = 0x7FC0
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000
+_MEAN_BLOCK_ROWS = 256
 _METADATA_KEY = "__metadata__"
 
 
@@ -52,16 +54,33 @@ class _Entry(msgspec.Struct):
 
 
 class FileTensor(NamedTuple):
-    """A tensor whose elements start at the byte offset `start` of `file`."""
+    """A tensor whose elements start at the byte offset `start` of `file`.
+
+    `file` lacks the last `added_row_count` rows, each of which reads as the mean of the others.
+    """
 
     file: FrozenFile
     name: str
     dtype_code: str
     shape: tuple[int, ...]
     start: int
+    added_row_count: int = 0
+
+    def extend_rows(self, row_count: int) -> "FileTensor":
+        """Return this tensor with `row_count` rows."""
+        added_row_count = row_count - self.shape[0]
+        return self._replace(shape=(row_count, *self.shape[1:]), added_row_count=added_row_count)
 
     def read_rows(self, start: int, stop: int) -> NDArray[Any]:
         """Return a range of rows as floats. A vector has one column."""
+        stored_count = self.shape[0] - self.added_row_count
+        rows = self._read_stored_rows(min(start, stored_count), min(stop, stored_count))
+        if stop <= stored_count:
+            return rows
+        added_shape = (stop - max(start, stored_count), rows.shape[1])
+        return np.concatenate([rows, np.broadcast_to(_compute_mean_row(self), added_shape)])
+
+    def _read_stored_rows(self, start: int, stop: int) -> NDArray[Any]:
         dtype, column_count = get_dtype(self.dtype_code), math.prod(self.shape[1:])
         row_bytes = column_count * dtype.itemsize
         content = self.file.read(self.start + start * row_bytes, self.start + stop * row_bytes)
@@ -69,6 +88,17 @@ class FileTensor(NamedTuple):
         if self.dtype_code == "BF16":
             return np.left_shift(rows, 16, dtype=np.uint32).view(np.float32)
         return rows
+
+
+@functools.lru_cache(maxsize=2)  # Each chunk with added rows needs it.
+def _compute_mean_row(tensor: FileTensor) -> NDArray[np.float32]:
+    """Return the mean of the stored rows, which every CPU adds in the same order."""
+    stored_count = tensor.shape[0] - tensor.added_row_count
+    total = np.zeros(math.prod(tensor.shape[1:]))
+    for start in range(0, stored_count, _MEAN_BLOCK_ROWS):
+        for row in tensor.read_rows(start, min(start + _MEAN_BLOCK_ROWS, stored_count)):
+            total += row
+    return (total / stored_count).astype(np.float32)
 
 
 def list_file_tensors(file: FrozenFile) -> list[FileTensor]:

@@ -182,13 +182,22 @@ def _list_row_blocks(tensor: FileTensor, rows: range | None = None) -> list[tupl
     return [(row, min(row + block_rows, rows.stop)) for row in rows[::block_rows]]
 
 
-def check_checkpoint(model: Architecture, files: Sequence[InputFile]) -> None:
-    """Refuse `files` unless they hold exactly the tensors of `model`.
+def check_checkpoint(
+    model: Architecture, files: Sequence[InputFile], may_add_tokens: bool = False
+) -> None:
+    """Refuse `files` unless they hold exactly the tensors of `model`, or fewer tokens if allowed.
 
     The values of a checkpoint above `_MAX_SCANNED_BYTES` are checked only when nodes load them.
     """
     with refuse_unreadable_files():
         matches, tied_head = _match_tensors(model, files)
+        for _, source in matches:
+            if source.added_row_count and not may_add_tokens:
+                shape = [source.shape[0] - source.added_row_count, *source.shape[1:]]
+                raise InputError(
+                    f"{source.file.url}: {source.name} has shape {shape}, but the model config "
+                    f"needs {list(source.shape)}; model.overrides.vocab_size adds tokens"
+                )
         if sum(file.size_bytes for file in files) <= _MAX_SCANNED_BYTES:
             for _, source in matches:
                 for rows in _list_row_blocks(source):
@@ -207,10 +216,13 @@ def _match_tensors(
     prefix = model.layout.base_prefix
     head_name = f"{model.layout.head_module}.weight"
     expected = list_stored_tensors(model)
+    token_names = (expected[0].name.removeprefix(prefix), head_name)
     found: dict[str, FileTensor] = {}
     for file in files:
         for tensor in list_file_tensors(FrozenFile(file)):
             name = head_name if tensor.name == _HEAD_ALIAS else tensor.name.removeprefix(prefix)
+            if name in token_names and 0 < sum(tensor.shape[:1]) < model.vocabulary_size:
+                tensor = tensor.extend_rows(model.vocabulary_size)
             if found.setdefault(name, tensor) is not tensor:
                 raise InputError(f"{file.url}: the checkpoint holds {tensor.name} twice")
     tied_head = found.pop(head_name, None) if model.is_tied else None

@@ -7,6 +7,8 @@ import threading
 import time
 import uuid
 from collections import defaultdict
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self
 
@@ -15,7 +17,7 @@ from numpy.typing import NDArray
 
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.data.tokenizer_files import Files, list_tokenizer_files
-from soapstone.graph.graph import Chunk
+from soapstone.graph.graph import Chunk, Graph
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.jobs.compare import list_changes
 from soapstone.models.attachments import collect_tokenizer
@@ -154,6 +156,15 @@ class PinnedStep:
             tokenizer_files=tokenizer_files,
             ancestors=self._pinned.ancestors,
         )
+
+    def load_weights(self, graph: Graph, targets: Mapping[int, NDArray[np.float32]]) -> None:
+        """Fill the flat array of each chunk number of `graph` with the chunk's weights."""
+
+        def load_chunk(number: int) -> None:
+            targets[number][:] = self._read_part(graph.chunks[number]).reshape(-1)
+
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            list(executor.map(load_chunk, targets))
 
     def write_backup(self, directory: Path) -> None:
         """Write the weights, the optimizer state and the job."""

@@ -23,7 +23,7 @@ class RunTotals:
 
     def __init__(self, rows: Iterable[HistoryRow] = ()) -> None:
         self.step_seconds = array("d")
-        self._target_tokens = 0
+        self._input_tokens = 0
         self._start_time = self._stop_time = 0.0
         for row in rows:
             self.add_row(row)
@@ -33,13 +33,13 @@ class RunTotals:
         if not self.step_seconds:
             self._start_time = row.committed_at - row.step_seconds
         self._stop_time = row.committed_at
-        self._target_tokens += row.metrics.target_tokens
+        self._input_tokens += row.metrics.input_tokens
         self.step_seconds.append(row.step_seconds)
 
     def compute_goodput(self) -> float:
-        """Return target tokens per second from the start of the first row to the last commit."""
+        """Return input tokens per second from the start of the first row to the last commit."""
         # The wall clock may have been set back between two commits.
-        return self._target_tokens / max(self._stop_time - self._start_time, sum(self.step_seconds))
+        return self._input_tokens / max(self._stop_time - self._start_time, sum(self.step_seconds))
 
 
 def build_summary(totals: RunTotals, peak_memory_bytes: int, recovery_count: int) -> Summary:

@@ -1,5 +1,6 @@
 """A resolved job: every default filled in and every input file frozen."""
 
+from collections.abc import Callable
 from itertools import groupby
 from typing import Annotated, Any, Literal
 
@@ -86,7 +87,7 @@ class TokenFile(msgspec.Struct, frozen=True):
     """`token_count` tokens of `dtype` from `header_bytes` on, with an optional document index.
 
     With document packing, `segments` cover the file, so that a reader finds a sample without
-    holding all document boundaries.
+    holding all document boundaries. The last `token_count` bytes of `mask` mark the targets.
     """
 
     file: InputFile
@@ -95,6 +96,16 @@ class TokenFile(msgspec.Struct, frozen=True):
     token_count: int
     index: InputFile | None = None
     segments: tuple[Segment, ...] = ()
+    mask: InputFile | None = None
+
+    def map_files(self, convert: Callable[[InputFile], InputFile]) -> "TokenFile":
+        """Return this description with `convert` applied to the tokens, the index and the mask."""
+        return msgspec.structs.replace(
+            self,
+            file=convert(self.file),
+            index=self.index and convert(self.index),
+            mask=self.mask and convert(self.mask),
+        )
 
 
 class DatasetPart(msgspec.Struct, frozen=True):
@@ -155,8 +166,13 @@ class Dataset(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, parts=(), **layout)
 
     def list_input_files(self) -> list[InputFile]:
-        """Return each token file, followed by its index if it has one."""
-        return [part for file in self.files for part in (file.file, file.index) if part is not None]
+        """Return each token file, followed by its index and its mask if it has them."""
+        return [part for item in self.files for part in (item.file, item.index, item.mask) if part]
+
+    @property
+    def has_masks(self) -> bool:
+        """Whether any token file has a loss mask."""
+        return any(item.mask for item in self.files)
 
 
 SampleRanges = tuple[int, ...]

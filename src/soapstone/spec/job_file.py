@@ -65,6 +65,7 @@ class DataTable(msgspec.Struct, frozen=True):
     eos_token_id: NonNegativeInt | None = None
     validation_paths: list[Text] = []
     full_hash: bool = True
+    loss_masks: bool = True
 
     @property
     def has_validation(self) -> bool:

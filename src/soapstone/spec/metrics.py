@@ -26,6 +26,11 @@ class StepMetrics(msgspec.Struct, frozen=True, omit_defaults=True):
     statistics: tuple[tuple[str, tuple[float, ...]], ...] = ()
 
     @property
+    def input_tokens(self) -> int:
+        """The number of tokens that the step has computed on."""
+        return self.target_tokens + self.masked_tokens
+
+    @property
     def is_skipped(self) -> bool:
         """Whether the step left the weights and moments unchanged."""
         return self.loss is None
