@@ -218,7 +218,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A resume that merged sources of two packings could not train](merged-sources-fail-job.md)
 - [Messages after the handshake were not authenticated](messages-not-authenticated.md)
 - [Admission accepted a `min_nodes` on which the job does not fit](min-nodes-not-checked-at-admission.md)
-- [An update that mixes two reads can undo planning options (open)](mixed-reads-undo-planning-update.md)
+- [An update that mixes two reads can undo planning options](mixed-reads-undo-planning-update.md)
 - [The warning of a missing mount named the healthy host](mount-warning-names-healthy-host.md)
 - [A move overwrote a pending discard](move-overwrites-pending-discard.md)
 - [A file that joined an unused source was trained again in epoch 0](move-to-unused-source-repeats.md)
@@ -315,7 +315,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A repeated `submit --resume-from` was refused after the upgrade](repeated-resume-refused-after-upgrade.md)
 - [A repeated submission adopted lost steps, but kept its own origin digest](repeated-submission-origin-digest.md)
 - [A repeated submission was refused after the upgrade](repeated-submission-refused-after-upgrade.md)
-- [A repeated submission refuses a tokenizer that the first release accepted (open)](repeated-submission-refuses-tokenizer.md)
+- [A repeated submission refuses a tokenizer that the first release accepted](repeated-submission-refuses-tokenizer.md)
 - [A repeated `submit --wait --output` was refused once a job started from its model](repeated-submit-refused-by-child.md)
 - [A repeated unpin of an export's pin got status 503](repeated-unpin-refused.md)
 - [A replaced `init_from` gave the old config with the new weights](replaced-checkpoint-mixes-config.md)

@@ -17,3 +17,5 @@ a timeout of 20 s. Updates and repeated submissions are not compared, so stored 
 **Cost.** About 0.5 s for each resume from a backup.
 
 **Test.** `test_a_job_with_initial_state_must_continue_the_sample_order` and the next two in `tests/controller/test_resume_admission.py`.
+
+**Later.** [One rule](../resume-rules.md) has replaced this mechanism and its tests.

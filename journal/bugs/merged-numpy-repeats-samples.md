@@ -16,3 +16,5 @@ under two blocks, and a NumPy array of several dimensions, are found by [excerpt
 added file once for each distinct header of the deleted ones. This was not timed.
 
 **Test.** `tests/jobs/test_file_prefixes.py`.
+
+**Later.** [One rule](../resume-rules.md) has replaced this mechanism and its tests.

@@ -1,4 +1,4 @@
-# A repeated submission refuses a tokenizer that the first release accepted (open)
+# A repeated submission refuses a tokenizer that the first release accepted
 
 **Found by.** An independent model tester, clients.
 
@@ -6,8 +6,6 @@
 
 **Cause.** `submit` resolves the job as a new one. It looks up the key beforehand only for a resume.
 
-**Fix.** Open, and not attempted: it would change how every repeated submission is resolved.
+**Fix.** `submit` looks up every key first, and resolves the job file against the stored job, as `train` does.
 
-**Cost.** The command does not print the id. The stored job is unaffected.
-
-**Test.** `test_a_submission_with_an_accepted_tokenizer_can_be_repeated` in `tests/known_issues/test_model_inputs.py`.
+**Test.** `test_a_submission_with_an_accepted_tokenizer_can_be_repeated` in `tests/end_to_end/test_submit_origin.py`.

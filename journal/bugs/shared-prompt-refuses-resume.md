@@ -15,3 +15,5 @@ refusal, so the commit was reverted. Dropping recurring excerpts would accept su
 
 **Test.** `tests/known_issues/test_data.py::test_a_resume_accepts_new_documents_with_the_same_prompt` is expected to fail.
 The attempt fails `tests/jobs/test_reordered_tokens.py::test_shuffled_documents_are_recognized_if_consecutive_ones_share_a_passage`.
+
+**Later.** [One rule](../resume-rules.md) has replaced this mechanism and its tests.

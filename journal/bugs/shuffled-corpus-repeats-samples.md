@@ -25,3 +25,5 @@ one core, and 1.3 s on four. It also runs with `full_hash = false`. A resume on 
 annealing, now needs `--new-epoch`.
 
 **Test.** `tests/jobs/test_reordered_tokens.py`.
+
+**Later.** [One rule](../resume-rules.md) has replaced this mechanism and its tests.

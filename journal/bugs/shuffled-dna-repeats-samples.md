@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/jobs/test_reordered_tokens.py::test_shuffled_documents_of_few_ids_are_recognized`.
+
+**Later.** [One rule](../resume-rules.md) has replaced this mechanism and its tests.

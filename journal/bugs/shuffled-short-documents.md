@@ -30,3 +30,5 @@ now has pieces of 10 tokens, since those of 40 are recognized.
 
 **Test.** `test_shuffled_short_documents_are_recognized` and `test_other_short_documents_may_share_a_template` in
 `tests/jobs/test_reordered_tokens.py`.
+
+**Later.** [One rule](../resume-rules.md) has replaced this mechanism and its tests.

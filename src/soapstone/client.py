@@ -1,22 +1,21 @@
 """A typed, blocking client of the controllers' HTTP API."""
 
-import copy
 import http.client
 import secrets
 import ssl
 import sys
-import threading
 import time
 import uuid
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
-from msgspec.structs import replace
 
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import Address, HistoryRow
@@ -30,10 +29,12 @@ from soapstone.protocol.request_order import (
     REQUEST_ID_HEADER,
     CountMismatch,
 )
+from soapstone.protocol.updates import ReadHistory
+from soapstone.protocol.updates import UpdateConflictError as UpdateConflictError
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
-from soapstone.spec.job import Ancestor, Job, Optimizer
+from soapstone.spec.job import Ancestor, Job
 from soapstone.spec.plan import Plan, StrategyName
 from soapstone.transport.address import is_loopback
 
@@ -59,10 +60,6 @@ class InvalidTokenError(InputError):
     """The controller does not accept the token."""
 
 
-class UpdateConflictError(InputError):
-    """The job was updated after its specification was read."""
-
-
 class _Response(NamedTuple):
     status: int
     body: bytes
@@ -72,91 +69,8 @@ class _Response(NamedTuple):
 class _Result(NamedTuple):
     """If `is_repeated`, an earlier attempt has failed, and may have applied."""
 
-    status: int
-    body: bytes
+    response: _Response
     is_repeated: bool
-
-
-class _EtagCache:
-    """For each thread and path, the ETag of its last read and those of its writes since then."""
-
-    def __init__(self) -> None:
-        self._etags: dict[tuple[int, str], list[str]] = {}
-        self._reader_ids: dict[str, set[int]] = {}
-        self._optimizers: dict[str, dict[str, Optimizer]] = {}
-        self._plannings: dict[str, dict[str, api.Planning]] = {}
-        self._written_plannings: dict[tuple[int, str], api.Planning] = {}
-
-    def record_etag(self, method: str, path: str, etag: str) -> None:
-        """Record the `etag` of the response to this thread's request."""
-        thread_id = threading.get_native_id()
-        etags = self._etags.setdefault((thread_id, path), [etag])
-        if etag != etags[-1]:
-            self._etags[thread_id, path] = [etag] if method == "GET" else [*etags, etag]
-        if method == "GET":
-            self._reader_ids.setdefault(path, set()).add(thread_id)
-
-    def tag_specification(self, path: str, specification: api.Specification) -> api.Specification:
-        """Return an equal specification that identifies this thread's last read of `path`.
-
-        Each ETag has one `optimizer` object. No update may change it, so `replace` preserves it.
-        Each also has one `planning` object, which a caller may combine with another read's job.
-        """
-        job = specification.job
-        if (etags := self._etags.get((threading.get_native_id(), path))) is None:
-            return specification
-        plannings = self._plannings.setdefault(path, {})
-        planning = plannings.setdefault(etags[-1], copy.copy(specification.planning))
-        optimizers = self._optimizers.setdefault(path, {})
-        optimizer = optimizers.setdefault(etags[-1], copy.copy(job.optimizer))
-        return replace(specification, job=replace(job, optimizer=optimizer), planning=planning)
-
-    @contextmanager
-    def select_source(
-        self, path: str, specification: api.Specification, written_planning: api.Planning
-    ) -> Iterator[None]:
-        """Make the read that `specification` derives from, if any, this thread's last one.
-
-        If its job is current, that is the read of its planning options, unless the current ones
-        are equal or this thread's own. An exception in the block restores its previous ETags.
-        """
-        key = threading.get_native_id(), path
-        previous_etags, is_planning_changed = self._etags.get(key), False
-        for etag, optimizer in self._optimizers.get(path, {}).copy().items():
-            if optimizer is not specification.job.optimizer:
-                continue
-            etags, plannings = [etag], self._plannings[path].copy()
-            is_planning_changed = plannings[etag] != written_planning
-            if plannings[etag] not in (specification.planning, self._written_plannings.get(key)):
-                etags += [item for item in plannings if plannings[item] is specification.planning]
-            if stale_etags := [item for item in etags if item not in self._etags.get(key, ())]:
-                self._etags[key] = stale_etags[:1]
-        try:
-            yield
-        except BaseException:
-            if previous_etags is None:
-                self._etags.pop(key, None)
-            else:
-                self._etags[key] = previous_etags
-            raise
-        if is_planning_changed:
-            self._written_plannings[key] = written_planning
-
-    def get_precondition(self, path: str) -> str | None:
-        """Return this thread's ETag of `path`, or else the common one of all threads that read it.
-
-        A thread without an ETag may write what any of those has read, so all must be current.
-        """
-        if own_etags := self._etags.get((threading.get_native_id(), path)):
-            return own_etags[-1]
-        reader_ids = self._reader_ids.get(path, set()).copy()
-        etags = {self._etags[thread_id, path][-1] for thread_id in reader_ids}
-        if len(etags) > 1:
-            raise UpdateConflictError(
-                f"other threads have read different versions of {path}; read it again in the "
-                "thread that updates it, or use modify_job"
-            )
-        return next(iter(etags), None)
 
 
 def check_token(token: str, name: str = "token") -> None:
@@ -261,7 +175,7 @@ class Client:
         self._timeout_seconds = timeout_seconds
         self._context = create_tls_context(ca_file)
         self._active_index = 0
-        self._etags = _EtagCache()
+        self._histories: defaultdict[str, ReadHistory] = defaultdict(ReadHistory)
 
     def submit_job(
         self,
@@ -324,46 +238,42 @@ class Client:
 
     def get_specification(self, job_id: str) -> api.Specification:
         """Return the job and its planning options."""
-        path = _get_job_path(job_id, "specification")
-        return self._etags.tag_specification(path, self._call("GET", path, api.Specification))
+        specification, _ = self._read_specification(job_id)
+        self._histories[job_id].record_values(specification)
+        return specification
 
     def get_job(self, job_id: str) -> Job:
         """Return the resolved job."""
         return self.get_specification(job_id).job
 
     def update_job(self, job_id: str, specification: api.Specification) -> api.JobStatus:
-        """Change the job's name, resources, checkpoint settings or planning options.
+        """Change the keys in which `specification` differs from this client's last read of the job.
 
-        Raises `UpdateConflictError`, instead of undoing an update that another caller has made
-        since this client read `specification`. For one that it has not read, that applies to this
-        thread's last read or write, or else to that of every thread that has read the job.
+        Raises `UpdateConflictError` instead of undoing a change by another caller or thread.
         """
-        return self._write_specification(job_id, specification, specification)
-
-    def _write_specification(
-        self, job_id: str, specification: api.Specification, source: api.Specification
-    ) -> api.JobStatus:
-        """Write `specification`, unless another caller has updated the job since `source`."""
-        job = specification.job
-        is_stored = self._store_attachments(job)
-        # Blocks that the cluster has already lost must not prevent other changes.
-        if not (is_stored or self._has_same_attachments(job, job_id)):
-            raise _build_tokenizer_error(job)
-        path = _get_job_path(job_id, "specification")
-        with self._etags.select_source(path, source, specification.planning):
-            status = self._call("PUT", path, api.JobStatus, specification)
-        if is_stored:
-            self._upload_lost_attachments(job)
-        return status
+        return self.modify_job(job_id, self._histories[job_id].prepare_update(specification))
 
     def modify_job(
         self, job_id: str, change: Callable[[api.Specification], api.Specification]
     ) -> api.JobStatus:
         """Apply `change` to the job's specification atomically. It may be called several times."""
+        path = _get_job_path(job_id, "specification")
         while True:
-            with suppress(UpdateConflictError):
-                source = self.get_specification(job_id)
-                return self._write_specification(job_id, change(source), source)
+            stored, etag = self._read_specification(job_id)
+            specification = change(stored)
+            job = specification.job
+            is_stored = self._store_attachments(job)
+            # Blocks that the cluster has already lost must not prevent other changes.
+            if not (is_stored or job.model.attachments == stored.job.model.attachments):
+                raise _build_tokenizer_error(job)
+            response = self._send_request("PUT", path, specification, {"If-Match": etag})
+            if response.status != HTTPStatus.PRECONDITION_FAILED:
+                break
+        status = _decode_result(response, api.JobStatus)
+        self._histories[job_id].record_update(stored, specification)
+        if is_stored:
+            self._upload_lost_attachments(job)
+        return status
 
     def read_attachment_block(self, block_id: str) -> bytes | None:
         """Return a compressed block of a job's `model.attachments`, or None if it is not stored."""
@@ -547,17 +457,17 @@ class Client:
         with suppress(SoapstoneError):  # That request has applied, so its result must be returned.
             self._store_attachments(job)
 
-    def _has_same_attachments(self, job: Job, job_id: str) -> bool:
-        reader = copy.copy(self)
-        reader._etags = _EtagCache()  # A precondition stays that of the caller's own read.
-        return job.model.attachments == reader.get_job(job_id).model.attachments
+    def _read_specification(self, job_id: str) -> tuple[api.Specification, str]:
+        """Return the job's specification and its ETag."""
+        response = self._send_request("GET", _get_job_path(job_id, "specification"))
+        return _decode_result(response, api.Specification), str(response.etag)
 
     def _inherits_attachments(self, job: Job, origin: Origin | None) -> bool:
         """Return whether `job` resumes from a job or a backup that has the same attachments."""
         from soapstone.models.attachments import find_backup_job
 
         if origin is not None:
-            return self._has_same_attachments(job, origin.job_id)
+            return self.get_job(origin.job_id).model.attachments == job.model.attachments
         with suppress(InputError):
             source = find_backup_job(job, lambda url: self.get_backup(url).job)
             return source is not None and source.model.attachments == job.model.attachments
@@ -572,33 +482,32 @@ class Client:
         new_token: str | None = None,
     ) -> T:
         """`new_token` is one by which the request itself may replace this client's token."""
+        response = self._send_request(method, path, request, new_token=new_token)
+        return _decode_result(response, response_type)
+
+    def _send_request(
+        self,
+        method: str,
+        path: str,
+        request: object = None,
+        extra_headers: Mapping[str, str] | None = None,
+        new_token: str | None = None,
+    ) -> _Response:
+        """Repeat a request under one id until it has applied or is refused (`request_order`)."""
         try:
             body = None if request is None else msgspec.json.encode(request)
         except ValueError as error:  # An integer of thousands of digits, or a surrogate in a path.
             raise InputError(f"cannot encode the request {method} {path}: {error}") from None
-        status, response = self._settle_request(method, path, body, new_token)
-        if status == 200:
-            return _decode_response(response, response_type)
-        if status == 401:
-            raise InvalidTokenError(_decode_error(status, response))
-        if status == 412:
-            raise UpdateConflictError(_decode_error(status, response))
-        raise (InputError if status < 500 else SoapstoneError)(_decode_error(status, response))
-
-    def _settle_request(
-        self, method: str, path: str, body: bytes | None, new_token: str | None
-    ) -> tuple[int, bytes]:
-        """Repeat a request under one id until it has applied or is refused (`request_order`)."""
         headers = {
             "Authorization": f"Bearer {self._token}",
             REQUEST_ID_HEADER: secrets.token_hex(REQUEST_ID_BYTES),
             REQUEST_COUNT_HEADER: "0",
+            **(extra_headers or {}),
         }
-        if method == "PUT" and (etag := self._etags.get_precondition(path)) is not None:
-            headers["If-Match"] = etag
         may_have_applied = False
         while True:
-            status, response, is_repeated = self._send_to_active(method, path, body, headers)
+            response, is_repeated = self._send_to_active(method, path, body, headers)
+            status = response.status
             may_have_applied |= is_repeated
             if status == OUTCOME_UNKNOWN_STATUS and may_have_applied:
                 raise ClusterUnavailableError(
@@ -606,13 +515,13 @@ class Client:
                     "whether the request has applied"
                 )
             if status in (NOT_APPLIED_STATUS, OUTCOME_UNKNOWN_STATUS):
-                mismatch = _decode_response(response, CountMismatch)
+                mismatch = _decode_response(response.body, CountMismatch)
                 headers[REQUEST_COUNT_HEADER] = str(mismatch.request_count)
                 may_have_applied = False
             elif status == 401 and may_have_applied and new_token is not None:
                 headers["Authorization"], new_token = f"Bearer {new_token}", None
             elif status != 202:  # A check or a backup is in progress, which is not a timeout.
-                return status, response
+                return response
 
     def _send_to_active(
         self, method: str, path: str, body: bytes | None, headers: dict[str, str]
@@ -629,7 +538,7 @@ class Client:
                 index = (first_index + offset) % len(self._urls)
                 url = self._urls[index]
                 try:
-                    status, response, etag = _fetch_response(
+                    response = _fetch_response(
                         url, method, path, self._context, timeout_seconds, body, headers
                     )
                 except CONNECTION_ERRORS as error:
@@ -637,14 +546,12 @@ class Client:
                     is_repeated = True
                     untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
                     continue
-                if etag is not None:
-                    self._etags.record_etag(method, path, etag)
-                if status != 503:
+                if response.status != 503:
                     self._active_index = index
-                    return _Result(status, response, is_repeated)
+                    return _Result(response, is_repeated)
                 is_repeated = True
                 summary = "the cluster cannot serve the request"
-                failures.append(f"{url.netloc}: {_decode_error(status, response)}")
+                failures.append(f"{url.netloc}: {_decode_error(response.status, response.body)}")
             if untrusted_count == len(self._urls):
                 raise UntrustedClusterError(f"check --ca-file ({'; '.join(failures)})")
             if time.monotonic() >= deadline:
@@ -684,6 +591,16 @@ def _is_json(content: bytes) -> bool:
     except msgspec.DecodeError:
         return False
     return True
+
+
+def _decode_result(response: _Response, response_type: type[T]) -> T:
+    """Return the body of a successful `response`, or raise the error that it reports."""
+    if response.status == 200:
+        return _decode_response(response.body, response_type)
+    message = _decode_error(response.status, response.body)
+    if response.status == 401:
+        raise InvalidTokenError(message)
+    raise (InputError if response.status < 500 else SoapstoneError)(message)
 
 
 def _decode_response(body: bytes, response_type: type[T]) -> T:

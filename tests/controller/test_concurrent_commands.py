@@ -68,7 +68,7 @@ def test_an_update_from_a_stale_read_is_refused(controller, client):
     client.update_job(job_id, rename_job(stale, "first"))
     client.update_job(job_id, rename_job(stale, "second"))  # Its own update is no conflict.
     Client(controller.address, TOKEN).update_job(job_id, rename_job(stale, "other"))
-    with pytest.raises(UpdateConflictError, match="was updated after its specification was read"):
+    with pytest.raises(UpdateConflictError, match="has changed job\\.name since it was read"):
         client.update_job(job_id, rename_job(stale, "third"))
     assert client.get_status(job_id).name == "other"
 

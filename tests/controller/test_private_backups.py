@@ -1,12 +1,14 @@
 """The controller reads for the owner what the client may not read of a backup."""
 
 import zlib
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from soapstone.cli.origin import OriginOptions
 from soapstone.client import Client
+from soapstone.controller.backup_reader import BackupReader
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.attachments import split_files
 from soapstone.spec.errors import InputError
@@ -27,6 +29,7 @@ def test_a_submission_stores_the_tokenizer_of_its_backup(tmp_path, monkeypatch):
         model=replace(build_job().model, attachments=attachments),
     )
     monkeypatch.setattr(Client, "_store_attachments", lambda *_: True)  # It uploads no block.
+    monkeypatch.setattr(BackupReader, "is_continuation", AsyncMock(return_value=True))
     with ThreadedController(tmp_path, data_roots=(str(tmp_path),)) as controller:
         store = controller.controller.active.attachments
         with pytest.raises(InputError, match="step-1"):

@@ -6,16 +6,16 @@ from msgspec.structs import replace
 from soapstone.controller import backup_reader
 from soapstone.data.roots import iterate_job_urls
 from soapstone.jobs.backup import read_backup
+from soapstone.jobs.continuation import is_continuation
 from soapstone.jobs.resolve import resolve_job
-from soapstone.jobs.rewinds import rewinds_order
 from soapstone.models.config import read_model
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.jobs.test_repeated_samples import Corpus
 from tests.support.checkpoints import write_constant_backup, write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import build_tiny_job
+from tests.support.resumes import Corpus
 from tests.support.threaded_controller import ThreadedController
 
 
@@ -42,58 +42,54 @@ def test_a_job_with_initial_state_must_continue_the_sample_order(tmp_path, gradi
         assert len(controller.client.list_jobs()) == 3
 
 
-def test_only_a_first_release_job_reads_changed_data_from_position_0(tmp_path):
+@pytest.mark.parametrize("gradient_version", [1, 2])
+def test_a_job_with_changed_data_does_not_start_at_position_0(tmp_path, gradient_version):
     path = write_job_file(tmp_path, steps=8)
     state = read_backup(write_constant_backup(resolve_job(path), tmp_path / "backup")).state
     job = replace(resolve_job(path, ["data.sequence_length=16"]), start_step=1, initial_state=state)
-    with ThreadedController(tmp_path) as controller:
-        with pytest.raises(InputError, match="would repeat the samples"):
-            controller.client.submit_job(job)
-        job = replace(job, gradient_version=1)
-        assert controller.client.get_job(controller.client.submit_job(job)) == job
+    with (
+        ThreadedController(tmp_path) as controller,
+        pytest.raises(InputError, match="would repeat the samples"),
+    ):
+        controller.client.submit_job(replace(job, gradient_version=gradient_version))
 
 
 @pytest.mark.parametrize("fault", ["missing_manifest", "crash", "timeout"])
-def test_an_unreadable_backup_prevents_no_submission_or_later_update(tmp_path, monkeypatch, fault):
-    backup = read_backup(write_constant_backup(build_tiny_job(tmp_path), tmp_path / "backup"))
-    job = replace(backup.job, start_step=backup.step, initial_state=backup.state)
-    manifest_path = tmp_path / "backup/state.json"
-    manifest = manifest_path.read_bytes()
+def test_an_unreadable_backup_prevents_a_submission_but_no_update(tmp_path, monkeypatch, fault):
+    path = write_job_file(tmp_path, steps=8)
+    backup = read_backup(write_constant_backup(resolve_job(path), tmp_path / "backup"))
+    job = resolve_job(path, origin=(backup.job, backup.step))
+    job = replace(job, initial_state=backup.state)
     with ThreadedController(tmp_path) as controller:
-        with monkeypatch.context() as patch:
-            if fault == "missing_manifest":
-                manifest_path.unlink()
-            elif fault == "crash":
-                patch.setattr(backup_reader, "COMMAND", ("false",))
-            else:
-                patch.setattr(backup_reader, "COMMAND", ("sleep", "600"))
-                patch.setattr(backup_reader, "PATH_TIMEOUT_SECONDS", 0.5)
-            job_id = controller.client.submit_job(job)
-        manifest_path.write_bytes(manifest)
+        job_id = controller.client.submit_job(job)
+        if fault == "missing_manifest":
+            (tmp_path / "backup/state.json").unlink()
+        elif fault == "crash":
+            monkeypatch.setattr(backup_reader, "COMMAND", ("false",))
+        else:
+            monkeypatch.setattr(backup_reader, "COMMAND", ("sleep", "600"))
+            monkeypatch.setattr(backup_reader, "TIMEOUT_SECONDS", 0.5)
+        with pytest.raises(InputError, match="cannot check whether start_position = 8 would"):
+            controller.client.submit_job(job)
         renamed = replace(job, name="renamed")
         status = controller.client.modify_job(job_id, lambda old: replace(old, job=renamed))
         assert status.name == "renamed"
 
 
 @pytest.mark.parametrize("files", [{"": "a"}, {"": "ab"}, {"web": "a", "code": "b"}])
-def test_only_an_edited_job_rewinds_the_order(tmp_path, files):
+def test_only_a_resolved_resume_continues_the_order(tmp_path, files):
     corpus = Corpus(tmp_path)
-    first, initial = corpus.resolve_job({"": "a"}), corpus.resolve_job(files)
+    first = corpus.resolve_job({"": "a"})
+    initial = corpus.resolve_job(files)
     resumed = corpus.resolve_job(files, origin=(first, 2))
     for origin in (first, initial, resumed):
-        for step in (2, 5):
-            assert not rewinds_order(corpus.resolve_job(files, origin=(origin, step)), origin)
-            assert rewinds_order(replace(initial, start_step=step), origin)
-        assert rewinds_order(replace(origin, start_step=5), origin)
-        assert not rewinds_order(replace(corpus.resolve_job({"": "c"}), start_step=5), origin)
-
-
-def test_a_job_that_was_resolved_for_an_earlier_step_rewinds_the_order(tmp_path):
-    path = write_job_file(tmp_path, steps=8)
-    origin = resolve_job(path)
-    job = resolve_job(path, ["seed=3"], origin=(origin, 1))
-    assert not rewinds_order(job, origin)
-    assert rewinds_order(replace(job, start_step=2), origin)
+        job = corpus.resolve_job(files, origin=(origin, 5))
+        assert is_continuation(job, origin)
+        assert not is_continuation(replace(job, start_step=6), origin)
+        assert not is_continuation(replace(job, seed=9), origin)
+        assert not is_continuation(replace(job, start_position=job.start_position + 1), origin)
+        assert not is_continuation(replace(initial, start_step=5), origin)
+        assert not is_continuation(replace(origin, start_step=5), origin)
 
 
 def test_a_resumed_job_names_its_init_from_only_if_a_backup_reads_it(tmp_path):

@@ -17,13 +17,15 @@ from tests.support.commands import (
     run_command,
     write_job_file,
 )
+from tests.support.token_files import extend_file
 
 UNHASHED_SETTINGS = {"steps": 1_000_000, "data": {"full_hash": False}}
 
 
-def write_sparse_job(directory, size_bytes, **settings):
+def write_large_job(directory, size_bytes, **settings):
     job_path = write_job_file(directory, **settings)
-    os.truncate(directory / "tokens.bin", size_bytes)
+    resize_file = os.truncate if size_bytes > MAX_HASHED_BYTES else extend_file
+    resize_file(directory / "tokens.bin", size_bytes)
     os.utime(directory / "tokens.bin", (1, 1))
     return job_path
 
@@ -35,7 +37,7 @@ def change_token(directory):
 
 
 def test_a_hashed_corpus_resumes_after_a_touch_but_not_after_an_edit(tmp_path):
-    job_path = write_sparse_job(tmp_path, 260 << 20)
+    job_path = write_large_job(tmp_path, 260 << 20)
     previous = resolve_job(job_path)
     (tmp_path / "tokens.bin").touch()
     assert resolve_job(job_path, (), previous).last_step == 4
@@ -45,12 +47,12 @@ def test_a_hashed_corpus_resumes_after_a_touch_but_not_after_an_edit(tmp_path):
 
 
 def test_an_edit_that_keeps_the_modification_time_names_the_file_and_the_node(tmp_path):
-    job_path = write_sparse_job(tmp_path, 300 << 20, steps=1_000_000)
+    job_path = write_large_job(tmp_path, 300 << 20, steps=1_000_000)
     output = tmp_path / "output"
     arguments = ("train", job_path, "--output", output, "--cores-per-node", 1)
     with BackgroundCommand(tmp_path / "train.log", *arguments) as command:
         command.wait_for_step(output, 1)
-        edited_path = write_sparse_job(tmp_path / "edited", 300 << 20).with_name("tokens.bin")
+        edited_path = write_large_job(tmp_path / "edited", 300 << 20).with_name("tokens.bin")
         change_token(edited_path.parent)
         os.utime(edited_path, (1, 1))
         edited_path.replace(tmp_path / "tokens.bin")
@@ -60,7 +62,7 @@ def test_an_edit_that_keeps_the_modification_time_names_the_file_and_the_node(tm
 
 
 def test_an_edit_stops_the_job_until_the_timestamps_are_accepted(tmp_path):
-    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, **UNHASHED_SETTINGS)
+    job_path = write_large_job(tmp_path, MAX_HASHED_BYTES + 2, **UNHASHED_SETTINGS)
     output = tmp_path / "output"
     arguments = ("train", job_path, "--output", output, "--cores-per-node", 1)
     with BackgroundCommand(tmp_path / "first.log", *arguments) as command:
@@ -75,7 +77,7 @@ def test_an_edit_stops_the_job_until_the_timestamps_are_accepted(tmp_path):
 
 
 def test_resume_accepts_timestamps_on_a_cluster(tmp_path):
-    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, **UNHASHED_SETTINGS)
+    job_path = write_large_job(tmp_path, MAX_HASHED_BYTES + 2, **UNHASHED_SETTINGS)
     directory = tmp_path / "cluster"
     arguments = ("local", "--nodes", 2, "--cores-per-node", 1, "--directory", directory)
     with BackgroundCommand(tmp_path / "local.log", *arguments) as command:

@@ -53,7 +53,7 @@ def test_a_recipe_survives_a_node_loss_and_resumes_with_other_sources(tmp_path):
     sources = {"books": {"paths": ["books.bin"]}, "math": VALIDATED_SOURCES["math"]}
     write_recipe(tmp_path, sources, steps=12, **settings | {"phases": []})
     second = tmp_path / "second"
-    origin = ("--resume-from", first, "--step", 3)
+    origin = ("--resume-from", first, "--step", 3, "--continue-epoch")
     assert "source web: removed" in run_command(*train, second, *origin).stdout
     check_equals_reference(second, run_reference(job_path, *origin))
     steps = read_steps(first)[:3] + read_steps(second)

@@ -1,13 +1,12 @@
 """`train` compares its input files with those of the stored job, and stores new locations."""
 
-import os
-
 from tests.support.commands import get_refusal, run_command, write_job_file
+from tests.support.token_files import extend_file
 
 
 def test_a_finished_job_follows_a_moved_corpus_and_refuses_an_edited_one(tmp_path):
     job_path = write_job_file(tmp_path)
-    os.truncate(tmp_path / "tokens.bin", 260 << 20)
+    extend_file(tmp_path / "tokens.bin", 260 << 20)
     output = tmp_path / "output"
     arguments = ("train", job_path, "--output", output, "--cores-per-node", 1)
     run_command(*arguments)

@@ -66,7 +66,7 @@ def test_an_extended_file_needs_a_new_epoch(tmp_path):
         file.write((tmp_path / "c.bin").read_bytes())
     command = ("train", job_path, "--output", second, *NODE_OPTIONS)
     options = ("--resume-from", first, "--step", 3)
-    assert "b.bin has been extended" in get_refusal(*command, *options)
+    assert "b.bin has changed" in get_refusal(*command, *options)
     options += ("--new-epoch",)
     assert "--new-epoch: a new epoch starts, epoch 1" in run_command(*command, *options).stdout
     assert list_samples(read_steps(second)) == [(1, index) for index in range(52)]

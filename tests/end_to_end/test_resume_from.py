@@ -47,7 +47,7 @@ def test_backup_with_a_changed_optimizer(job_path, tmp_path):
     run_command(
         "export", job_path.parent / "first", "--step", 4, "--full-state", "--output", backup
     )
-    train = ("train", job_path, "--resume-from", backup, *NODE_OPTIONS)
+    train = ("train", job_path, "--resume-from", backup, "--set", "steps=9", *NODE_OPTIONS)
     run_command(*train, "--output", output, "--set", "optimizer.learning_rate=1e-4")
     row, expected = read_steps(output)[0], read_steps(job_path.parent / "reference")[4]
     assert [row[key] for key in ("step", "loss", "samples")] == [

@@ -1,11 +1,17 @@
 """`submit --resume-from JOB_ID` reads the job, and can be repeated while that job trains."""
 
+import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from soapstone.client import Client
+from soapstone.data.tokenizer_files import read_tokenizer_files
 from soapstone.jobs.backup import read_backup
 from soapstone.jobs.resolve import resolve_job
+from soapstone.models.config import attach_tokenizer
 from soapstone.protocol.record import Origin
+from soapstone.spec.errors import InputWarning
+from soapstone.spec.job import Invocation
 from tests.end_to_end.test_shared_cluster import start_cluster, wait_for_end
 from tests.support.commands import (
     BackgroundCommand,
@@ -14,6 +20,7 @@ from tests.support.commands import (
     wait_until,
     write_job_file,
 )
+from tests.support.unigram import UNPARSABLE_SCORE, write_t5_tokenizer
 
 
 def test_a_repeated_submission_keeps_its_origin(tmp_path, monkeypatch):
@@ -55,15 +62,17 @@ def test_a_repeated_submission_keeps_its_origin(tmp_path, monkeypatch):
 
 
 def test_a_resume_that_an_earlier_release_has_resolved_can_be_repeated(tmp_path):
-    """Its sample order may differ from the one that this release derives from the source."""
+    """That release needed no option to replace a file."""
     job_path, backup_path = tmp_path / "data/job.toml", tmp_path / "data/backup"
     with start_cluster(tmp_path) as cluster:
         client = cluster.operator
         source_id = client.submit_job(cluster.job)
         step = wait_for_end(client, source_id).step
         cluster.run("export", source_id, "--full-state", "--output", backup_path)
-        job = resolve_job(job_path, ["steps=8"], origin=(cluster.job, step))
-        job = replace(job, gradient_version=1, start_position=job.start_position + 1)
+        np.full(2000, 7, np.uint16).tofile(tmp_path / "data/other.bin")
+        overrides = ["steps=8", "data.paths=other.bin"]
+        job = resolve_job(job_path, overrides, origin=(cluster.job, step), continues_epoch=True)
+        job = replace(job, gradient_version=1, invocation=Invocation())
         state = read_backup(str(backup_path)).state
         for source, stored, origin in (
             (source_id, replace(job, origin_digest=state.digest), Origin(source_id, step)),
@@ -71,7 +80,27 @@ def test_a_resume_that_an_earlier_release_has_resolved_can_be_repeated(tmp_path)
         ):
             job_id = client.submit_job(stored, idempotency_key=source, origin=origin)
             submit = ("submit", job_path, "--set", "steps=8", "--resume-from", source)
-            submit += ("--idempotency-key", source)
+            submit += ("--set", "data.paths=other.bin", "--idempotency-key", source)
             assert cluster.run(*submit).strip() == job_id
             cluster.run(*submit, "--set", "seed=2", status=2)
             cluster.run(*submit, "--new-epoch", status=2)
+
+
+def test_a_submission_with_an_accepted_tokenizer_can_be_repeated(tmp_path, monkeypatch):
+    source = str(tmp_path / "source")
+    write_t5_tokenizer(source, {"a": -8.125, "!": UNPARSABLE_SCORE})
+    path = write_job_file(tmp_path, "qwen2")
+    job = resolve_job(path)
+    files = read_tokenizer_files(source)
+    with pytest.warns(InputWarning, match="Unigram scores"):
+        job = replace(job, model=attach_tokenizer(job.model, source, files, may_round_scores=True))
+    arguments = ("local", "--nodes", 2, "--cores-per-node", 1, "--directory", tmp_path / "cluster")
+    with BackgroundCommand(tmp_path / "log", *arguments) as local:
+        local.wait_until((tmp_path / "cluster/cluster.json").exists)
+        description = read_json(tmp_path / "cluster/cluster.json")
+        monkeypatch.setenv("SOAPSTONE_ADDRESS", description["address"])
+        monkeypatch.setenv("SOAPSTONE_TOKEN", description["token"])
+        client = Client(description["address"], description["token"], 600)
+        job_id = client.submit_job(job, idempotency_key="key")
+        options = ("--idempotency-key=key", f"--set=model.tokenizer={source}")
+        assert run_command("submit", path, *options).stdout.strip() == job_id

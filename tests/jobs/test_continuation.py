@@ -13,6 +13,7 @@ from soapstone.data import fingerprints
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleSchedule
 from soapstone.jobs.compare import list_changes
+from soapstone.jobs.continuation import is_continuation
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_resume
 from soapstone.optimizer.schedule import get_learning_rate
@@ -99,7 +100,10 @@ def test_no_sample_is_repeated_or_missing_in_a_chain_of_resumes(tmp_path, packin
         overrides = [f"{key}={value}" for key, value in settings.items()]
         overrides += [f"data.packing={packing}", f"epochs={epoch + 3}"]
         prefix = generator.choice(["", "renamed-"])
-        job = corpus.resolve_job(files, *overrides, prefix=prefix, origin=origin)
+        job = corpus.resolve_job(
+            files, *overrides, prefix=prefix, origin=origin, continues_epoch=True
+        )
+        assert origin is None or is_continuation(job, origin[0])
         rerun = corpus.resolve_job(files, *overrides, previous=job)
         assert compute_job_fingerprint(rerun) == compute_job_fingerprint(job)
         if origin and "a new epoch starts" in describe_resume(job, origin[0]):
@@ -150,8 +154,8 @@ def test_a_new_seed_orders_the_rest_of_the_epoch_and_later_epochs(corpus):
     assert describe_resume(job, origin).splitlines() == [
         "resuming after step 5: 20 steps remaining, to step 25; data position 40 of 100 samples "
         "in epoch 0; learning rate 0.002714 (was 0.002814)",
-        "seed (was 1, now 7): the new seed orders the 60 samples that remain in this epoch, and "
-        "later epochs",
+        "changed: seed (was 1, now 7)",
+        "the new seed orders the 60 samples that remain in this epoch, and later epochs",
     ]
 
 
@@ -195,22 +199,6 @@ def test_renamed_and_reordered_files_keep_the_order(corpus, monkeypatch, old_che
     assert read_steps(job) == read_steps(origin)[5:]
 
 
-def test_only_a_small_edit_keeps_the_order(tmp_path):
-    job_path = write_job_file(tmp_path)
-    tokens = np.ones(500_000, np.uint16)
-    tokens.tofile(tmp_path / "tokens.bin")
-    origin = resolve_job(job_path)
-    tokens[0] = 2
-    tokens.tofile(tmp_path / "tokens.bin")
-    job = resolve_job(job_path, origin=(origin, 2))
-    assert SampleSchedule(job).get_step(3) == SampleSchedule(origin).get_step(3)
-    assert "removed or changed" not in describe_resume(job, origin)
-    tokens[:300_000] = 2
-    tokens.tofile(tmp_path / "tokens.bin")
-    with pytest.raises(InputError, match=r"tokens\.bin has been .*rewritten.*--new-epoch"):
-        resolve_job(job_path, origin=(origin, 2))
-
-
 def test_an_unchanged_resume_of_a_changed_one_continues_it(corpus):
     changes = [0, 1], "epochs=3", "seed=3"
     origin = corpus.resolve_job(*changes, origin=(corpus.resolve_job([0]), 4))
@@ -222,7 +210,9 @@ def test_an_unchanged_resume_of_a_changed_one_continues_it(corpus):
     ("files", "overrides"), [([2], []), ([0], ["data.sequence_length=16"]), ([2], ["seed=5"])]
 )
 def test_other_data_has_the_order_and_dropout_of_a_new_job(corpus, files, overrides):
-    job = corpus.resolve_job(files, *overrides, "steps=43", origin=(corpus.resolve_job([0]), 3))
+    job = corpus.resolve_job(
+        files, *overrides, "steps=43", origin=(corpus.resolve_job([0]), 3), continues_epoch=True
+    )
     new_job = corpus.resolve_job(files, *overrides, "steps=40")
     expected = SampleSchedule(new_job).get_steps(range(1, 41))
     assert SampleSchedule(job).get_steps(range(4, 44)) == expected
@@ -240,7 +230,9 @@ def test_other_data_has_the_order_and_dropout_of_a_new_job(corpus, files, overri
 )
 def test_tokens_stay_a_total(corpus, files, overrides, last_step):
     origin = corpus.resolve_job([0, 1], "tokens=2560")
-    job = corpus.resolve_job(files, "tokens=2560", *overrides, origin=(origin, 30))
+    job = corpus.resolve_job(
+        files, "tokens=2560", *overrides, origin=(origin, 30), continues_epoch=True
+    )
     assert (origin.last_step, job.last_step) == (40, last_step)
     assert (get_learning_rate(job, 31) == get_learning_rate(origin, 31)) == (last_step == 40)
     job = corpus.resolve_job(files, "tokens=2560", *overrides, "seed=4", origin=(job, 33))
@@ -259,7 +251,9 @@ def test_another_sequence_length_starts_a_new_epoch(corpus, epoch_count, expecte
 
 def test_equal_job_files_with_different_histories_are_different_jobs(corpus):
     first, second = (
-        corpus.resolve_job([0], "steps=9", origin=(corpus.resolve_job([0], f"seed={seed}"), 2))
+        corpus.resolve_job(
+            [0], "steps=9", "seed=1", origin=(corpus.resolve_job([0], f"seed={seed}"), 2)
+        )
         for seed in (2, 3)
     )
     assert [change.key for change in list_changes(first, second)] == ["--resume-from"]

@@ -12,10 +12,10 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.update import update_settings
 from soapstone.models.build import build_graph
 from soapstone.spec.errors import InputError, InputWarning
-from tests.jobs.test_repeated_samples import Corpus
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.recipes import SOURCES, write_recipe
+from tests.support.resumes import Corpus
 
 
 def test_a_backup_does_not_replace_that_of_a_job_with_another_origin(tmp_path):

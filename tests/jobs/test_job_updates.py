@@ -1,6 +1,7 @@
 """An update of a stored job applies as a whole, or is refused."""
 
 import copy
+import operator
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
@@ -55,16 +56,30 @@ def call_in_new_thread(function, *arguments):
         return executor.submit(function, *arguments).result()
 
 
-@pytest.mark.parametrize("shares_client", [False, True])
-def test_an_update_from_a_stale_read_of_another_thread_is_refused(tmp_path, shares_client):
+def raise_priority(specification):
+    resources = replace(specification.job.resources, priority=5)
+    return replace(specification, job=replace(specification.job, resources=resources))
+
+
+def test_an_update_changes_only_its_own_keys(tmp_path):
     with ThreadedController(tmp_path) as controller:
         client = controller.client
         job_id = client.submit_job(build_tiny_job(tmp_path))
         stale = client.get_specification(job_id)
-        other = client if shares_client else Client(controller.address, TOKEN)
-        call_in_new_thread(other.modify_job, job_id, lambda old: rename_job(old, "first"))
-        with pytest.raises(UpdateConflictError):
-            call_in_new_thread(client.update_job, job_id, rename_job(stale, "second"))
+        Client(controller.address, TOKEN).modify_job(job_id, lambda old: rename_job(old, "first"))
+        client.update_job(job_id, raise_priority(copy.deepcopy(stale)))
+        assert client.get_specification(job_id) == raise_priority(rename_job(stale, "first"))
+
+
+@pytest.mark.parametrize("call", [operator.call, call_in_new_thread])
+def test_an_update_does_not_undo_that_of_another_thread(tmp_path, call):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        call_in_new_thread(client.modify_job, job_id, lambda old: rename_job(old, "first"))
+        with pytest.raises(UpdateConflictError, match=r"job\.name"):
+            call(client.update_job, job_id, raise_priority(stale))
         assert client.get_status(job_id).name == "first"
 
 
@@ -86,20 +101,21 @@ def test_a_later_read_does_not_validate_a_stale_specification(tmp_path, read_met
         Client(controller.address, TOKEN).modify_job(job_id, lambda old: rename_job(old, "first"))
         getattr(client, read_method)(job_id)
         with pytest.raises(UpdateConflictError):
-            client.update_job(job_id, rename_job(stale, "second"))
+            client.update_job(job_id, raise_priority(stale))
         assert client.get_status(job_id).name == "first"
         assert client.modify_job(job_id, lambda _: rename_job(stale, "third")).name == "third"
 
 
-def test_a_stale_specification_does_not_get_the_etag_of_another_threads_update(tmp_path):
+def test_changed_planning_options_of_an_earlier_read_undo_no_update(tmp_path):
     with ThreadedController(tmp_path) as controller:
         client = controller.client
+        other = Client(controller.address, TOKEN)
         job_id = client.submit_job(build_tiny_job(tmp_path))
-        stale = client.get_specification(job_id)
-        client.modify_job(job_id, lambda old: rename_job(old, "first"))
-        with pytest.raises(UpdateConflictError):
-            call_in_new_thread(client.update_job, job_id, rename_job(stale, "second"))
-        assert client.get_status(job_id).name == "first"
+        planning = replace(client.get_specification(job_id).planning, strategy="fsdp")
+        other.modify_job(job_id, lambda old: replace(old, planning=Planning(search_seed=7)))
+        with pytest.raises(UpdateConflictError, match="search_seed"):
+            client.update_job(job_id, Specification(client.get_job(job_id), planning))
+        assert client.get_specification(job_id).planning.search_seed == 7
 
 
 def test_a_current_job_does_not_validate_stale_planning_options(tmp_path):
@@ -126,7 +142,7 @@ def test_a_thread_can_undo_its_planning_options_after_another_callers_rename(tmp
         assert client.get_specification(job_id).planning == planning
 
 
-def test_a_refused_update_keeps_the_etag_of_the_last_read(tmp_path):
+def test_a_refused_update_does_not_prevent_a_current_one(tmp_path):
     with ThreadedController(tmp_path) as controller:
         client = controller.client
         job_id = client.submit_job(build_tiny_job(tmp_path))

@@ -7,7 +7,7 @@ from soapstone.cli.origin import OriginOptions
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InitialState
-from tests.jobs.test_repeated_samples import Corpus
+from tests.support.resumes import Corpus
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 
@@ -30,7 +30,12 @@ def test_only_a_job_that_started_a_new_epoch_resumes_with_the_option(
     options.record_origin(directory)
 
     def check_resume(starts_new_epoch):
-        job = corpus.resolve_job(new_sources, origin=origin, starts_new_epoch=starts_new_epoch)
+        job = corpus.resolve_job(
+            new_sources,
+            origin=origin,
+            starts_new_epoch=starts_new_epoch,
+            continues_epoch=not starts_new_epoch,
+        )
         state = InitialState((), (), (), digest="0" * 32)
         options.check_same_origin(directory, replace(job, initial_state=state))
 

@@ -106,7 +106,7 @@ def test_a_hub_revision_is_resolved_once_and_takes_overrides(tmp_path, monkeypat
     assert requests == {("owner/name", "refs/pr/1")}
     shutil.rmtree(directory)
     assert resolve_job(path, [*source, "model.overrides.rope_theta=1e6"], previous=job) == job
-    resumed = resolve_job(path, source, origin=(job, 2))
+    resumed = resolve_job(path, ["model.overrides.rope_theta="], origin=(job, 2))
     assert parse_architecture(resumed.model.config).rotary.theta == 10000
 
 
@@ -173,7 +173,8 @@ def test_an_empty_nested_value_restores_that_of_the_config(tmp_path):
     path = write_job_file(tmp_path, config={"rope_parameters": {"rope_type": "yarn", "factor": 8}})
     overrides = ["model.overrides.rope_scaling.factor="]
     job = resolve_job(path)
-    assert resolve_job(path, overrides) == resolve_job(path, overrides, previous=job) == job
+    assert resolve_job(path, overrides).model == job.model
+    assert resolve_job(path, overrides, previous=job) == job
     stored = replace(job, model=override_model(job.model, {"rope_scaling": {"factor": None}}))
     assert resolve_job(path, overrides, previous=stored) == stored
 

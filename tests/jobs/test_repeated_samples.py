@@ -1,80 +1,22 @@
 """A resume trains no sample twice in an epoch. It is refused, or starts a requested new epoch."""
 
 import contextlib
-import json
 import random
 
-import msgspec
 import numpy as np
 import pytest
 
-from soapstone.data.job_reader import JobReader
-from soapstone.data.schedule import SampleSchedule
 from soapstone.jobs.resolve import resolve_job
-from soapstone.jobs.resume_report import describe_resume
 from soapstone.spec.errors import InputError
-from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.spec.job import Job
-from soapstone.spec.job_checks import check_job_values
-from soapstone.spec.mode import Mode
-from tests.support.commands import write_job_file
+from tests.support.resumes import FILE_NAMES, Corpus, read_targets
 from tests.support.token_files import write_megatron
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-
-FILE_NAMES = ["a", "b", "c", "d"]
-FILE_ID_COUNT = 8000
-
-
-class Corpus:
-    """Token files in which each id occurs once, so an id tells where a token is from."""
-
-    def __init__(self, directory):
-        self.directory = directory
-        self.job_path = write_job_file(
-            directory, config={"vocab_size": 32000}, data={"sequence_length": 8}
-        )
-        for name in FILE_NAMES:
-            self.write_file(name, 2000)
-
-    def write_file(self, name, token_count, file_name=None):
-        tokens = FILE_NAMES.index(name) * FILE_ID_COUNT + np.arange(token_count, dtype=np.uint16)
-        tokens.tofile(self.directory / f"{file_name or name}.bin")
-
-    def resolve_job(self, sources, *overrides, **options):
-        """`sources` has the files of each source, one letter each. `""` is `data.paths`."""
-        paths = {name: json.dumps([f"{n}.bin" for n in files]) for name, files in sources.items()}
-        tables = ", ".join(f'{{name = "{name}", paths = {value}}}' for name, value in paths.items())
-        overrides += (f"data.paths={paths.get('', [])}",)
-        overrides += () if "" in paths else (f"data.sources=[{tables}]",)
-        if not any(item.startswith("epochs") for item in overrides):
-            overrides += ("steps=1000",)
-        job = resolve_job(self.job_path, overrides, **options)
-        job = msgspec.json.decode(msgspec.json.encode(job), type=Job)
-        check_job_values(job)
-        rerun = resolve_job(self.job_path, overrides, previous=job)
-        assert compute_job_fingerprint(rerun) == compute_job_fingerprint(job)
-        if "origin" in options:
-            describe_resume(job, options["origin"][0])
-        return job
 
 
 @pytest.fixture
 def corpus(tmp_path):
     return Corpus(tmp_path)
-
-
-def read_targets(job, last_step):
-    """Return the (logged epoch, id) of each target token up to `last_step`."""
-    schedule = SampleSchedule(job)
-    steps = schedule.get_steps(range(job.start_step + 1, last_step + 1))
-    samples = [sample for step in steps for sample in step]
-    contents = JobReader(job, Mode.TRAINING).read_samples(samples)
-    return [
-        (label[0], token)
-        for label, (_, _, tokens, _) in zip(schedule.list_labels(samples), contents, strict=True)
-        for token in tokens[1:].tolist()
-    ]
 
 
 @pytest.mark.parametrize(
@@ -100,7 +42,7 @@ def test_an_extended_or_truncated_file_needs_a_new_epoch(corpus, token_count, fi
     first_targets = read_targets(origin, 5)
     corpus.write_file("b", token_count, file_name)
     arguments = {"": f"a{file_name}"}, "epochs=1"
-    with pytest.raises(InputError, match=rf"{file_name}\.bin .*--new-epoch"):
+    with pytest.raises(InputError, match=rf"{file_name}\.bin.*--new-epoch"):
         corpus.resolve_job(*arguments, origin=(origin, 5))
     job = corpus.resolve_job(*arguments, origin=(origin, 5), starts_new_epoch=True)
     targets = read_targets(job, job.last_step)
@@ -109,12 +51,76 @@ def test_an_extended_or_truncated_file_needs_a_new_epoch(corpus, token_count, fi
     assert [token for _, token in targets[:320]] != [token for _, token in first_targets]
 
 
-def test_a_file_that_is_split_into_shards_needs_a_new_epoch(corpus):
-    tokens = np.random.default_rng(0).integers(0, 32000, 700_000, np.uint16)
-    for name, values in {"a": tokens, "e": tokens[:300_000], "f": tokens[300_000:]}.items():
-        values.tofile(corpus.directory / f"{name}.bin")
-    with pytest.raises(InputError, match=r"e\.bin starts with the tokens of .*a\.bin"):
-        corpus.resolve_job({"": "ef"}, origin=(corpus.resolve_job({"": "a"}), 5))
+@pytest.mark.parametrize("name", ["a", "e"])
+def test_any_edit_of_a_begun_file_needs_an_option(corpus, name):
+    tokens = np.ones(500_000, np.uint16)
+    tokens.tofile(corpus.directory / "a.bin")
+    origin = corpus.resolve_job({"": "a"}), 5
+    tokens[123_456] = 2
+    tokens.tofile(corpus.directory / f"{name}.bin")
+    with pytest.raises(InputError, match=rf"{name}\.bin.*--new-epoch.*--continue-epoch"):
+        corpus.resolve_job({"": name}, origin=origin)
+    assert corpus.resolve_job({"": name}, origin=origin, starts_new_epoch=True).mixture.epoch == 1
+    assert corpus.resolve_job({"": name}, origin=origin, continues_epoch=True).mixture.epoch == 0
+
+
+def resolve_chain(corpus, recipes):
+    """Return the last job and a step of it. A `!` in a recipe stands for `--continue-epoch`."""
+    options = {}
+    for index, recipe in enumerate(recipes):
+        files = recipe.removesuffix("!")
+        sources = dict(item.rpartition(":")[::2] for item in files.split())
+        job = corpus.resolve_job(sources, continues_epoch=files != recipe, **options)
+        options = {"origin": (job, 2 * index + 2)}
+    return options["origin"]
+
+
+@pytest.mark.parametrize(
+    "recipes",
+    [
+        ["ab", "ac"],
+        ["ab", "a", "a", "ac"],
+        ["a", "ab", "ab", "b"],
+        ["ab", "ac!", "acd"],
+        ["ab", "abc", "ab", "a", "ac"],
+        ["x:a", "y:b"],
+        ["x:a y:b", "x:a", "x:ac"],
+        ["x:a", "x:a y:b", "z:b"],
+    ],
+)
+def test_a_lost_file_and_an_unknown_one_in_one_epoch_need_an_option(corpus, recipes):
+    resolve_chain(corpus, recipes[:-1])
+    with pytest.raises(InputError, match=r"has lost the begun file .*--continue-epoch"):
+        resolve_chain(corpus, recipes)
+    resolve_chain(corpus, [*recipes[:-1], recipes[-1] + "!", recipes[-1]])
+
+
+@pytest.mark.parametrize(
+    "recipes",
+    [
+        ["a", "ab", "abc"],
+        ["abc", "ab", "a", "abc"],
+        ["ab", "ae", "abe"],
+        ["abc", "be"],
+        ["ab", "abc", "ab"],
+        ["ab", "ac!", "c"],
+        ["x:a y:b", "z:e", "z:e x:a"],
+    ],
+)
+def test_added_removed_renamed_and_copied_files_need_no_option(corpus, recipes):
+    corpus.write_file("b", 2000, "e")
+    job, _ = resolve_chain(corpus, recipes)
+    assert (job.start_step, job.mixture.epoch) == (2 * len(recipes) - 2, 0)
+
+
+def test_an_added_file_is_known_in_later_epochs(corpus):
+    job, _ = resolve_chain(corpus, ["a", "ab"])
+    assert corpus.resolve_job({"": "b"}, origin=(job, 70)).mixture.epoch == 1
+
+
+def test_continue_epoch_does_not_accept_a_moved_file(corpus):
+    with pytest.raises(InputError, match="has moved"):
+        resolve_chain(corpus, ["x:ab y:c", "x:a y:bc!"])
 
 
 def test_a_file_may_change_once_no_sample_of_it_is_in_the_epoch(corpus):
@@ -263,7 +269,7 @@ def test_sources_that_are_split_with_a_new_layout_all_start_a_new_epoch(corpus, 
 
 def test_a_removed_source_with_a_shared_file_continues_when_it_is_added_again(corpus):
     first = corpus.resolve_job({"x": "ab", "y": "b"})
-    second = corpus.resolve_job({"z": "c"}, origin=(first, 4))
+    second = corpus.resolve_job({"z": "c"}, origin=(first, 4), continues_epoch=True)
     job = corpus.resolve_job({"x": "ab"}, origin=(second, 8))
     assert job.mixture.sources[0].order.position == 4 * first.global_batch_size // 2
 
@@ -287,8 +293,8 @@ def test_a_merge_with_an_unused_source_continues_a_shared_file(corpus):
 @pytest.mark.parametrize("names", [("", "x", "y"), ("x", "", "y"), ("x", "y", "")])
 def test_a_merge_with_an_added_file_continues_the_epoch(corpus, names):
     first = corpus.resolve_job({names[0]: "a"})
-    second = corpus.resolve_job({names[1]: "b"}, origin=(first, 2))
-    job = corpus.resolve_job({names[2]: "abc"}, origin=(second, 4))
+    second = corpus.resolve_job({names[1]: "b"}, origin=(first, 2), continues_epoch=True)
+    job = corpus.resolve_job({names[2]: "abc"}, origin=(second, 4), continues_epoch=True)
     targets = read_targets(first, 2) + read_targets(second, 4) + read_targets(job, job.last_step)
     tokens = [token for epoch, token in targets if epoch == 0]
     assert len(set(tokens)) == len(tokens) == 3 * (1999 // 8 * 8)

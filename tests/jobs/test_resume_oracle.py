@@ -1,6 +1,6 @@
 """Generated chains of resumes, compared with an oracle that records every trained token.
 
-An accepted resume repeats no token within an epoch. A refused one would repeat a token.
+An accepted resume repeats no token within an epoch. With `--continue-epoch`, a refused one would.
 """
 
 import itertools
@@ -15,13 +15,14 @@ import pytest
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleSchedule
 from soapstone.data.sources import split_groups
-from soapstone.jobs import repeated_files
-from soapstone.jobs.continuation import advance_mixture
+from soapstone.jobs.continuation import advance_mixture, is_continuation
 from soapstone.jobs.renaming import rename_groups
+from soapstone.jobs.repeated_files import FileChanges
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import InputError
 from soapstone.spec.mode import Mode
 from tests.support.commands import write_job_file
+from tests.support.resumes import EOS_TOKEN_ID, restore_ids
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 
@@ -100,7 +101,7 @@ def resolve_recipe(job_path, recipe, min_weight=0, **options):
     overrides += ["data.eos_token_id=3", "steps=999"]
     overrides += [f"data.sequence_length={recipe.sequence_length}"]
     overrides += [f"training.global_batch_size={BATCH_SIZE}"]
-    return resolve_job(job_path, overrides, **options)
+    return resolve_job(job_path, overrides, continues_epoch=True, **options)
 
 
 def get_groups(job, step):
@@ -120,7 +121,7 @@ def read_targets(job, step_count, groups=None):
     for sample, label in zip(samples, schedule.list_labels(samples), strict=True):
         epoch, name = label[0], "".join(label[2:])
         if groups is None or epoch == groups[name].epoch:
-            for token in reader.read_samples([sample])[0][2][1:].tolist():
+            for token in restore_ids(reader.read_samples([sample])[0][2])[1:]:
                 tokens = targets[name, epoch, FILE_NAMES[token // FILE_TOKEN_COUNT]]
                 assert token not in tokens
                 tokens.add(token)
@@ -198,11 +199,12 @@ class Oracle:
             if starts_new_epoch or "--new-epoch" not in str(error):
                 raise
             with (
-                mock.patch.object(repeated_files, "match_predecessors", return_value={}),
-                mock.patch.object(repeated_files, "match_excerpts", return_value={}),
+                mock.patch.object(FileChanges, "refuse_moved_files"),
+                mock.patch.object(FileChanges, "find_first_epochs", return_value={}),
             ):
                 assert any(map(any, self.list_repeats(recipe, False))), f"refused: {context}"
         else:
+            assert is_continuation(job, self.job), context
             repeats = self.list_repeats(recipe, starts_new_epoch)
             assert not any(map(all, repeats)), f"repeated: {context}"
             self.train_job(job, recipe, self.rename_sources(get_groups(job, self.step)))
@@ -226,6 +228,7 @@ class Oracle:
 def test_a_resume_is_refused_only_if_a_token_would_repeat(tmp_path, seed):
     for index, name in enumerate(FILE_NAMES):
         tokens = index * FILE_TOKEN_COUNT + np.arange(FILE_TOKEN_COUNT, dtype=np.uint16)
+        tokens[EOS_TOKEN_ID] = EOS_TOKEN_ID
         tokens.tofile(tmp_path / f"{name}.bin")
     generator = random.Random(seed)
     sources = {

@@ -20,7 +20,7 @@ def submit_resume(request, tmp_path, monkeypatch):
     write_constant_backup(source, tmp_path / "backup")
     backup = read_backup(tmp_path / "backup")
     (tmp_path / "backup/tokenizer.model").unlink()
-    responses = {"/jobs": Mock(job_id="job-2"), "/jobs/job-1/specification": Mock(job=source)}
+    responses = {"/jobs": Mock(job_id="job-2")}
     if request.param == "private backup":
         (tmp_path / "backup/state.json").unlink()
         responses["/backup"] = backup
@@ -30,6 +30,7 @@ def submit_resume(request, tmp_path, monkeypatch):
 
     client = Client("127.0.0.1:1", "token")
     monkeypatch.setattr(client, "_call", get_response)
+    monkeypatch.setattr(client, "get_job", {"job-1": source}.get)
 
     def submit_job(content):
         job = replace(build_job_with_tokenizer(tmp_path, content), start_step=backup.step)

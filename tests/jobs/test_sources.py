@@ -14,6 +14,7 @@ from soapstone.data.job_reader import JobReader
 from soapstone.data.roots import iterate_job_urls
 from soapstone.data.schedule import SampleSchedule
 from soapstone.jobs.compare import list_changes
+from soapstone.jobs.continuation import is_continuation
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_resume
 from soapstone.jobs.source_usage import describe_source_usage
@@ -34,7 +35,8 @@ PLAIN_DATA = {"paths": ["web-[0-9].bin"]}
 def resolve_recipe(directory, sources=SOURCES, *overrides, origin=None, **settings):
     """Return the job as a node decodes it, after checking that `train` can resume it."""
     path = write_recipe(directory, sources, **settings)
-    job = resolve_job(path, overrides, origin=origin)
+    job = resolve_job(path, overrides, origin=origin, continues_epoch=True)
+    assert origin is None or is_continuation(job, origin[0])
     job = msgspec.json.decode(msgspec.json.encode(job), type=Job)
     check_job_values(job)
     repeated = resolve_job(path, overrides, previous=job)

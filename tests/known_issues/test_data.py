@@ -1,4 +1,4 @@
-"""Open bugs in the choice of a job's samples."""
+"""The limit of `full_hash = false`, which docs/promises.md states."""
 
 import os
 import shutil
@@ -8,7 +8,7 @@ import pytest
 
 from soapstone.data import dataset, fingerprints
 from soapstone.jobs.resolve import resolve_job
-from soapstone.spec.errors import DataChangedError, InputError
+from soapstone.spec.errors import DataChangedError
 from tests.data.test_hidden_edits import (
     EDITED_SAMPLE,
     TOKEN_COUNT,
@@ -16,19 +16,7 @@ from tests.data.test_hidden_edits import (
     open_copy,
     wait_for_clock_tick,
 )
-from tests.jobs.test_reordered_tokens import draw_short_documents, write_shards
-from tests.jobs.test_repeated_samples import Corpus
 from tests.support.commands import write_job_file
-
-
-@pytest.mark.xfail(strict=True, reason="the shuffle cuts every excerpt of 16 tokens")
-def test_a_resume_on_shuffled_short_documents_is_refused(tmp_path):
-    corpus = Corpus(tmp_path)
-    origin = corpus.resolve_job({"": "a"})
-    np.fromfile(tmp_path / "a.bin", np.uint16).reshape(-1, 10)[::-1].tofile(tmp_path / "e.bin")
-    (tmp_path / "a.bin").unlink()
-    with pytest.raises(InputError, match="--new-epoch"):
-        corpus.resolve_job({"": "e"}, origin=(origin, 5))
 
 
 @pytest.mark.xfail(
@@ -45,12 +33,3 @@ def test_a_differing_copy_is_detected_without_full_hash(tmp_path, monkeypatch):
     wait_for_clock_tick()
     with pytest.raises(DataChangedError):
         open_copy(resolve_job(job_path), copy_path).read_tokens(EDITED_SAMPLE)
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="most excerpts are parts of the prompt")
-@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-def test_a_resume_accepts_new_documents_with_the_same_prompt(tmp_path):
-    corpus = Corpus(tmp_path)
-    for seed, name in enumerate("ae"):
-        write_shards(tmp_path, name, draw_short_documents(seed, 200)[:101], separator=range(400))
-    corpus.resolve_job({"": "e"}, origin=(corpus.resolve_job({"": "a"}), 5))

@@ -87,3 +87,9 @@ def list_expected_samples(documents, length=8, packing="concatenate"):
         ]
     stream = np.concatenate(documents).tolist()
     return [stream[i : i + length + 1] for i in range(0, len(stream) - length, length)]
+
+
+def extend_file(path, size_bytes):
+    """Extend the `uint16` file `path` to `size_bytes`, with the id 2."""
+    with path.open("ab") as file:
+        np.full((size_bytes - path.stat().st_size) // 2, 2, np.uint16).tofile(file)

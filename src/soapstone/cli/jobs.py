@@ -30,6 +30,7 @@ def run_submit(
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
     starts_new_epoch: options.NewEpoch = False,
+    continues_epoch: options.ContinueEpoch = False,
     idempotency_key: Annotated[
         str | None, typer.Option(help="Submissions with the same key create one job.")
     ] = None,
@@ -37,7 +38,7 @@ def run_submit(
     ca_file: options.CaFile = None,
 ) -> None:
     """Submit a job, and print only its id on standard output."""
-    from soapstone.cli.origin import OriginOptions, SubmittedOrigin
+    from soapstone.cli.origin import OriginOptions
     from soapstone.jobs.backup import Backup
     from soapstone.jobs.resolve import resolve_job
     from soapstone.jobs.resume_report import describe_resume
@@ -52,25 +53,24 @@ def run_submit(
         )
     planning = options.build_planning(strategy, search_seed, plan_path)
     with contextlib.ExitStack() as stack:
-        origin_options = OriginOptions(resume_from, step, address, ca_file, starts_new_epoch)
+        origin_options = OriginOptions(
+            resume_from, step, address, ca_file, starts_new_epoch, continues_epoch
+        )
         with contextlib.ExitStack() as origin_stack:
-            source = origin_options.find_submitted_origin(
-                idempotency_key
-            ) or origin_stack.enter_context(origin_options.open_origin(is_submission=True))
-            start = None if source is None else (source.job, source.step)
-            is_deleted = isinstance(source, SubmittedOrigin) and source.is_deleted
-            previous = (
-                start[0] if start and is_deleted else origin_options.find_older_job(idempotency_key)
-            )
-            job = resolve_job(
-                job_path, overrides or (), previous, start, starts_new_epoch=starts_new_epoch
-            )
+            source = None
+            if (submitted := origin_options.find_submitted_job(idempotency_key)) is not None:
+                job = resolve_job(job_path, overrides or (), submitted)
+                job = replace(job, origin_digest=submitted.origin_digest)
+            else:
+                source = origin_stack.enter_context(origin_options.open_origin(is_submission=True))
+                job = origin_options.resolve_new_job(job_path, overrides or (), source)
+                if isinstance(source, Backup):
+                    job = replace(job, initial_state=source.state)
+                elif source is not None:
+                    job = replace(job, origin_digest=source.digest)
             origin = None
-            if isinstance(source, Backup):
-                job = replace(job, initial_state=source.state)
-            elif source is not None:
-                origin = Origin(source.job_id, source.step, starts_new_epoch)
-                job = replace(job, origin_digest=source.digest)
+            if resume_from is not None and job.initial_state is None:
+                origin = Origin(resume_from, job.start_step, starts_new_epoch)
             client = create_client(address, ca_file)
             arguments = {"JOB": job_path, "--plan": plan_path}
             directory = stack.enter_context(_open_output(output, job, arguments))
@@ -84,7 +84,7 @@ def run_submit(
                 plan=planning.plan,
                 origin=origin,
             )
-            if source is not None and previous is None:
+            if source is not None:
                 print(describe_resume(job, source.job), file=sys.stderr)
         print(describe_source_usage(job), end="", file=sys.stderr)
         print(job_id, flush=True)

@@ -99,6 +99,13 @@ NewEpoch = Annotated[
         help="With --resume-from: end the current epoch, and start the next on the present files.",
     ),
 ]
+ContinueEpoch = Annotated[
+    bool,
+    typer.Option(
+        "--continue-epoch",
+        help="With --resume-from: confirm that files which replace others have only new tokens.",
+    ),
+]
 AcceptTimestamps = Annotated[
     bool,
     typer.Option(

@@ -5,9 +5,9 @@ import dataclasses
 import functools
 import os
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Self
 
 from msgspec.structs import replace
 
@@ -16,9 +16,11 @@ from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.client import InvalidTokenError, UntrustedClusterError
 from soapstone.controller.job.ancestry import list_backup_ancestors
 from soapstone.data.files import get_absolute_url
+from soapstone.data.locations import get_parent_url
 from soapstone.data.roots import is_url, list_backups
 from soapstone.jobs.backup import Backup, read_backup, read_manifest
 from soapstone.jobs.continuation import starts_within_epoch
+from soapstone.jobs.resolve import resolve_job
 from soapstone.models.export_layout import MANIFEST_NAME
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
@@ -28,19 +30,6 @@ from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors, war
 from soapstone.spec.job import Ancestor, Job
 
 _RECORD_NAME = "origin"
-
-
-class SubmittedOrigin(NamedTuple):
-    """The `step` of the job `job_id` that an earlier submission has started from.
-
-    If that job `is_deleted`, `job` is the submitted one instead.
-    """
-
-    job_id: str
-    job: Job
-    step: int
-    digest: str | None
-    is_deleted: bool = False
 
 
 def _apply_verdict(
@@ -69,19 +58,36 @@ def _apply_verdict(
 
 @dataclasses.dataclass(frozen=True)
 class OriginOptions:
-    """The values of `--resume-from`, `--step` and `--new-epoch`, and the cluster of a job id."""
+    """The values of `--resume-from` and of the options that go with it."""
 
     reference: str | None
     step: int | None
     address: str | None
     ca_file: Path | None
     starts_new_epoch: bool = False
+    continues_epoch: bool = False
 
     def __post_init__(self) -> None:
         if self.reference is None and self.step is not None:
             raise InputError(f"--step {self.step} requires --resume-from")
         if self.reference is None and self.starts_new_epoch:
             raise InputError("--new-epoch requires --resume-from")
+        if self.reference is None and self.continues_epoch:
+            raise InputError("--continue-epoch requires --resume-from")
+        if self.starts_new_epoch and self.continues_epoch:
+            raise InputError("--new-epoch and --continue-epoch exclude each other")
+
+    def resolve_new_job(
+        self, path: Path, overrides: Sequence[str], origin: Backup | PinnedStep | None
+    ) -> Job:
+        """Return the job of the file `path` that starts from the result of `open_origin`."""
+        return resolve_job(
+            path,
+            overrides,
+            origin=None if origin is None else (origin.job, origin.step),
+            starts_new_epoch=self.starts_new_epoch,
+            continues_epoch=self.continues_epoch,
+        )
 
     @contextlib.contextmanager
     def open_origin(self, is_submission: bool = False) -> Iterator[Backup | PinnedStep | None]:
@@ -177,38 +183,28 @@ class OriginOptions:
                 "new --output"
             )
 
-    def find_submitted_origin(self, idempotency_key: str | None) -> SubmittedOrigin | None:
-        """Return the origin of the job that has `idempotency_key`, if these options may name it.
+    def find_submitted_job(self, idempotency_key: str | None) -> Job | None:
+        """Return the job that has `idempotency_key`, if these options may name its start.
 
-        The source may have trained on since that submission, and released the step.
+        Its source may have trained on since, or been deleted. The controller compares an `Origin`.
         """
-        if idempotency_key is None or self.reference is None or not self._is_job_id:
+        if idempotency_key is None:
             return None
         client = create_client(self.address, self.ca_file)
-        status = client.find_submission(idempotency_key)
-        if status is None or status.start_step == 0 or self.step not in (None, status.start_step):
+        if (status := client.find_submission(idempotency_key)) is None:
             return None
-        submitted = client.get_job(status.job_id)
-        origin = SubmittedOrigin(
-            self.reference, submitted, status.start_step, submitted.origin_digest, is_deleted=True
-        )
-        try:
-            return origin._replace(job=client.get_job(self.reference), is_deleted=False)
-        except InputError:
-            return origin  # The controller compares the origins of the two submissions.
-
-    def find_older_job(self, idempotency_key: str | None) -> Job | None:
-        """Return the resumed job that has `idempotency_key`, if an earlier release resolved it.
-
-        This release may derive another sample order from the same source. No earlier one had
-        `--new-epoch`.
-        """
-        if idempotency_key is None or self.reference is None or self.starts_new_epoch:
-            return None
-        client = create_client(self.address, self.ca_file)
-        status = client.find_submission(idempotency_key)
-        job = client.get_job(status.job_id) if status and status.start_step > 0 else None
-        return job if job and job.gradient_version == 1 else None
+        job = client.get_job(status.job_id)
+        if self.reference is None:
+            is_same_start = job.start_step == 0
+        elif job.initial_state is None:
+            is_same_start = job.start_step > 0 and self._is_job_id
+        else:
+            directory = get_absolute_url(self.reference).rstrip("/")
+            is_same_start = (
+                get_parent_url(job.initial_state.weights[0].url) == directory
+                and self.starts_new_epoch == job.invocation.starts_new_epoch
+            )
+        return job if is_same_start and self.step in (None, job.start_step) else None
 
     def record_origin(self, directory: OutputDirectory) -> None:
         """Note in the locked `directory` what its new job starts from."""

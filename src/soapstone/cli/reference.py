@@ -39,6 +39,7 @@ def run_reference(
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
     starts_new_epoch: options.NewEpoch = False,
+    continues_epoch: options.ContinueEpoch = False,
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
@@ -48,7 +49,9 @@ def run_reference(
     if resume_from is None and (flags := options.list_given_options(context, "address", "ca_file")):
         raise InputError(f"{flags[0]} requires --resume-from: `reference` runs in this process")
     with contextlib.ExitStack() as stack:
-        origin_options = OriginOptions(resume_from, step, address, ca_file, starts_new_epoch)
+        origin_options = OriginOptions(
+            resume_from, step, address, ca_file, starts_new_epoch, continues_epoch
+        )
         job = _prepare_job(stack, job_path, overrides or (), origin_options)
         _train_and_export(job, job_path, output, thread_count, memory_bytes, origin_options)
 
@@ -61,20 +64,13 @@ def _prepare_job(
 ) -> Job:
     """Resolve the job. The state of another job is copied to a temporary directory on `stack`."""
     from soapstone.jobs.backup import Backup, read_backup
-    from soapstone.jobs.resolve import resolve_job
     from soapstone.jobs.resume_report import describe_resume
 
     with origin_options.open_origin() as origin:
+        job = origin_options.resolve_new_job(job_path, overrides, origin)
         if origin is None:
-            job = resolve_job(job_path, overrides)
             origin_options.check_verdict(job)
             return job
-        job = resolve_job(
-            job_path,
-            overrides,
-            origin=(origin.job, origin.step),
-            starts_new_epoch=origin_options.starts_new_epoch,
-        )
         origin_options.check_new_job(job, origin)
         print(describe_resume(job, origin.job), flush=True)
         if isinstance(origin, Backup):

@@ -24,6 +24,7 @@ def run_train(
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
     starts_new_epoch: options.NewEpoch = False,
+    continues_epoch: options.ContinueEpoch = False,
     accepts_timestamps: options.AcceptTimestamps = False,
     pause_timeout_seconds: Annotated[
         float,
@@ -61,5 +62,6 @@ def run_train(
         plan_path,
     )
     training.run(
-        overrides or (), OriginOptions(resume_from, step, address, ca_file, starts_new_epoch)
+        overrides or (),
+        OriginOptions(resume_from, step, address, ca_file, starts_new_epoch, continues_epoch),
     )

@@ -145,7 +145,7 @@ class Training:
                 origin_options.check_verdict(replace(job, initial_state=origin.state))
             else:
                 origin = origin_stack.enter_context(origin_options.open_origin())
-                job = self._resolve_new_job(overrides, origin_options, origin)
+                job = origin_options.resolve_new_job(self.job_path, overrides, origin)
                 origin_options.check_new_job(job, origin)
             self._check_output(job)
             self._check_fit(job)
@@ -173,23 +173,10 @@ class Training:
                 self.directory.get_initial_state_path(previous.initial_state.digest)
             )
             origin_options.check_same_origin(self.directory, previous)
-            job = self._resolve_new_job(overrides, origin_options, origin)
+            job = origin_options.resolve_new_job(self.job_path, overrides, origin)
             if not list_changes(previous, job):
                 return job, origin
         return None
-
-    def _resolve_new_job(
-        self,
-        overrides: Sequence[str],
-        origin_options: OriginOptions,
-        origin: Backup | PinnedStep | None,
-    ) -> Job:
-        return resolve_job(
-            self.job_path,
-            overrides,
-            origin=None if origin is None else (origin.job, origin.step),
-            starts_new_epoch=origin_options.starts_new_epoch,
-        )
 
     def _resolve_unlogged_job(
         self, job: Job, started: Job, overrides: Sequence[str], origin_options: OriginOptions

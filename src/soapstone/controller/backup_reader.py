@@ -32,7 +32,7 @@ class BackupReader:
     def __init__(self, roots: Sequence[str]) -> None:
         self.requests = ResumableCalls[BackupDescription]()
         self._roots = roots
-        self._queued_timeouts = defaultdict[str, dict[asyncio.Timeout, float]](dict)
+        self._queued_timeouts = defaultdict[str, set[asyncio.Timeout]](set)
         self._slots = defaultdict[str, asyncio.Semaphore](
             lambda: asyncio.Semaphore(MAX_PROCESSES_PER_USER)
         )
@@ -45,41 +45,38 @@ class BackupReader:
         """Return, compressed, those of `block_ids` that the tokenizer at `url` contains."""
         return await self._read_result(url, block_ids, user, dict[str, bytes]) if block_ids else {}
 
-    async def rewinds_order(self, url: str, job: Job, user: str) -> bool:
-        """Return whether `job` repeats the samples of the backup at `url`, or raise InputError."""
-        return await self._read_result(url, job, user, bool, PATH_TIMEOUT_SECONDS)
+    async def is_continuation(self, url: str, job: Job, user: str) -> bool:
+        """Return whether `job` continues the order of the backup at `url`, or raise InputError."""
+        return await self._read_result(url, job, user, bool)
 
     async def _read_result(
-        self,
-        url: str,
-        query: Sequence[str] | Job,
-        user: str,
-        result_type: type[T],
-        timeout_seconds: float = TIMEOUT_SECONDS,
+        self, url: str, query: Sequence[str] | Job, user: str, result_type: type[T]
     ) -> T:
         request = msgspec.json.encode((self._roots, url, query))
         try:
-            async with asyncio.timeout(timeout_seconds) as timeout:
-                await self._acquire_slot(user, timeout, timeout_seconds)
+            async with asyncio.timeout(TIMEOUT_SECONDS) as timeout:
+                await self._acquire_slot(user, timeout)
                 output = await self._run_process(request, self._slots[user])
         except TimeoutError:
             raise InputError(
-                f"the controller could not read {url!r} within {timeout_seconds:g} s"
+                f"the controller could not read {url!r} within {TIMEOUT_SECONDS:g} s"
             ) from None
-        for queued, seconds in self._queued_timeouts[user].items():
+        for queued in self._queued_timeouts[user]:
             if not queued.expired():
-                queued.reschedule(asyncio.get_running_loop().time() + seconds)
+                queued.reschedule(asyncio.get_running_loop().time() + TIMEOUT_SECONDS)
+        if not output:
+            raise InputError(f"the controller's process that read {url!r} has failed")
         result: T | str = msgspec.json.decode(output, type=result_type | str)
         if isinstance(result, str):
             raise InputError(result)
         return result
 
-    async def _acquire_slot(self, user: str, timeout: asyncio.Timeout, seconds: float) -> None:
-        self._queued_timeouts[user][timeout] = seconds
+    async def _acquire_slot(self, user: str, timeout: asyncio.Timeout) -> None:
+        self._queued_timeouts[user].add(timeout)
         try:
             await self._slots[user].acquire()
         finally:
-            del self._queued_timeouts[user][timeout]
+            self._queued_timeouts[user].remove(timeout)
 
     async def _run_process(self, request: bytes, slots: asyncio.Semaphore) -> bytes:
         """Release the caller's slot of `slots` once the process has exited."""

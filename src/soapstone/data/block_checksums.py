@@ -1,7 +1,9 @@
 """Checksums of a file's blocks, with which a reader verifies a range without reading the rest."""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
+import numpy as np
 import xxhash
 
 from soapstone.data.files import BLOCK_BYTES, read_range
@@ -17,6 +19,8 @@ _MIN_LARGE_BLOCK_BYTES = 1 << 20
 _MAX_BLOCK_COUNT = 1 << 19
 """The job stores the checksums, which take at most 2 MiB, and 4 bytes more for each file."""
 
+_PAGE_BYTES = 4096
+
 CHECKSUM_BYTES = 4
 """A checksum is this many leading bytes of the block's hash."""
 
@@ -28,20 +32,36 @@ def choose_block_bytes(total_bytes: int) -> int:
     return max(_MIN_LARGE_BLOCK_BYTES, 1 << ((total_bytes - 1) // _MAX_BLOCK_COUNT).bit_length())
 
 
-def hash_file(
-    url: str, size_bytes: int, block_bytes: int | None = None
-) -> tuple[str, BlockChecksums | None]:
+class FileHashes(NamedTuple):
+    """The result of reading a whole file. `zero_bytes` are in pages that have only zeros."""
+
+    content_hash: str
+    blocks: BlockChecksums | None
+    zero_bytes: int
+
+
+def hash_file(url: str, size_bytes: int, block_bytes: int | None = None) -> FileHashes:
     """Return the hash of every byte and, with `block_bytes`, the checksums. It reads once."""
     digest = xxhash.xxh3_64()
     checksums: list[bytes] = []
+    zero_bytes = 0
     read_bytes = max(BLOCK_BYTES, block_bytes or 0)
     for start in range(0, size_bytes, read_bytes):
         content = read_range(url, start, min(start + read_bytes, size_bytes))
         digest.update(content)
         if block_bytes:
             checksums += compute_checksums(content, block_bytes)
+            zero_bytes += _count_zero_bytes(content)
     blocks = BlockChecksums(block_bytes, b"".join(checksums)) if block_bytes else None
-    return digest.hexdigest(), blocks
+    return FileHashes(digest.hexdigest(), blocks, zero_bytes)
+
+
+def _count_zero_bytes(content: bytes) -> int:
+    word_count = len(content) // _PAGE_BYTES * _PAGE_BYTES // 8
+    pages = np.frombuffer(content, np.uint64, word_count).reshape(-1, _PAGE_BYTES // 8)
+    if pages[:, 0].all():
+        return 0
+    return int(np.count_nonzero(pages.max(axis=1) == 0)) * _PAGE_BYTES
 
 
 def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, stop: int) -> bytes:
@@ -57,16 +77,6 @@ def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, s
                 f"{block_bytes} bytes from offset {index * block_bytes}"
             )
     return content[start - offset : stop - offset]
-
-
-def has_mostly_equal_blocks(first: BlockChecksums, second: BlockChecksums) -> bool:
-    """Return whether more than half of the blocks of two equally divided files are equal."""
-    starts = range(0, len(first.checksums), CHECKSUM_BYTES)
-    equal_count = sum(
-        first.checksums.startswith(second.checksums[start : start + CHECKSUM_BYTES], start)
-        for start in starts
-    )
-    return 2 * equal_count > len(starts)
 
 
 def compute_checksums(content: bytes, block_bytes: int) -> Iterator[bytes]:

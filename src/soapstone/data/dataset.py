@@ -136,6 +136,8 @@ def freeze_sources(
         for index, summary in enumerate(own_summaries, start):
             files[index] = replace(files[index], segments=summary.segments)
         with source.name_errors():
+            if checks_content:
+                _check_eos_token(source, own_files, own_summaries)
             parts.append(_build_part(source, start, own_files, own_summaries, sequence_length))
     sample_counts = [part.sample_count for part in parts]
     max_sample_tokens = max(part.max_sample_tokens for part in parts)
@@ -160,6 +162,18 @@ def _check_settings(source: SourceFiles, vocabulary_size: int) -> None:
     if source.eos_token_id is not None and not 0 <= source.eos_token_id < vocabulary_size:
         raise InputError(
             f"data.eos_token_id = {source.eos_token_id} is outside vocab_size = {vocabulary_size}"
+        )
+
+
+def _check_eos_token(
+    source: SourceFiles, files: list[TokenFile], summaries: list[DocumentSummary]
+) -> None:
+    """Refuse an `eos_token_id` that must divide some of `files`, and occurs in none of those."""
+    urls = [file.file.url for file in files if file.index is None and file.token_count]
+    if urls and summaries and not any(summary.has_eos_token for summary in summaries):
+        raise InputError(
+            f"data.eos_token_id = {source.eos_token_id} does not occur in {format_urls(urls)}, so "
+            'packing = "document" finds no documents; set the id that ends them'
         )
 
 

@@ -12,11 +12,15 @@ from soapstone.spec.job import Segment
 
 
 class DocumentSummary(NamedTuple):
-    """The segments of a file, the inputs of all its samples, and those of its longest sample."""
+    """The segments of a file, the inputs of all its samples, and those of its longest sample.
+
+    `has_eos_token` is whether a file without an index has the `eos_token_id`.
+    """
 
     segments: tuple[Segment, ...]
     input_count: int
     max_sample_tokens: int
+    has_eos_token: bool
 
 
 def count_inputs(boundaries: Offsets) -> Offsets:
@@ -38,7 +42,7 @@ def summarize_documents(
 ) -> DocumentSummary:
     """Scan the index or the tokens of `source`, in segments of about `segment_tokens`."""
     segments: list[Segment] = []
-    input_count = max_inputs = 0
+    input_count = max_inputs = document_count = 0
     if source.index is None:
         scan = _scan_eos_segments(source, eos_token_id, segment_tokens)
     else:
@@ -46,9 +50,15 @@ def summarize_documents(
     for stop, boundaries in scan:
         inputs = count_inputs(boundaries)
         segments.append(Segment(stop, int(count_samples(inputs, sequence_length).sum())))
+        document_count += len(inputs)
         input_count += int(inputs.sum())
         max_inputs = max(max_inputs, int(inputs.max()))
-    return DocumentSummary(tuple(segments), input_count, min(max_inputs, sequence_length))
+    has_eos_token = source.index is None and document_count > 1
+    if source.index is None and document_count == 1:
+        token_count = source.token_file.token_count
+        has_eos_token = bool(source.read_tokens(token_count - 1, token_count)[0] == eos_token_id)
+    max_sample_tokens = min(max_inputs, sequence_length)
+    return DocumentSummary(tuple(segments), input_count, max_sample_tokens, has_eos_token)
 
 
 def _scan_index_segments(source: TokenSource, segment_tokens: int) -> Iterator[tuple[int, Offsets]]:

@@ -61,13 +61,16 @@ def freeze_file(url: str, check: Check, block_bytes: int | None = None) -> "Froz
         status = read_status(url)
         size = status.size_bytes
         content_hash = blocks = None
+        zero_bytes = 0
         if check is not Check.VERSION:
-            content_hash, blocks = hash_file(url, size, block_bytes or choose_block_bytes(size))
+            block_bytes = block_bytes or choose_block_bytes(size)
+            content_hash, blocks, zero_bytes = hash_file(url, size, block_bytes)
         if check is Check.FULL:
-            return FrozenFile(InputFile(url, size, f"full:{content_hash}", blocks=blocks), status)
+            frozen = InputFile(url, size, f"full:{content_hash}", blocks=blocks)
+            return FrozenFile(frozen, status, zero_bytes=zero_bytes)
         fingerprint = compute_fingerprint(url, size, is_full=False)
     frozen = InputFile(url, size, fingerprint, status.version, content_hash, status.stamp, blocks)
-    return FrozenFile(frozen, status)
+    return FrozenFile(frozen, status, zero_bytes=zero_bytes)
 
 
 def has_full_fingerprint(frozen: InputFile) -> bool:
@@ -155,7 +158,7 @@ def accept_version(frozen: InputFile) -> InputFile:
 class FrozenFile:
     """Reads a file that must be as it was at submission. `verified_status` needs no check.
 
-    `checked_at_ns` is that of the file's `Dataset`.
+    `checked_at_ns` is that of the file's `Dataset`. `zero_bytes` is that of `FileHashes`.
     """
 
     def __init__(
@@ -163,7 +166,9 @@ class FrozenFile:
         frozen: InputFile,
         verified_status: FileStatus | None = None,
         checked_at_ns: int | None = None,
+        zero_bytes: int = 0,
     ) -> None:
+        self.zero_bytes = zero_bytes
         self.frozen = frozen
         self.url = frozen.url
         self.size_bytes = frozen.size_bytes

@@ -19,7 +19,6 @@ TOKEN_DTYPES = ("uint8", "int8", "uint16", "int16", "uint32", "int32", "uint64",
 
 _LLMC_HEADER_BYTES = 1024
 _LLMC_DTYPES = {20240520: "uint16", 20240801: "uint32"}
-_LLMC_VERSIONS = {20240520: 1, 20240801: 7}
 _MAX_HEADER_BYTES = 4096
 _MIN_WIDE_TOKEN_COUNT = 8
 
@@ -29,9 +28,11 @@ def freeze_token_file(
 ) -> TokenFile:
     """Describe the token file at `url`. `dtype` applies if its format does not state one.
 
-    With `checks_content`, a headerless file is refused if it is of another known type.
+    With `checks_content`, a headerless file is refused if it is of another known type, and any
+    file if most of it is zero.
     """
-    file = freeze_file(url).frozen
+    reader = freeze_file(url)
+    file = reader.frozen
     megatron_url, datatrove_url = get_megatron_index_url(url), url + ".index"
     if remove_query(url) == url and list_existing_files([megatron_url], url):
         index_file = freeze_file(megatron_url)
@@ -50,23 +51,12 @@ def freeze_token_file(
             f"{url} {problem}: it has {file.size_bytes} bytes, but {origin} describes "
             f"{token_file.token_count} {token_file.dtype} tokens, or {expected_bytes} bytes"
         )
+    if checks_content and 2 * reader.zero_bytes > file.size_bytes:
+        raise InputError(
+            f"{url}: {reader.zero_bytes} of its {file.size_bytes} bytes are long runs of zeros, as "
+            "in a preallocated file whose writer stopped early; write it again, or remove the zeros"
+        )
     return token_file
-
-
-def build_default_header(file: TokenFile) -> bytes:
-    """Return the header that llm.c, or NumPy for a vector, writes before the tokens of `file`."""
-    if not file.header_bytes:
-        return b""
-    for magic, dtype in _LLMC_DTYPES.items():
-        if (file.header_bytes, file.dtype) == (_LLMC_HEADER_BYTES, dtype):
-            fields = struct.pack("<IIQ", magic, _LLMC_VERSIONS[magic], file.token_count)
-            return fields.ljust(_LLMC_HEADER_BYTES, b"\0")
-    stream = io.BytesIO()
-    np.lib.format.write_array_header_1_0(
-        stream,
-        {"descr": np.dtype(file.dtype).str, "fortran_order": False, "shape": (file.token_count,)},
-    )
-    return stream.getvalue()
 
 
 def _describe_datatrove(file: InputFile, index_file: FrozenFile, dtype: str | None) -> TokenFile:

@@ -39,11 +39,10 @@ _MAX_LISTED_COUNT = 3
 
 
 class Selection(NamedTuple):
-    """The URLs of a job's files in order. With `is_stored`, the job already has them."""
+    """The URLs of a job's files in order."""
 
     training: list[str]
     validation: list[str]
-    is_stored: bool = False
 
 
 class _Match(NamedTuple):
@@ -130,7 +129,7 @@ def find_stored_files(
     validation = _match_stored_dataset(validation_patterns, stored.validation)
     if training is None or validation is None:
         return None
-    return Selection(training, validation, is_stored=True)
+    return Selection(training, validation)
 
 
 def match_stored_urls(patterns: Sequence[str], stored_urls: Sequence[str]) -> bool:

@@ -2,7 +2,7 @@
 
 Standard input is a JSON array of data roots, a URL and block ids. The output is those blocks of the
 backup's tokenizer, or without any ids a `BackupDescription`, or an error message.
-With a job instead of block ids, the output is whether it rewinds the backup's sample order.
+With a job instead of block ids, the output is whether it continues the backup's sample order.
 """
 
 import sys
@@ -13,7 +13,7 @@ import msgspec
 from soapstone.data.roots import check_access, restrict_process
 from soapstone.data.tokenizer_files import read_tokenizer_files
 from soapstone.jobs.backup import read_backup, read_manifest
-from soapstone.jobs.rewinds import rewinds_backup_order
+from soapstone.jobs.continuation import is_continuation
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.attachments import split_files
 from soapstone.spec.errors import SoapstoneError
@@ -33,12 +33,9 @@ def _read_blocks(url: str, block_ids: set[str]) -> dict[str, bytes]:
     return {key: zlib.compress(block) for key, block in blocks.items() if key in block_ids}
 
 
-def _rewinds_order(url: str, job: Job) -> bool:
-    """Workers refuse a backup with another step or digest."""
+def _continues_backup(url: str, job: Job) -> bool:
     manifest = read_manifest(url)
-    digest = job.initial_state.digest if job.initial_state else None
-    is_same_state = (manifest.step, manifest.digest) == (job.start_step, digest)
-    return is_same_state and rewinds_backup_order(job, manifest.job)
+    return manifest.step == job.start_step and is_continuation(job, manifest.job)
 
 
 def _serve_request(
@@ -48,7 +45,7 @@ def _serve_request(
     try:
         check_access(url)
         if isinstance(query, Job):
-            return _rewinds_order(url, query)
+            return _continues_backup(url, query)
         return _read_blocks(url, query) if query else _describe_backup(url)
     except (SoapstoneError, OSError) as error:
         return str(error)

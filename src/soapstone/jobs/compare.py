@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from soapstone.data.fingerprints import get_content_hash
 from soapstone.data.sources import find_epoch, get_mixture
 from soapstone.jobs.phases import list_phase_settings
 from soapstone.spec.input_files import find_edited_file
@@ -48,6 +49,25 @@ def list_changes(old: Job, new: Job) -> list[Change]:
         return [Change(f"hash of {new_file.url}", old_file.content_hash, new_file.content_hash)]
     # With equal keys, only the jobs that they continue can give them different orders.
     return changes or _compare_values(_get_order_values(old), _get_order_values(new))
+
+
+def list_resume_changes(origin: Job, job: Job) -> list[Change]:
+    """Return every setting in which `job` differs from `origin`, the job that it resumes."""
+
+    def get_values(item: Job) -> dict[str, object]:
+        item = replace(item, start_step=job.start_step)
+        values = _get_training_values(item) | _get_model_values(item) | _get_source_values(item)
+        for table in ("checkpoint", "resources"):
+            settings = msgspec.structs.asdict(getattr(item, table))
+            values |= {f"{table}.{name}": value for name, value in settings.items()}
+        return values | {
+            "name": item.name,
+            "training.skip_steps": item.skip_steps,
+            "data.full_hash": all(get_content_hash(f) for f in item.data.list_input_files()),
+            "gradient_version": item.gradient_version,
+        }
+
+    return _compare_values(get_values(origin), get_values(job))
 
 
 def list_model_changes(old: Job, new: Job) -> list[Change]:
@@ -143,6 +163,7 @@ def _get_training_values(job: Job) -> dict[str, object]:
         "training.validate_every": job.validate_every,
         "training.validation_samples": job.validation_samples,
         **{f"optimizer.{name}": value for name, value in optimizer.items()},
+        "start of the warm-up": job.warmup_start_step,
         "--step": job.start_step,
         "arithmetic version": job.arithmetic_version,
     }

@@ -1,6 +1,7 @@
 """The sample order of a job that continues another, possibly with another seed or other files."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
+from contextlib import suppress
 from itertools import islice
 
 from msgspec.structs import replace
@@ -24,9 +25,9 @@ from soapstone.data.sources import (
 from soapstone.jobs.compare import compare_layouts, list_layout_changes
 from soapstone.jobs.file_identity import match_files
 from soapstone.jobs.length import TokenCounter
-from soapstone.jobs.phases import apply_phases
+from soapstone.jobs.phases import apply_phases, list_phase_settings
 from soapstone.jobs.renaming import rename_groups
-from soapstone.jobs.repeated_files import find_first_epochs
+from soapstone.jobs.repeated_files import FileChanges
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import (
     Dataset,
@@ -48,11 +49,13 @@ def continue_order(
     step: int,
     phases: Sequence[PhaseSettings],
     starts_new_epoch: bool = False,
+    continues_epoch: bool = False,
 ) -> Job:
     """Return `job` with `phases`, and with the order that continues after `step` of `origin`.
 
     Over both jobs, each sample that touches no removed file is trained once in each epoch. Files
-    that would break this are refused, unless `starts_new_epoch` ends the epoch of every group.
+    that may break this are refused, unless `starts_new_epoch` ends the epoch of every group.
+    `continues_epoch` states that files with unknown content have only new tokens.
     """
     position = origin.get_positions(step).stop
     advanced = advance_mixture(origin, position)
@@ -65,9 +68,13 @@ def continue_order(
         for name, group in groups.items()
         if layout_changes.get(name) or _has_new_layout(job, origin, group, parts.get(name))
     }
-    first_epochs = find_first_epochs(
-        groups, origin.data, job.data, new_layout_names, starts_new_epoch
-    )
+    changes = FileChanges(groups, origin.data, job.data, new_layout_names)
+    unconfirmed_indices = None
+    if not starts_new_epoch and job.data.sequence_length == origin.data.sequence_length:
+        changes.refuse_moved_files()
+        if not continues_epoch:
+            unconfirmed_indices = changes.check_unconfirmed_files()
+    first_epochs = changes.find_first_epochs()
     for name, group in groups.items():
         is_restarted = name in new_layout_names or (starts_new_epoch and has_started(group))
         if name not in parts:
@@ -89,7 +96,7 @@ def continue_order(
         if name not in groups and (epoch := first_epochs.get(name)):
             groups[name] = _restart_group(job, replace(group, epoch=epoch), parts[name], epoch)
         groups.setdefault(name, group)
-    mixture = join_groups(groups, advanced.token_count)
+    mixture = _mark_sources(join_groups(groups, advanced.token_count), unconfirmed_indices)
     if job.data.parts:
         deficits = {name: value for name, value in advanced.deficits.items() if name in groups}
         mixture = replace(mixture, deficits=deficits)
@@ -110,6 +117,40 @@ def continue_order(
 def starts_within_epoch(job: Job) -> bool:
     """Return whether `job` continues an epoch that the job before it had begun."""
     return has_started(advance_mixture(job, job.start_position))
+
+
+def is_continuation(job: Job, origin: Job) -> bool:
+    """Return whether `continue_order` gives `job` its order, after its `start_step` of `origin`."""
+    phases = list_phase_settings(job) or [PhaseSettings(1, job.global_batch_size, {})]
+    unordered = replace(job, mixture=None, start_position=0, stop_position=None)
+    for starts_new_epoch in (False, True):
+        with suppress(InputError):
+            expected = continue_order(
+                unordered, origin, job.start_step, phases, starts_new_epoch, continues_epoch=True
+            )
+            if _describe_start(expected) == _describe_start(job):
+                return True
+    return False
+
+
+def _describe_start(job: Job) -> tuple[Mixture, list[list[str]]]:
+    """Return the order at the start of `job`, and the fingerprints of each source's files."""
+    mixture = _mark_sources(advance_mixture(job, job.start_position), None)
+    files = (list_token_files(job.data, source.files) for source in mixture.sources)
+    fingerprints = [[item.file.fingerprint for item in items] for items in files]
+    sources = tuple(replace(source, files=()) for source in mixture.sources)
+    return replace(mixture, sources=sources), fingerprints
+
+
+def _mark_sources(mixture: Mixture, unconfirmed_indices: Set[int] | None) -> Mixture:
+    """Return `mixture` with the sources of those files unconfirmed. None confirms all sources."""
+    sources = []
+    for source in mixture.sources:
+        is_unconfirmed = unconfirmed_indices is not None and (
+            source.order.is_unconfirmed or not unconfirmed_indices.isdisjoint(source.files)
+        )
+        sources.append(replace(source, order=replace(source.order, is_unconfirmed=is_unconfirmed)))
+    return replace(mixture, sources=tuple(sources))
 
 
 def _list_group_files(origin: Job, group: Mixture) -> list[TokenFile]:

@@ -7,7 +7,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from soapstone.data.dataset import SourceFiles, freeze_dataset, freeze_sources
-from soapstone.data.excerpts import record_excerpts
 from soapstone.data.locations import join_path
 from soapstone.data.roots import is_url
 from soapstone.data.selection import Selection
@@ -33,12 +32,11 @@ def resolve_datasets(
         dataset and dataset.has_masks for dataset in (previous.data, previous.validation)
     ):
         table = replace(table, loss_masks=False)  # A started job keeps its files.
+    is_new = previous is None
     if table.sources:
-        data, validation = _freeze_sources(table, tables, selections, vocabulary_size)
+        data, validation = _freeze_sources(table, tables, selections, vocabulary_size, is_new)
     else:
-        data, validation = _freeze_paths(table, selections["data"], vocabulary_size)
-    if previous is None or any(item.file.excerpt_hashes for item in previous.data.files):
-        data = replace(data, files=tuple(record_excerpts(data.files)))
+        data, validation = _freeze_paths(table, selections["data"], vocabulary_size, is_new)
     is_unrecorded = previous is not None and previous.data.patterns_hash is None
     return replace(
         data, patterns_hash=None if is_unrecorded else hash_patterns(patterns)
@@ -46,7 +44,7 @@ def resolve_datasets(
 
 
 def _freeze_paths(
-    table: DataTable, selection: Selection, vocabulary_size: int
+    table: DataTable, selection: Selection, vocabulary_size: int, checks_content: bool
 ) -> tuple[Dataset, Dataset | None]:
     def freeze_urls(key: str, paths: list[str], urls: list[str]) -> Dataset:
         with prefix_errors(format_setting(key, paths)):
@@ -58,7 +56,7 @@ def _freeze_paths(
                 table.eos_token_id,
                 vocabulary_size,
                 table.full_hash,
-                checks_content=not selection.is_stored,
+                checks_content,
                 uses_masks=table.loss_masks,
             )
 
@@ -73,6 +71,7 @@ def _freeze_sources(
     sources: dict[str, SourceTable],
     selections: dict[str, Selection],
     vocabulary_size: int,
+    checks_content: bool,
 ) -> tuple[Dataset, Dataset | None]:
     def freeze_urls(urls: list[list[str]]) -> Dataset:
         files = [
@@ -92,7 +91,7 @@ def _freeze_sources(
                 table.sequence_length,
                 vocabulary_size,
                 table.full_hash,
-                checks_content=not selections["data"].is_stored,
+                checks_content,
                 uses_masks=table.loss_masks,
             )
 

@@ -1,28 +1,27 @@
-"""Find the token files of an earlier job among those of a new one, whatever their names."""
+"""Find the token files of an earlier job among those of a new one, by their content."""
 
 import functools
 from collections import defaultdict, deque
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 
-from soapstone.data.block_checksums import (
-    has_mostly_equal_blocks,
-)
-from soapstone.data.files import (
-    normalize_url,
-    refuse_unreadable_files,
-    remove_query,
-)
+from msgspec.structs import replace
+
+from soapstone.data.files import refuse_unreadable_files
 from soapstone.data.fingerprints import compute_fingerprint, get_content_hash, has_full_fingerprint
-from soapstone.data.roots import is_url
-from soapstone.jobs.file_prefixes import match_prefixes
 from soapstone.spec.job import InputFile, TokenFile
+
+_KEY_FUNCTIONS: tuple[Callable[[InputFile, bool], Hashable], ...] = (
+    lambda file, is_old: file.url,
+    lambda file, is_old: file.fingerprint,
+    lambda file, is_old: has_full_fingerprint(file) == is_old,  # Fingerprints of different kinds.
+)
+"""Each pass compares only files with equal keys, so the work is linear in the number of files."""
 
 
 def match_files(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) -> dict[int, int]:
-    """Map indices of `old_files` to distinct indices of `new_files` that have the same tokens.
+    """Map indices of `old_files` to distinct indices of `new_files` that have the same samples.
 
-    Among equal files, the one at the same URL is preferred, and then the earliest. A file
-    that has no equal one matches its own edited version, if most of the content is the same.
+    Among equal files, the one at the same URL is preferred, and then the earliest.
     """
     matches: dict[int, int] = {}
     compute_once = functools.cache(compute_fingerprint)
@@ -42,59 +41,40 @@ def match_files(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) 
         with refuse_unreadable_files():
             return old.fingerprint == compute_once(new.url, new.size_bytes, is_full)
 
-    # The first two passes keep the work linear for a corpus of equally large files.
-    for attribute, is_match in (
-        ("url", has_same_samples),
-        ("fingerprint", has_same_samples),
-        ("size_bytes", has_same_samples),
-        ("url", _is_small_edit),
-    ):
+    for get_key in _KEY_FUNCTIONS:
         candidates: dict[Hashable, deque[int]] = defaultdict(deque)
         for index in sorted(set(range(len(new_files))) - set(matches.values())):
-            candidates[_get_key(new_files[index], attribute)].append(index)
+            new = new_files[index]
+            candidates[get_key(new.file, False), _get_sizes(new)].append(index)
         for index in sorted(set(range(len(old_files))) - set(matches)):
-            group = candidates[_get_key(old_files[index], attribute)]
-            same = (n for n in group if is_match(old_files[index], new_files[n]))
+            old = old_files[index]
+            group = candidates[get_key(old.file, True), _get_sizes(old)]
+            same = (n for n in group if has_same_samples(old, new_files[n]))
             if (match := next(same, None)) is not None:
                 matches[index] = match
                 group.remove(match)
     return matches
 
 
-def match_predecessors(
-    old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]
-) -> dict[int, int]:
-    """Map indices of `new_files` to those of `old_files` whose tokens they may have.
-
-    Such a file has the location or the content of the old one, or starts with its tokens.
-    """
-    if not (old_files and new_files):
-        return {}
-    old_indices = {
-        key: index for index, old in enumerate(old_files) for key in _list_identities(old.file)
-    }
-    matches = match_prefixes(old_files, new_files)
-    matches |= {index: old_index for old_index, index in match_files(old_files, new_files).items()}
-    for index, new in enumerate(new_files):
-        for key in filter(old_indices.__contains__, _list_identities(new.file)):
-            matches[index] = old_indices[key]
-    return {n: old_index for n, old_index in matches.items() if old_files[old_index].token_count}
+def find_copies(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) -> dict[int, int]:
+    """Map indices of `new_files` to the last of `old_files` with the same bytes, in any layout."""
+    old_indices = {_get_content_id(item.file): index for index, item in enumerate(old_files)}
+    new_ids = [_get_content_id(item.file) for item in new_files]
+    # Only `match_files` compares a file that has a hash with one that has none.
+    for old_index, index in match_files(*map(remove_segments, (old_files, new_files))).items():
+        old_indices.setdefault(new_ids[index], old_index)
+    return {index: old_indices[key] for index, key in enumerate(new_ids) if key in old_indices}
 
 
-def _list_identities(file: InputFile) -> list[str]:
-    """Return the hash and the location, without a query, which may be a renewed signature."""
-    location = normalize_url(remove_query(file.url)) if is_url(file.url) else file.url
-    return [get_content_hash(file) or location, location]
+def remove_segments(files: Sequence[TokenFile]) -> list[TokenFile]:
+    """Return `files` in a form that matches whatever samples a layout divides them into."""
+    return [replace(file, segments=()) for file in files]
 
 
-def _is_small_edit(old: TokenFile, new: TokenFile) -> bool:
-    old_blocks = old.file.blocks
-    new_blocks = new.file.blocks
-    if old_blocks and new_blocks and old_blocks.block_bytes == new_blocks.block_bytes:
-        return has_mostly_equal_blocks(old_blocks, new_blocks)
-    return old.file.fingerprint == new.file.fingerprint
+def _get_content_id(file: InputFile) -> tuple[int, str]:
+    return file.size_bytes, get_content_hash(file) or file.fingerprint
 
 
-def _get_key(file: TokenFile, attribute: str) -> Hashable:
+def _get_sizes(file: TokenFile) -> tuple[int, ...]:
     sample_count = sum(segment.sample_count for segment in file.segments)
-    return getattr(file.file, attribute), file.header_bytes, file.token_count, sample_count
+    return file.file.size_bytes, file.header_bytes, file.token_count, sample_count

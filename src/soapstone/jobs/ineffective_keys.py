@@ -85,9 +85,9 @@ def _has_other_content(old: InputFile, new: InputFile) -> bool:
 
 def _check_schedule(job: Job) -> Iterator[_Finding]:
     settings = job.optimizer
-    remaining_count = job.last_step - settings.warmup_steps
+    remaining_count = job.last_step - job.last_warmup_step
     if remaining_count < 0:
-        fraction = job.last_step / settings.warmup_steps
+        fraction = (job.last_step - job.warmup_start_step) / settings.warmup_steps
         effect = f"the job ends at step {job.last_step}, at {fraction:.0%} of learning_rate"
         yield "optimizer.warmup_steps", settings.warmup_steps, effect
     if settings.schedule == "constant" or remaining_count <= 0:
@@ -102,7 +102,7 @@ def _check_schedule(job: Job) -> Iterator[_Finding]:
 def _describe_decay(job: Job, decay_steps: int) -> str | None:
     """Return how a decay of `decay_steps` misses the end of `job`, or None if it fits."""
     settings = job.optimizer
-    remaining_count = job.last_step - settings.warmup_steps
+    remaining_count = job.last_step - job.last_warmup_step
     is_wsd = settings.schedule == "wsd"
     if decay_steps > remaining_count:
         cause = f"only {remaining_count} steps follow the warm-up"
@@ -110,7 +110,7 @@ def _describe_decay(job: Job, decay_steps: int) -> str | None:
             return f"{cause}, so the decay takes all of them and no step has a constant rate"
         return f"{cause}, so the job ends before the rate reaches min_learning_rate"
     if decay_steps < remaining_count and not is_wsd and not settings.min_learning_rate:
-        first_step = settings.warmup_steps + decay_steps + 1
+        first_step = job.last_warmup_step + decay_steps + 1
         return f"steps {first_step} to {job.last_step} have learning rate 0, and change no weight"
     return None
 

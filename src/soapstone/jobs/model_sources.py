@@ -82,6 +82,8 @@ def _read_model(
             pinned_sources["config"] = sources["config"]
         if pinned.weights and file.model.tokenizer == file.model.init_from:
             pinned_sources.setdefault("tokenizer", pinned_sources["init_from"])
+    if pinned.tokenizer is not None and sources.get("tokenizer") == pinned.tokenizer:
+        pinned_sources.setdefault("tokenizer", pinned.tokenizer)
     for key in sources:
         name = getattr(file.model, key)
         if _is_same_path(pinned_sources.get(key, ""), name, directory):

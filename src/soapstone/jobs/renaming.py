@@ -5,7 +5,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from soapstone.data.sources import has_started, list_token_files
-from soapstone.jobs.file_identity import match_files
+from soapstone.jobs.file_identity import match_files, remove_segments
 from soapstone.spec.job import Dataset, Mixture, SampleSource, TokenFile
 
 
@@ -30,10 +30,8 @@ def rename_groups(groups: dict[str, Mixture], old: Dataset, new: Dataset) -> dic
         for name, file in zip(part_names, new.files, strict=True)
         if (name, file.file.url) not in unmoved
     ]
-    # Without segments, files match whatever samples their layouts divide them into.
-    old_files, new_files = (
-        [replace(file, segments=()) for _, file in items] for items in (old_items, new_items)
-    )
+    old_files = remove_segments([file for _, file in old_items])
+    new_files = remove_segments([file for _, file in new_items])
     matches = match_files(old_files, new_files)
     new_names_by_group = defaultdict(set)
     for old_index, new_index in matches.items():

@@ -1,19 +1,16 @@
 """Keep a resumed job from training samples of the current epoch a second time.
 
-A group abandons a file that its current epoch has begun, and that it no longer lists unchanged.
-The invariant: a group that gains the tokens of an abandoned file starts a later epoch than the
-one that abandoned it. A resume in which that group cannot start one is refused, and no other.
+A file is *lost* if the current epoch of its group has begun it, and the group no longer lists it.
+No other group may gain a lost file in that epoch. While any file is lost, an *unconfirmed* file
+may hold its tokens: one whose content the epoch did not start with. See journal/resume-rules.md.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from soapstone.data.sources import has_started, is_subset, list_sample_ranges, list_token_files
-from soapstone.jobs.file_identity import match_files, match_predecessors
-from soapstone.jobs.reordered_tokens import match_excerpts
+from soapstone.jobs.file_identity import find_copies, match_files, remove_segments
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, DroppedSamples, Mixture, Packing, SampleSource, TokenFile
 
@@ -25,64 +22,106 @@ class _GroupFile(NamedTuple):
     file: TokenFile
 
 
-def find_first_epochs(
-    groups: Mapping[str, Mixture],
-    old: Dataset,
-    new: Dataset,
-    new_layout_names: Collection[str],
-    starts_new_epoch: bool,
-) -> dict[str, int]:
-    """Return the lowest epoch that each group may start, if it gains an abandoned file in `new`.
+class FileChanges:
+    """The files that `groups`, which refer to the dataset `old`, lose and gain in `new`.
 
-    `groups` refer to `old`. It raises InputError if such a group cannot start an epoch.
+    The groups of `new_layout_names` divide their files into other samples than before.
     """
-    abandoned, gained = _compare_groups(groups, old, new, new_layout_names)
-    if not starts_new_epoch and old.sequence_length == new.sequence_length:
-        allowed_origins = _find_allowed_origins(groups, new, new_layout_names)
+
+    def __init__(
+        self,
+        groups: Mapping[str, Mixture],
+        old: Dataset,
+        new: Dataset,
+        new_layout_names: Collection[str],
+    ) -> None:
+        self._groups = groups
+        self._old = old
+        self._new = new
+        self._lost, self._gained = _compare_groups(groups, old, new, new_layout_names)
+        self._lost.sort(key=lambda item: groups[item.name].epoch)
+        self._allowed_origins = _find_allowed_origins(groups, new, new_layout_names)
+
+    def find_first_epochs(self) -> dict[str, int]:
+        """Return the lowest epoch that each group may start, if it gains a lost file."""
+        first_epochs: dict[str, int] = {}
+        for lost, gained in _pair_copies(self._lost, self._gained):
+            epoch = self._groups[lost.name].epoch + 1
+            first_epochs[gained.name] = max(first_epochs.get(gained.name, 0), epoch)
+        return first_epochs
+
+    def refuse_moved_files(self) -> None:
+        """Raise InputError if a group gains a lost file, and starts no new epoch by itself."""
         gained_by_origins = defaultdict(list)
-        for item in gained:
-            gained_by_origins[allowed_origins[item.name]].append(item)
+        for item in self._gained:
+            gained_by_origins[self._allowed_origins[item.name]].append(item)
         for names, items in gained_by_origins.items():
-            _refuse_successors([item for item in abandoned if item.name not in names], items)
-        gained = [item for item in gained if allowed_origins[item.name]]
-    # Of several equal files, the last one is matched.
-    abandoned.sort(key=lambda item: groups[item.name].epoch)
-    matches = match_predecessors([file for _, file in abandoned], [file for _, file in gained])
-    first_epochs: dict[str, int] = {}
-    for index, old_index in matches.items():
-        name, epoch = gained[index].name, groups[abandoned[old_index].name].epoch + 1
-        first_epochs[name] = max(first_epochs.get(name, 0), epoch)
-    return first_epochs
+            lost = [item for item in self._lost if item.name not in names]
+            if pairs := _pair_copies(lost, items):
+                raise InputError(
+                    f"--resume-from: {_describe_move(*pairs[0])}, so samples that this epoch has "
+                    "trained would be trained again in it. Undo that, or pass --new-epoch to "
+                    "start a new epoch on the present files"
+                )
+
+    def check_unconfirmed_files(self) -> set[int]:
+        """Return the indices of the unconfirmed files, or raise InputError if a file is lost."""
+        sources = (source for group in self._groups.values() for source in group.sources)
+        references = [f for item in sources if not item.order.is_unconfirmed for f in item.files]
+        copies = find_copies(list_token_files(self._old, references), self._new.files)
+        unconfirmed = set()
+        for part in self._new.list_parts():
+            allowed_names = self._allowed_origins[part.name]
+            if allowed_names.issuperset(self._groups):
+                continue
+            indices = [index for index in part.file_indices if index not in copies]
+            lost = (item.file for item in self._lost if item.name not in allowed_names)
+            if indices and (lost_file := next(lost, None)):
+                change = _describe_replacement(lost_file, self._new.files[indices[0]])
+                raise InputError(
+                    f"--resume-from: {change}. Pass --new-epoch to start a new epoch on the "
+                    "present files, or --continue-epoch if the new content repeats no earlier token"
+                )
+            unconfirmed.update(indices)
+        return unconfirmed
+
+
+def _pair_copies(
+    lost: Sequence[_GroupFile], gained: Sequence[_GroupFile]
+) -> list[tuple[_GroupFile, _GroupFile]]:
+    copies = find_copies([file for _, file in lost], [file for _, file in gained])
+    return [(lost[old_index], gained[index]) for index, old_index in copies.items()]
 
 
 def _compare_groups(
     groups: Mapping[str, Mixture], old: Dataset, new: Dataset, new_layout_names: Collection[str]
 ) -> tuple[list[_GroupFile], list[_GroupFile]]:
-    """Return the files that `groups` abandon in `new`, and those that they gain."""
+    """Return the files that `groups` lose in `new`, and those that they gain."""
     part_files = {p.name: new.files[p.start_file : p.stop_file] for p in new.list_parts()}
-    abandoned, gained = [], []
+    lost = []
+    gained = []
     for name in {**groups, **part_files}:
         sources = groups[name].sources if name in groups else ()
         references = [file for source in sources for file in source.files]
         old_files = list_token_files(old, references)
         new_files = list(part_files.get(name, ()))
-        compared = [old_files, new_files]
-        if name in new_layout_names:  # Without segments, files match in any layout.
-            compared = [[replace(file, segments=()) for file in files] for files in compared]
-        matches = match_files(*compared)
+        if name in new_layout_names:
+            matches = match_files(remove_segments(old_files), remove_segments(new_files))
+        else:
+            matches = match_files(old_files, new_files)
         is_begun = [value for source in sources for value in _iterate_begun_flags(old, source)]
         kept = {
             new_index
             for n, new_index in matches.items()
             if is_begun[n] or isinstance(references[n], int)
         }
-        abandoned += [
+        lost += [
             _GroupFile(name, file)
             for n, file in enumerate(old_files)
             if is_begun[n] and n not in matches
         ]
         gained += [_GroupFile(name, file) for n, file in enumerate(new_files) if n not in kept]
-    return abandoned, gained
+    return lost, gained
 
 
 def _iterate_begun_flags(data: Dataset, source: SampleSource) -> Iterator[bool]:
@@ -117,29 +156,15 @@ def _find_allowed_origins(
     return origins
 
 
-def _refuse_successors(abandoned: Sequence[_GroupFile], gained: Sequence[_GroupFile]) -> None:
-    """Raise InputError if `gained` have tokens of `abandoned`. That may read `gained` whole."""
-    compared = [file for _, file in abandoned], [file for _, file in gained]
-    predecessors = match_predecessors(*compared)
-    if not (matches := predecessors or match_excerpts(*compared)):
-        return
-    index, old_index = min(matches.items())
-    change = _describe_change(abandoned[old_index], gained[index], is_reordered=not predecessors)
-    others = f", and {len(matches) - 1} more file(s) have such changes" if len(matches) > 1 else ""
-    raise InputError(
-        f"--resume-from: {change}{others}, so samples that this epoch has trained "
-        "would be trained again in it. Keep the earlier files in their sources and put further "
-        "data into further files, or pass --new-epoch to start a new epoch on the present files"
-    )
+def _describe_move(lost: _GroupFile, gained: _GroupFile) -> str:
+    url = gained.file.file.url
+    if lost.name == gained.name:
+        return f"{url} has the content of a begun file, with another dtype or index"
+    names = (f"source {name!r}" if name else "data.paths" for name in (lost.name, gained.name))
+    return f"{url} has moved from {' to '.join(names)}"
 
 
-def _describe_change(old: _GroupFile, new: _GroupFile, is_reordered: bool) -> str:
-    old_url, new_url = old.file.file.url, new.file.file.url
-    if is_reordered:
-        return f"{new_url} has tokens of the removed file {old_url}"
-    if old.name != new.name:
-        names = (f"source {n!r}" if n else "data.paths" for n in (old.name, new.name))
-        return f"{new_url} has moved from {' to '.join(names)}"
-    if old_url == new_url:
-        return f"{new_url} has been extended, truncated or rewritten"
-    return f"{new_url} starts with the tokens of the removed file {old_url}"
+def _describe_replacement(lost: TokenFile, gained: TokenFile) -> str:
+    if lost.file.url == gained.file.url:
+        return f"the content of {lost.file.url} has changed since this epoch began it"
+    return f"this epoch has lost the begun file {lost.file.url}, and gained {gained.file.url}"

@@ -1,6 +1,7 @@
 """Turns a job file into a `Job`: resolves paths, freezes files and fills in every default."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from soapstone.jobs.ineffective_keys import (
     warn_of_replaced_settings,
     warn_of_unused_weights,
 )
+from soapstone.jobs.invocation import build_invocation
 from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.length import apply_length
 from soapstone.jobs.model_sources import resolve_model
@@ -23,8 +25,9 @@ from soapstone.jobs.phases import apply_phases
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode
-from soapstone.spec.job import Dataset, Job, Model
-from soapstone.spec.job_file import JobFile, normalize_skip_steps, read_job_file
+from soapstone.spec.job import Dataset, Invocation, Job, Model
+from soapstone.spec.job_file import JobFile, convert_job_file, normalize_skip_steps
+from soapstone.spec.settings import get_override_key, read_table
 
 
 @refuse_invalid_unicode()
@@ -37,32 +40,40 @@ def resolve_job(
     accepts_timestamps: bool = False,
     reads_tokenizer: bool = True,
     starts_new_epoch: bool = False,
+    continues_epoch: bool = False,
 ) -> Job:
     """Return the job that the file `path` describes, after the `key=value` `overrides`.
 
     `previous` is an earlier resolution of the same job, whose defaults and starting point are
-    kept. Otherwise, with `origin` (a job and a step), the job continues from that step.
+    kept. Otherwise, with `origin` (a job and a step), the job continues from that step, and
+    keeps that job's overrides.
     Without `reads_data`, the job has no token files and can only be planned.
     Without `reads_tokenizer`, it has no tokenizer, which only exports need.
     With `accepts_timestamps`, input files may have other versions than those of `previous`.
     With `starts_new_epoch`, the job does not finish the epoch that `origin` is in.
+    `continues_epoch` states that files which replace those of `origin` have only new tokens.
     """
-    file = read_job_file(path, overrides)
-    if not reads_data and file.epochs is not None:
-        raise InputError(f"{path}: epochs = {file.epochs} needs the data; use --set steps=N")
+    table = read_table(path)
+    invocation = build_invocation(table, overrides, previous, origin)
+    invocation = replace(invocation, starts_new_epoch=starts_new_epoch)
     pinned = previous or (origin[0] if origin else None)
-    with prefix_errors(path):
-        pinned_model = pinned.model if pinned else None
-        model = resolve_model(
-            path.absolute().parent, file, pinned_model, reads_tokenizer, previous is not None
-        )
-    job = _build_job(path, file, model, pinned, previous, reads_data)
+    with _mention_kept_overrides(invocation):
+        file = convert_job_file(path, table, [*invocation.kept_overrides, *overrides])
+        if not reads_data and file.epochs is not None:
+            raise InputError(f"{path}: epochs = {file.epochs} needs the data; use --set steps=N")
+        with prefix_errors(path):
+            pinned_model = pinned.model if pinned else None
+            model = resolve_model(
+                path.absolute().parent, file, pinned_model, reads_tokenizer, previous is not None
+            )
+        job = _build_job(path, file, model, pinned, previous, reads_data)
+    job = replace(job, invocation=invocation)
     with prefix_errors(path):
         if previous is not None:
             check_same_files(previous, job, accepts_timestamps)
             job = _restore_start(job, file, previous)
         elif origin is not None:
-            job = apply_length(_continue_from(job, file, *origin, starts_new_epoch), file)
+            job = apply_length(_continue_from(job, file, *origin, continues_epoch), file)
         else:
             job = apply_length(apply_phases(job, file.list_phases()), file)
             if reads_data:
@@ -70,6 +81,18 @@ def resolve_job(
     warn_of_ineffective_keys(job)
     warn_of_replaced_settings(file)
     return job
+
+
+@contextmanager
+def _mention_kept_overrides(invocation: Invocation) -> Iterator[None]:
+    """Name the kept overrides in any InputError, because neither file nor command shows them."""
+    try:
+        yield
+    except InputError as error:
+        if not invocation.kept_overrides:
+            raise
+        keys = ", ".join(map(get_override_key, invocation.kept_overrides))
+        raise InputError(f"{error} (kept from the source, unless --set is given: {keys})") from None
 
 
 def _build_job(
@@ -120,18 +143,26 @@ def _build_job(
     )
 
 
-def _continue_from(job: Job, file: JobFile, origin: Job, step: int, starts_new_epoch: bool) -> Job:
+def _continue_from(job: Job, file: JobFile, origin: Job, step: int, continues_epoch: bool) -> Job:
     if changes := list_model_changes(origin, job):
         raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
     warn_of_overridden_changes(file, origin, step)
     warn_of_unused_weights(job, origin)
-    return continue_order(job, origin, step, file.list_phases(), starts_new_epoch)
+    warmup_steps = job.optimizer.warmup_steps
+    if warmup_steps == origin.optimizer.warmup_steps:
+        job = replace(job, warmup_start_step=origin.warmup_start_step)
+    elif 0 < warmup_steps <= step:
+        job = replace(job, warmup_start_step=step)
+    starts_new_epoch = job.invocation.starts_new_epoch
+    return continue_order(job, origin, step, file.list_phases(), starts_new_epoch, continues_epoch)
 
 
 def _restore_start(job: Job, file: JobFile, previous: Job) -> Job:
     """Return `job` with the starting point of `previous`, and the length that `file` asks for."""
     resumed = replace(
         job,
+        invocation=replace(job.invocation, starts_new_epoch=previous.invocation.starts_new_epoch),
+        warmup_start_step=previous.warmup_start_step,
         start_step=previous.start_step,
         start_position=previous.start_position,
         initial_state=previous.initial_state,
@@ -141,4 +172,5 @@ def _restore_start(job: Job, file: JobFile, previous: Job) -> Job:
     )
     if [part.name for part in job.data.parts] == [part.name for part in previous.data.parts]:
         resumed = apply_phases(resumed, file.list_phases())
-    return replace(apply_length(resumed, file), data=job.data)
+    resumed = replace(apply_length(resumed, file), data=job.data)
+    return previous if replace(resumed, invocation=previous.invocation) == previous else resumed

@@ -11,7 +11,7 @@ from soapstone.data.sources import (
     list_token_files,
     split_groups,
 )
-from soapstone.jobs.compare import Change, format_changes, list_layout_changes
+from soapstone.jobs.compare import Change, format_changes, list_layout_changes, list_resume_changes
 from soapstone.jobs.continuation import advance_mixture
 from soapstone.spec.job import Job, Mixture
 
@@ -21,7 +21,10 @@ def describe_resume(job: Job, origin: Job) -> str:
     summary = describe_remaining_steps(job, job.start_step)
     if job.start_step:
         summary += f" (was {_format_learning_rate(origin, job.start_step)})"
-    return "\n".join([summary, *_describe_changes(job, origin)])
+    lines = [summary]
+    lines += [f"kept: {override}" for override in job.invocation.kept_overrides]
+    lines += [f"changed: {format_changes([item])}" for item in list_resume_changes(origin, job)]
+    return "\n".join([*lines, *_describe_changes(job, origin)])
 
 
 def describe_remaining_steps(job: Job, step: int) -> str:
@@ -83,8 +86,8 @@ def _describe_group_changes(
         return
     if job.seed != origin.seed:
         yield (
-            f"seed (was {origin.seed}, now {job.seed}): the new seed orders the "
-            f"{get_epoch_stop(new, new.epoch)} samples that remain in this epoch, and later epochs"
+            f"the new seed orders the {get_epoch_stop(new, new.epoch)} samples that remain in "
+            "this epoch, and later epochs"
         )
     yield from _describe_file_changes(job, old, new)
     sources = list(filter(count_kept_samples, new.sources))

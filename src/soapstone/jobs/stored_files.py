@@ -47,8 +47,7 @@ def select_job_files(
     if not {*training_urls, *validation_urls} <= patterns.keys():
         return select_table_files(patterns)
     stored = {
-        key: Selection(training_urls.get(key, []), validation_urls.get(key, []), is_stored=True)
-        for key in patterns
+        key: Selection(training_urls.get(key, []), validation_urls.get(key, [])) for key in patterns
     }
     is_kept = previous.data.patterns_hash == hash_patterns(patterns) or (
         previous.data.patterns_hash is None and _may_have_selected(patterns, stored)

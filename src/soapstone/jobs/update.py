@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from soapstone.data.locations import locate_file
+from soapstone.jobs.invocation import add_overrides
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Job
@@ -17,7 +18,7 @@ from soapstone.spec.job_file import (
     check_scheduling_keys,
     normalize_skip_steps,
 )
-from soapstone.spec.settings import PositiveInt, convert_settings
+from soapstone.spec.settings import PositiveInt, convert_settings, get_override_key
 
 
 class _TrainingSettings(msgspec.Struct, frozen=True):
@@ -37,7 +38,7 @@ _FIXED_KEYS = set(JobFile.__struct_fields__) - {"name", "checkpoint", "resources
 def update_settings(job: Job, overrides: Sequence[str]) -> Job:
     """Return `job` after the `key=value` `overrides` of the settings that can change."""
     for override in overrides:
-        key = override.partition("=")[0].strip()
+        key = get_override_key(override)
         if key.partition(".")[0] in _FIXED_KEYS and key != "training.skip_steps":
             raise InputError(
                 f"--set {override}: only name, resources.* and checkpoint.* can change, and "
@@ -59,12 +60,14 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
     settings = convert_settings("update", table, _Settings, overrides)
     check_scheduling_keys("update", settings.checkpoint, settings.resources)
     backup_url = settings.checkpoint.backup_url
-    return replace(
+    backup_url = backup_url and locate_file(backup_url, Path())
+    updated = replace(
         job,
         name=settings.name,
         skip_steps=normalize_skip_steps(settings.training.skip_steps),
-        checkpoint=replace(
-            settings.checkpoint, backup_url=backup_url and locate_file(backup_url, Path())
-        ),
+        checkpoint=replace(settings.checkpoint, backup_url=backup_url),
         resources=settings.resources.build_resources(),
     )
+    if backup_url != job.checkpoint.backup_url:  # In a resume, paths are relative to the job file.
+        overrides = [*overrides, f"checkpoint.backup_url={backup_url or ''}"]
+    return job if updated == job else add_overrides(updated, overrides)

@@ -11,13 +11,13 @@ _DEFAULT_WSD_DECAY_DIVISOR = 5
 def get_learning_rate(job: Job, step: int) -> float:
     """Return the learning rate of `step`, counted from 1.
 
-    The rate rises linearly to its peak at step `warmup_steps`. A decay of `decay_steps` steps
+    The rate rises linearly to its peak over `warmup_steps` steps. A decay of `decay_steps` steps
     starts at the peak and reaches `min_learning_rate` in the first step after it.
     """
     settings = job.optimizer
     peak, floor = settings.learning_rate, settings.min_learning_rate
-    if step <= settings.warmup_steps:
-        return peak * (step / settings.warmup_steps)
+    if step <= job.last_warmup_step:
+        return peak * ((step - job.warmup_start_step) / settings.warmup_steps)
     decay = _get_decay_steps(job)
     if settings.schedule == "constant" or step <= decay.start:
         return peak
@@ -32,7 +32,8 @@ def get_learning_rate(job: Job, step: int) -> float:
 def _get_decay_steps(job: Job) -> range:
     """Return the steps of the decay: the last ones for `wsd`, otherwise those after the warmup."""
     settings = job.optimizer
-    start, stop = settings.warmup_steps + 1, job.last_step + 1
+    start = job.last_warmup_step + 1
+    stop = job.last_step + 1
     if settings.schedule != "wsd":
         return range(start, stop if settings.decay_steps is None else start + settings.decay_steps)
     default_count = job.last_step // _DEFAULT_WSD_DECAY_DIVISOR

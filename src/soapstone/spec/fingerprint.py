@@ -11,6 +11,7 @@ import msgspec
 
 from soapstone.spec.job import (
     Dataset,
+    EpochOrder,
     InitialState,
     InputFile,
     Job,
@@ -21,7 +22,7 @@ from soapstone.spec.job import (
 )
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
-    Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps"},
+    Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps", "invocation"},
     Model: {
         "tokenizer",
         "attachments",
@@ -35,7 +36,8 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
     },
     Dataset: {"checked_at_ns", "patterns_hash"},
     InitialState: {"ancestors"},
-    InputFile: {"url", "version", "content_hash", "stamp", "blocks", "excerpt_hashes"},
+    InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
+    EpochOrder: {"is_unconfirmed"},
 }
 """Fields that do not affect the result. Files count by content, not by location.
 

@@ -60,7 +60,7 @@ class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
 
     If `fingerprint` covers only probes, `version` is the modification time or ETag, and
     `content_hash` and `blocks` may cover every byte. The optional fields detect changes, and do
-    not identify the file. A resume finds the tokens of a training file by its `excerpt_hashes`.
+    not identify the file.
     """
 
     url: str
@@ -70,7 +70,6 @@ class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
     content_hash: str | None = None
     stamp: FileStamp | None = None
     blocks: BlockChecksums | None = None
-    excerpt_hashes: bytes = b""
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
@@ -200,6 +199,7 @@ class EpochOrder(msgspec.Struct, frozen=True):
 
     It is the permutation of `seed` after `edits`: a shuffle, or positions that are appended again
     for the samples of restored files. `dropped` were consumed while their files were removed.
+    If `is_unconfirmed`, a resume added the files during this epoch, without `--continue-epoch`.
     """
 
     seed: int
@@ -207,6 +207,7 @@ class EpochOrder(msgspec.Struct, frozen=True):
     position: NonNegativeInt = 0
     edits: tuple[Shuffle | DroppedSamples, ...] = ()
     dropped: tuple[DroppedSamples, ...] = ()
+    is_unconfirmed: bool = False
 
 
 class SampleSource(msgspec.Struct, frozen=True):
@@ -389,6 +390,18 @@ class Resources(msgspec.Struct, frozen=True):
     time_limit_seconds: float | None = None
 
 
+class Invocation(msgspec.Struct, frozen=True):
+    """What a resume needs to know about the command and the job file that a job came from."""
+
+    overrides: tuple[str, ...] = ()
+    """The `key=value` arguments of `--set`."""
+    kept_overrides: tuple[str, ...] = ()
+    """The settings that the job has kept from its source, in the same form. They apply first."""
+    file_hashes: dict[str, str] = {}
+    """By key, the hash of the job file's own value, for keys that it has and a resume can keep."""
+    starts_new_epoch: bool = False
+
+
 class Job(msgspec.Struct, frozen=True, kw_only=True):
     """Everything that determines the result of training, and how the cluster should run it.
 
@@ -400,6 +413,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     `skip_steps` consume their samples and apply no update. Stored jobs of earlier releases have
     `gradient_version` 1, which has no negative gradient exponent and drops more of the gradient
     of padding. Ordinary steps have the same bits in both versions.
+    The warm-up follows `warmup_start_step`, which a resume with a new `warmup_steps` can set.
     """
 
     name: str
@@ -415,6 +429,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     precision: Precision = Precision.FLOAT32
     z_loss: LossWeight = 0.0
     optimizer: Optimizer = Optimizer()
+    warmup_start_step: NonNegativeInt = 0
     start_step: int = 0
     start_position: int = 0
     stop_position: int | None = None
@@ -427,11 +442,17 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     validation_samples: int | None = None
     checkpoint: Checkpoint = Checkpoint()
     resources: Resources = Resources()
+    invocation: Invocation = Invocation()
 
     @property
     def start_gradient_exponent(self) -> int:
         """The gradient exponent of the first step, unless it continues from another job's store."""
         return self.initial_state.gradient_exponent if self.initial_state else 0
+
+    @property
+    def last_warmup_step(self) -> int:
+        """The step at which the learning rate reaches its peak."""
+        return self.warmup_start_step + self.optimizer.warmup_steps
 
     @property
     def max_sample_tokens(self) -> int:

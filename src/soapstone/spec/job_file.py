@@ -16,8 +16,10 @@ from soapstone.spec.settings import (
     NonNegativeInt,
     PositiveInt,
     Text,
+    convert_settings,
     format_setting,
-    read_settings,
+    get_override_key,
+    read_table,
 )
 
 JobName = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
@@ -31,6 +33,8 @@ MAX_VALIDATED_SOURCES = 1000
 MAX_PHASE_COUNT = 1000
 
 DEFAULT_SOURCE_WEIGHT = 1.0
+
+LENGTH_KEYS = ("steps", "tokens", "epochs")
 
 
 class ModelTable(msgspec.Struct, frozen=True):
@@ -145,12 +149,16 @@ class JobFile(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def read_job_file(path: Path, overrides: Sequence[str] = ()) -> JobFile:
-    """Read and check `path`. An override of steps, tokens or epochs replaces the file's length."""
-    length_keys = ("steps", "tokens", "epochs")
-    if any(override.partition("=")[0].strip() in length_keys for override in overrides):
-        overrides = [*(f"{key}=" for key in length_keys), *overrides]
-    file = read_settings(path, JobFile, overrides)
-    _require_one(path, {key: getattr(file, key) for key in length_keys})
+    """Read and check `path`."""
+    return convert_job_file(path, read_table(path), overrides)
+
+
+def convert_job_file(path: Path, table: dict[str, Any], overrides: Sequence[str]) -> JobFile:
+    """Return the checked `table` of `path`. An override of any length key replaces all three."""
+    if any(get_override_key(override) in LENGTH_KEYS for override in overrides):
+        overrides = [*(f"{key}=" for key in LENGTH_KEYS), *overrides]
+    file = convert_settings(str(path), table, JobFile, overrides)
+    _require_one(path, {key: getattr(file, key) for key in LENGTH_KEYS})
     _require_one(path, {"model.config": file.model.config, "model.init_from": file.model.init_from})
     _check_related_keys(str(path), file)
     return file

@@ -1,5 +1,6 @@
 """Reads TOML files into typed structs. Every error names the file, the key and the value."""
 
+import copy
 import difflib
 import io
 import json
@@ -60,15 +61,19 @@ def read_text_file(path: Path, max_bytes: int) -> str:
 
 def read_settings(path: Path, schema: type[Schema], overrides: Sequence[str] = ()) -> Schema:
     """Read the TOML file `path` as `schema`, after applying the `key=value` `overrides`."""
+    return convert_settings(str(path), read_table(path), schema, overrides)
+
+
+def read_table(path: Path) -> dict[str, Any]:
+    """Return the content of the TOML file `path`."""
     text = read_text_file(path, MAX_SETTINGS_BYTES)
     try:
-        table = _parse_toml(str(path), text)
+        return _parse_toml(str(path), text)
     except tomllib.TOMLDecodeError as error:
         # The escaped line shows invisible causes, such as a no-break space.
         location = re.search(r"at line (\d+)", str(error))
         line = text.split("\n")[int(location[1]) - 1 if location else -1]
         raise InputError(f"{path}: invalid TOML: {error}: {line[:200]!a}") from None
-    return convert_settings(str(path), table, schema, overrides)
 
 
 def convert_settings(
@@ -82,6 +87,17 @@ def convert_settings(
 def format_setting(key: str, value: object) -> str:
     """Return `key = value` as it would appear in a file."""
     return f"{key} = {json.dumps(value, ensure_ascii=False, default=str)}"
+
+
+def get_override_key(override: str) -> str:
+    """Return the key of a `key=value` argument."""
+    return override.partition("=")[0].strip()
+
+
+def find_value(table: dict[str, Any], key: str) -> object:
+    """Return what an override of `key` would replace in `table`, or raise InputError."""
+    *table_names, name = key.split(".")
+    return _find_table(copy.deepcopy(table), table_names)[0].get(name)
 
 
 def _parse_toml(source: str, text: str) -> dict[str, Any]:

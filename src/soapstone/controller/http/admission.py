@@ -1,7 +1,6 @@
 """The checks of a submitted or updated job that need files, metadata or the planner."""
 
 import asyncio
-import logging
 from collections.abc import Set
 
 import msgspec
@@ -18,12 +17,10 @@ from soapstone.protocol.api import Specification
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.specification_blobs import compress_specification
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
 from soapstone.spec.size_limits import MAX_CONFIG_BYTES, MAX_SPECIFICATION_BYTES, check_size
-
-logger = logging.getLogger(__name__)
 
 # The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
 MAX_METADATA_FRACTION = 0.8
@@ -103,22 +100,17 @@ async def admit_job(
 
 
 async def _check_backup_order(active: ActiveController, job: Job, user: str) -> None:
-    """Refuse a `job` that would repeat the samples of the backup `job.initial_state`.
-
-    A backup that only the nodes can read must not prevent a resume.
-    """
+    """Refuse a `job` unless it continues the sample order of the backup `job.initial_state`."""
     if job.initial_state is None or not job.initial_state.weights:
         return
     url = get_parent_url(job.initial_state.weights[0].url)
-    try:
-        is_rewound = await active.backup_reader.rewinds_order(url, job, user)
-    except (InputError, OSError, msgspec.DecodeError) as error:
-        logger.warning("job %r was not compared with its backup's job: %s", job.name, error)
-        return
-    if is_rewound:
+    problem = f"start_position = {job.start_position} would repeat the samples of the backup"
+    with prefix_errors(f"the controller cannot check whether {problem}"):
+        is_continuation = await active.backup_reader.is_continuation(url, job, user)
+    if not is_continuation:
         raise InputError(
-            f"start_position = {job.start_position} would repeat the samples of the backup in "
-            f"initial_state; pass origin=(the backup's job, {job.start_step}) to resolve_job"
+            f"{problem} in initial_state, or skip some; pass origin=(the backup's job, its step) "
+            "to resolve_job"
         )
 
 

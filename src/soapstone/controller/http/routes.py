@@ -24,7 +24,6 @@ from soapstone.controller.http.authorization import (
     may_accept_step,
 )
 from soapstone.controller.http.listing_routes import find_listed_job
-from soapstone.controller.http.older_clients import restore_omitted_fields
 from soapstone.controller.http.ordering import (
     apply_job_command,
     check_not_refused,
@@ -36,7 +35,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.deferred_admission import exceeds_node_quota
 from soapstone.controller.shared_calls import InProgressError, compute_for_job
 from soapstone.controller.stragglers.speeds import scale_cluster
-from soapstone.jobs.rewinds import rewinds_order
+from soapstone.jobs.continuation import is_continuation
 from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
 from soapstone.protocol.encoding import decompress_broadcast
@@ -135,10 +134,10 @@ async def _check_sample_order(active: ActiveController, job: Job, origin: Origin
     """Refuse an admitted `job` that would repeat samples. The command refuses an invalid step."""
     parent = commands.find_job(active.coordinator, origin.job_id).job
     has_valid_step = parent.start_step <= origin.step == job.start_step <= parent.last_step
-    if has_valid_step and await compute_for_job(parent, rewinds_order, job, parent):
+    if has_valid_step and not await compute_for_job(parent, is_continuation, job, parent):
         raise InputError(
             f"start_position = {job.start_position} would repeat the samples of job "
-            f"{origin.job_id}; pass origin=(that job, {origin.step}) to resolve_job"
+            f"{origin.job_id}, or skip some; pass origin=(that job, {origin.step}) to resolve_job"
         )
 
 
@@ -195,10 +194,8 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     await _decode_body(request, check_config_sizes)
-    sent = await _decode_body(request, partial(decode_specification, format_name="json"))
-    body = await request.read()
+    specification = await _decode_body(request, partial(decode_specification, format_name="json"))
     machine = await find_served_job(active, request)
-    specification = restore_omitted_fields(body, sent, machine.specification)
     job_id, sizing = machine.record.job_id, None
     refusal: Exception | None = None
     if check_request(active, request, machine.record) and specification != machine.specification:

@@ -1,0 +1,127 @@
+"""Keep the `--set` values of a job in the jobs that resume from it.
+
+An override lasts until a later one, or an edit of the job file, changes its key. The job stores
+only hashes of the file's values, which may be long or hold credentials.
+"""
+
+import json
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain
+from typing import Any
+
+import xxhash
+from msgspec.structs import asdict, replace
+
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Invocation, Job, Optimizer
+from soapstone.spec.job_file import LENGTH_KEYS
+from soapstone.spec.settings import find_value, get_override_key
+
+_EXCLUSIVE_KEYS = (LENGTH_KEYS, ("data.paths", "data.sources"), ("model.config", "model.init_from"))
+_ROTARY_PREFIXES = ("model.overrides.rope_", "model.overrides.rotary_emb_base")
+_POSITIONS_KEY = "model.overrides.max_position_embeddings"
+
+
+def build_invocation(
+    table: dict[str, Any],
+    overrides: Sequence[str],
+    previous: Job | None,
+    origin: tuple[Job, int] | None,
+) -> Invocation:
+    """Return the invocation of the job file `table`. The other arguments are `resolve_job`'s."""
+    source = Invocation()
+    if previous is not None:
+        source = replace(previous.invocation, overrides=())
+    elif origin is not None:
+        source = _get_source_invocation(table, *origin)
+    candidates = _remove_replaced((*source.kept_overrides, *source.overrides))
+    keys = [*map(get_override_key, (*candidates, *overrides)), *LENGTH_KEYS]
+    keys += [key for key in chain(*_EXCLUSIVE_KEYS) if key not in source.file_hashes]
+    hashes = {key: _hash_value(value) for key, value in _iterate_values(table)}
+    hashes |= {key: value for key in keys if (value := _hash_setting(table, key))}
+    edits = [f"{key}=edited" for key in keys if hashes.get(key) != source.file_hashes.get(key)]
+    kept = tuple(item for item in candidates if not _is_replaced(item, [*edits, *overrides]))
+    return Invocation(tuple(overrides), kept, hashes)
+
+
+def add_overrides(job: Job, overrides: Sequence[str]) -> Job:
+    """Return `job` with a record of the `overrides` that an update has applied to it."""
+    recorded = _remove_replaced((*job.invocation.overrides, *overrides))
+    return replace(job, invocation=replace(job.invocation, overrides=recorded))
+
+
+def _get_source_invocation(table: dict[str, Any], origin: Job, step: int) -> Invocation:
+    """Return the overrides of `origin` that a resume after `step` can use.
+
+    Those are all but a length that `origin` has reached, and URLs that an export has redacted.
+    """
+    invocation = origin.invocation
+    overrides = (*invocation.kept_overrides, *invocation.overrides)
+    if not invocation.file_hashes:
+        overrides = (*_infer_overrides(table, origin), *overrides)
+    overrides = tuple(item for item in _remove_replaced(overrides) if "REDACTED" not in item)
+    if step >= origin.last_step:
+        overrides = tuple(o for o in overrides if get_override_key(o) not in ("steps", "tokens"))
+    return Invocation(overrides, file_hashes=invocation.file_hashes)
+
+
+def _infer_overrides(table: dict[str, Any], job: Job) -> list[str]:
+    """Return the settings of `job`, which has no recorded job file, that are not defaults."""
+
+    def list_settings(model_config: object, optimizer: Optimizer, **values: object) -> set[str]:
+        values |= {"model": {"overrides": model_config}, "optimizer": asdict(optimizer)}
+        return {f"{key}={json.dumps(value)}" for key, value in _iterate_values(values)}
+
+    model = job.model
+    training = {"precision": job.precision, "z_loss": job.z_loss, "skip_steps": job.skip_steps}
+    settings = list_settings(model.config, job.optimizer, seed=job.seed, training=training)
+    training = {"precision": "fp32", "z_loss": 0.0, "skip_steps": ()}
+    defaults = list_settings(
+        model.base_config or model.config, Optimizer(), seed=0, training=training
+    )
+    # A resume refuses other changes of the model. RoPE has several spellings of one setting.
+    prefixes: tuple[str, ...] = ("seed", "training.", "optimizer.", _POSITIONS_KEY)
+    if not any(key.startswith(_ROTARY_PREFIXES) for key, _ in _iterate_values(table)):
+        prefixes += _ROTARY_PREFIXES
+    return sorted(item for item in settings - defaults if item.startswith(prefixes))
+
+
+def _remove_replaced(overrides: Sequence[str]) -> tuple[str, ...]:
+    """Return those of `overrides` that no later one replaces."""
+    return tuple(o for n, o in enumerate(overrides) if not _is_replaced(o, overrides[n + 1 :]))
+
+
+def _is_replaced(override: str, later_overrides: Iterable[str]) -> bool:
+    """Return whether a later override sets the same key, a table above it or an exclusive key."""
+    keys = set()
+    for later in later_overrides:
+        keys.add(key := get_override_key(later))
+        if _has_value(override) and _has_value(later):
+            keys.update(*(group for group in _EXCLUSIVE_KEYS if key in group))
+    return any(f"{get_override_key(override)}.".startswith((f"{k}.", f"{k}[")) for k in keys)
+
+
+def _has_value(override: str) -> bool:
+    return override.partition("=")[2].strip() not in ("", "[]")
+
+
+def _iterate_values(table: Mapping[str, object], prefix: str = "") -> Iterator[tuple[str, object]]:
+    """Yield the dotted key and value of each setting. An array is one value."""
+    for name, value in table.items():
+        if isinstance(value, dict):
+            yield from _iterate_values(value, f"{prefix}{name}.")
+        elif value is not None:
+            yield prefix + name, value
+
+
+def _hash_setting(table: dict[str, Any], key: str) -> str | None:
+    """Return the hash of the value of `key`, or None if `table` could have one but does not."""
+    try:
+        value = find_value(table, key)
+    except InputError as error:  # As for a source that the file does not have.
+        value = str(error)
+    return None if value is None else _hash_value(value)
+
+
+def _hash_value(value: object) -> str:
+    return xxhash.xxh3_64_hexdigest(json.dumps(value, sort_keys=True, default=str).encode())

@@ -1,0 +1,139 @@
+"""A resume keeps its source's settings, reports the others, and can warm up again."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from soapstone.jobs.resolve import resolve_job
+from soapstone.jobs.resume_report import describe_resume
+from soapstone.jobs.update import update_settings
+from soapstone.models.registry import parse_architecture
+from soapstone.optimizer.schedule import get_learning_rate
+from soapstone.spec.errors import InputError
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.job import Invocation
+from tests.support.commands import write_job_file
+from tests.support.recipes import SOURCES, write_recipe
+
+pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+
+OVERRIDES = ["model.overrides.rope_theta=1e6", "optimizer.weight_decay=0.5", "training.z_loss=0.1"]
+
+
+def get_values(job):
+    theta = parse_architecture(job.model.config).rotary.theta
+    return theta, job.optimizer.weight_decay, job.z_loss
+
+
+def list_changed_lines(job, origin):
+    return [line for line in describe_resume(job, origin).splitlines() if "changed: " in line]
+
+
+def test_overrides_last_through_a_chain_until_a_command_sets_them(tmp_path):
+    path = write_job_file(tmp_path, steps=9)
+    first = resolve_job(path, OVERRIDES)
+    second = resolve_job(path, origin=(first, 2))
+    assert get_values(second) == (1e6, 0.5, 0.1)
+    assert "kept: training.z_loss=0.1" in describe_resume(second, first)
+    assert not list_changed_lines(second, first)
+    third = resolve_job(path, ["optimizer.weight_decay=", "training.z_loss=0.2"], None, (second, 3))
+    assert list_changed_lines(third, second) == [
+        "changed: training.z_loss (was 0.1, now 0.2)",
+        "changed: optimizer.weight_decay (was 0.5, now 0.1)",
+    ]
+    assert get_values(resolve_job(path, origin=(third, 4))) == (1e6, 0.1, 0.2)
+
+
+def test_an_edit_of_the_job_file_replaces_only_that_override(tmp_path):
+    path = write_job_file(tmp_path, steps=9, training={"z_loss": 0.3})
+    first = resolve_job(path, OVERRIDES)
+    write_job_file(tmp_path, steps=9, training={"z_loss": 0.3}, optimizer={"weight_decay": 0.2})
+    second = resolve_job(path, origin=(first, 2))
+    assert get_values(second) == (1e6, 0.2, 0.1)
+    write_job_file(tmp_path, steps=9)
+    assert get_values(resolve_job(path, origin=(second, 3))) == (1e6, 0.1, 0.0)
+
+
+def test_the_same_command_resolves_a_resumed_job_without_its_source(tmp_path):
+    path = write_job_file(tmp_path, steps=9)
+    overrides = ["optimizer.warmup_steps=2"]
+    job = resolve_job(path, overrides, origin=(resolve_job(path, OVERRIDES), 3))
+    assert resolve_job(path, overrides, previous=job) == job
+
+
+@pytest.mark.parametrize(
+    ("overrides", "step", "last_step"), [([], 2, 5), ([], 5, 9), (["tokens=1536"], 2, 6)]
+)
+def test_a_length_is_kept_until_it_is_reached_or_replaced(tmp_path, overrides, step, last_step):
+    path = write_job_file(tmp_path, steps=9)
+    origin = resolve_job(path, ["steps=5"]), step
+    assert resolve_job(path, overrides, origin=origin).last_step == last_step
+
+
+def test_the_override_of_a_source_ends_with_that_source(tmp_path):
+    path = write_recipe(tmp_path, steps=9)
+    origin = resolve_job(path, ["data.sources.code.weight=7", "data.sources.web.weight=2"]), 2
+    write_recipe(tmp_path, {name: SOURCES[name] for name in ("math", "web")}, steps=9)
+    job = resolve_job(path, origin=origin)
+    assert job.mixture.phases[-1].weights == (2, 3, 0)
+
+
+def test_updated_settings_are_kept(tmp_path):
+    path = write_job_file(tmp_path, steps=9, resources={"priority": 1})
+    overrides = ["resources.priority=3", "training.skip_steps=[7]"]
+    updated = update_settings(resolve_job(path, ["resources.priority=2"]), overrides)
+    job = resolve_job(path, origin=(updated, 2))
+    assert (job.resources.priority, job.skip_steps) == (3, (7,))
+
+
+@pytest.mark.parametrize("config", [{}, {"rope_parameters": {"rope_theta": 5e4}}])
+def test_a_job_of_an_earlier_release_passes_on_what_the_file_does_not_set(tmp_path, config):
+    path = write_job_file(tmp_path, steps=9, config=config)
+    stored = resolve_job(path, [*OVERRIDES, "optimizer.learning_rate=0.1"])
+    stored = replace(stored, invocation=Invocation(), gradient_version=1)
+    job = resolve_job(path, origin=(stored, 2))
+    assert get_values(job) == (1e6, 0.5, 0.1)
+    assert list_changed_lines(job, stored) == [
+        "changed: optimizer.learning_rate (was 0.1, now 0.003)",
+        "changed: gradient_version (was 1, now 2)",
+    ]
+    write_job_file(tmp_path, steps=9, config=config, model={"overrides": {"rope_theta": 2e6}})
+    assert get_values(resolve_job(path, origin=(stored, 2))) == (2e6, 0.5, 0.1)
+
+
+def test_an_error_names_the_kept_keys(tmp_path):
+    path = write_job_file(tmp_path, steps=9)
+    origin = resolve_job(path, ["optimizer.min_learning_rate=1e-3"]), 2
+    with pytest.raises(InputError, match=r"kept from the source.*optimizer\.min_learning_rate"):
+        resolve_job(path, ["optimizer.learning_rate=1e-4"], origin=origin)
+
+
+def test_a_job_stores_no_value_of_its_file_and_has_the_same_fingerprint(tmp_path):
+    job = resolve_job(write_job_file(tmp_path), OVERRIDES)
+    assert b"tokens.bin" not in msgspec.json.encode(job.invocation)
+    unrecorded = replace(job, invocation=Invocation())
+    assert compute_job_fingerprint(job) == compute_job_fingerprint(unrecorded)
+
+
+@pytest.mark.parametrize(
+    ("warmup_steps", "expected"),
+    [(2, [1, 1, 1]), (4, [0.25, 0.5, 0.75]), (10, [0.1, 0.2, 0.3]), (20, [0.55, 0.6, 0.65])],
+)
+def test_a_changed_warmup_that_would_have_ended_starts_at_the_resume(
+    tmp_path, warmup_steps, expected
+):
+    optimizer = {"learning_rate": 1.0, "warmup_steps": 2, "schedule": "constant"}
+    path = write_job_file(tmp_path, steps=40, optimizer=optimizer)
+    overrides = [f"optimizer.warmup_steps={warmup_steps}"]
+    job = resolve_job(path, overrides, origin=(resolve_job(path), 10))
+    assert [get_learning_rate(job, step) for step in (11, 12, 13)] == expected
+    later = resolve_job(path, origin=(job, 11))
+    assert [get_learning_rate(later, step) for step in (12, 13)] == expected[1:]
+
+
+def test_the_decay_follows_a_new_warmup(tmp_path):
+    path = write_job_file(tmp_path, steps=40)
+    job = resolve_job(path, ["optimizer.warmup_steps=5"], origin=(resolve_job(path), 10))
+    new_job = resolve_job(path, ["optimizer.warmup_steps=5", "steps=30"])
+    for step in range(1, 31):
+        assert get_learning_rate(job, 10 + step) == get_learning_rate(new_job, step)
