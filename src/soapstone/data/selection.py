@@ -23,10 +23,10 @@ from soapstone.data.roots import is_url
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode, warn_user
 from soapstone.spec.job import Dataset, Job
 
-_INDEX_SUFFIXES = (".idx", ".ds.index", ".ds.metadata")
+_INDEX_SUFFIXES = (".idx", ".loss", ".ds.index", ".ds.metadata")
 _TOKEN_SUFFIXES = (".bin", ".npy", ".ds")
 _SIDECAR_NAME = re.compile(
-    r"\.(loss|index|metadata|csv\.gz|crc)$|^(\._.*|\.DS_Store|_SUCCESS)$"
+    r"\.(index|metadata|csv\.gz|crc)$|^(\._.*|\.DS_Store|_SUCCESS)$"
     r"|[_-](doc|document|sample|shuffle|dataset)_(idx|index)\.npy$"
 )
 _TEMPORARY_NAME = re.compile(r"(\.(tmp|part|partial|incomplete|aria2|lock|bak|orig)|~)$")
@@ -39,11 +39,10 @@ _MAX_LISTED_COUNT = 3
 
 
 class Selection(NamedTuple):
-    """The URLs of a job's files in order. With `is_stored`, the job already has them."""
+    """The URLs of a job's files in order."""
 
     training: list[str]
     validation: list[str]
-    is_stored: bool = False
 
 
 class _Match(NamedTuple):
@@ -130,7 +129,7 @@ def find_stored_files(
     validation = _match_stored_dataset(validation_patterns, stored.validation)
     if training is None or validation is None:
         return None
-    return Selection(training, validation, is_stored=True)
+    return Selection(training, validation)
 
 
 def match_stored_urls(patterns: Sequence[str], stored_urls: Sequence[str]) -> bool:
@@ -169,7 +168,7 @@ def format_urls(urls: Sequence[str]) -> str:
 def _expand_without_indexes(pattern: str) -> list[str]:
     urls = [url for url in expand_pattern(pattern) if not _get_name(url).endswith(_INDEX_SUFFIXES)]
     if not urls:
-        raise InputError(f"{pattern!r} names only index files; name the .bin or .ds files")
+        raise InputError(f"{pattern!r} names only index or mask files; name the .bin or .ds files")
     return urls
 
 

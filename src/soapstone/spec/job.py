@@ -1,5 +1,6 @@
 """A resolved job: every default filled in and every input file frozen."""
 
+from collections.abc import Callable
 from itertools import groupby
 from typing import Annotated, Any, Literal
 
@@ -59,7 +60,7 @@ class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
 
     If `fingerprint` covers only probes, `version` is the modification time or ETag, and
     `content_hash` and `blocks` may cover every byte. The optional fields detect changes, and do
-    not identify the file. A resume finds the tokens of a training file by its `excerpt_hashes`.
+    not identify the file.
     """
 
     url: str
@@ -69,7 +70,6 @@ class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
     content_hash: str | None = None
     stamp: FileStamp | None = None
     blocks: BlockChecksums | None = None
-    excerpt_hashes: bytes = b""
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
@@ -86,7 +86,7 @@ class TokenFile(msgspec.Struct, frozen=True):
     """`token_count` tokens of `dtype` from `header_bytes` on, with an optional document index.
 
     With document packing, `segments` cover the file, so that a reader finds a sample without
-    holding all document boundaries.
+    holding all document boundaries. The last `token_count` bytes of `mask` mark the targets.
     """
 
     file: InputFile
@@ -95,6 +95,16 @@ class TokenFile(msgspec.Struct, frozen=True):
     token_count: int
     index: InputFile | None = None
     segments: tuple[Segment, ...] = ()
+    mask: InputFile | None = None
+
+    def map_files(self, convert: Callable[[InputFile], InputFile]) -> "TokenFile":
+        """Return this description with `convert` applied to the tokens, the index and the mask."""
+        return msgspec.structs.replace(
+            self,
+            file=convert(self.file),
+            index=self.index and convert(self.index),
+            mask=self.mask and convert(self.mask),
+        )
 
 
 class DatasetPart(msgspec.Struct, frozen=True):
@@ -155,8 +165,13 @@ class Dataset(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, parts=(), **layout)
 
     def list_input_files(self) -> list[InputFile]:
-        """Return each token file, followed by its index if it has one."""
-        return [part for file in self.files for part in (file.file, file.index) if part is not None]
+        """Return each token file, followed by its index and its mask if it has them."""
+        return [part for item in self.files for part in (item.file, item.index, item.mask) if part]
+
+    @property
+    def has_masks(self) -> bool:
+        """Whether any token file has a loss mask."""
+        return any(item.mask for item in self.files)
 
 
 SampleRanges = tuple[int, ...]
@@ -184,6 +199,7 @@ class EpochOrder(msgspec.Struct, frozen=True):
 
     It is the permutation of `seed` after `edits`: a shuffle, or positions that are appended again
     for the samples of restored files. `dropped` were consumed while their files were removed.
+    If `is_unconfirmed`, a resume added the files during this epoch, without `--continue-epoch`.
     """
 
     seed: int
@@ -191,6 +207,7 @@ class EpochOrder(msgspec.Struct, frozen=True):
     position: NonNegativeInt = 0
     edits: tuple[Shuffle | DroppedSamples, ...] = ()
     dropped: tuple[DroppedSamples, ...] = ()
+    is_unconfirmed: bool = False
 
 
 class SampleSource(msgspec.Struct, frozen=True):
@@ -377,6 +394,18 @@ class Resources(msgspec.Struct, frozen=True):
     time_limit_seconds: float | None = None
 
 
+class Invocation(msgspec.Struct, frozen=True):
+    """What a resume needs to know about the command and the job file that a job came from."""
+
+    overrides: tuple[str, ...] = ()
+    """The `key=value` arguments of `--set`."""
+    kept_overrides: tuple[str, ...] = ()
+    """The settings that the job has kept from its source, in the same form. They apply first."""
+    file_hashes: dict[str, str] = {}
+    """By key, the hash of the job file's own value, for keys that it has and a resume can keep."""
+    starts_new_epoch: bool = False
+
+
 class Job(msgspec.Struct, frozen=True, kw_only=True):
     """Everything that determines the result of training, and how the cluster should run it.
 
@@ -388,6 +417,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     `skip_steps` consume their samples and apply no update. Stored jobs of earlier releases have
     `gradient_version` 1, which has no negative gradient exponent and drops more of the gradient
     of padding. Ordinary steps have the same bits in both versions.
+    The warm-up follows `warmup_start_step`, which a resume with a new `warmup_steps` can set.
     """
 
     name: str
@@ -403,6 +433,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     precision: Precision = Precision.FLOAT32
     z_loss: LossWeight = 0.0
     optimizer: Optimizer = Optimizer()
+    warmup_start_step: NonNegativeInt = 0
     start_step: int = 0
     start_position: int = 0
     stop_position: int | None = None
@@ -415,11 +446,17 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     validation_samples: int | None = None
     checkpoint: Checkpoint = Checkpoint()
     resources: Resources = Resources()
+    invocation: Invocation = Invocation()
 
     @property
     def start_gradient_exponent(self) -> int:
         """The gradient exponent of the first step, unless it continues from another job's store."""
         return self.initial_state.gradient_exponent if self.initial_state else 0
+
+    @property
+    def last_warmup_step(self) -> int:
+        """The step at which the learning rate reaches its peak."""
+        return self.warmup_start_step + self.optimizer.warmup_steps
 
     @property
     def max_sample_tokens(self) -> int:
