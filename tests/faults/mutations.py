@@ -6,8 +6,11 @@ import os
 from msgspec.structs import replace
 
 from soapstone.controller.active import ActiveController
+from soapstone.controller.election import Controller
 from soapstone.controller.job import partners
+from soapstone.controller.log.service import LogService
 from soapstone.controller.metadata.etcd_store import EtcdStore
+from soapstone.controller.metadata.store import DeposedError
 from soapstone.data.schedule import SampleSchedule
 from soapstone.storage.ledger import Ledger
 from tests.faults.patches import wrap_function
@@ -24,13 +27,20 @@ def commit_on_one_copy():
 
 
 def drop_fencing():
-    """Stores accept every generation, and job records are written without conditions."""
+    """Stores accept every generation, and job records are written without conditions or a term."""
 
     def apply_unconditionally(original, store, transaction):
         if any(key.startswith("jobs/") for key in transaction.puts):
             transaction = replace(transaction, conditions={}, deleted_prefixes=())
         return original(store, transaction)
 
+    def apply_despite_deposition(original, service, transaction):
+        try:
+            return original(service, transaction)
+        except DeposedError:
+            return service.store.apply(transaction)
+
+    wrap_function(LogService, "apply", apply_despite_deposition)
     Ledger.accepts_generation = lambda ledger, generation: True
     wrap_function(EtcdStore, "apply", apply_unconditionally)
 
@@ -59,4 +69,13 @@ def delay_deposition():
         delay_seconds = DEPOSITION_DELAY_SECONDS if has_failed else 0
         asyncio.get_running_loop().call_later(delay_seconds, original, active, task)
 
+    async def fail_later(original, *arguments):
+        try:
+            await original(*arguments)
+        except DeposedError:
+            await asyncio.sleep(DEPOSITION_DELAY_SECONDS)
+            raise
+
     wrap_function(ActiveController, "_finish_task", finish_later)
+    wrap_function(LogService, "run", fail_later)
+    wrap_function(Controller, "_pulse_forever", fail_later)
