@@ -2,14 +2,17 @@
 
 import functools
 import re
+import shutil
 
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
 from soapstone.spec.job import Checkpoint
 from soapstone.storage import writer
 from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.replica_files import REPLICA_DIRECTORY_NAME
 from tests.faults import disks
 from tests.faults.cluster import Cluster
 from tests.faults.patches import wrap_function
+from tests.storage.test_replica import ENTRIES, build_copy, open_files
 from tests.support.commands import read_tree, wait_until
 from tests.support.engines import run_reference
 from tests.support.jobs import build_tiny_job
@@ -109,12 +112,16 @@ def test_a_job_whose_logs_fail_replay_pauses_until_a_rebuild(launcher, tmp_path)
         wait_until(lambda: client.get_status(job_id).step > step)
 
 
-def test_a_directory_of_another_cluster_is_neither_counted_nor_changed(create_scenario):
+def test_a_directory_of_another_cluster_is_neither_counted_nor_changed(create_scenario, tmp_path):
     scenario = create_scenario(node_count=3)
     status = scenario.pause_job()
     node = scenario.cluster.get_member(scenario.find_copies(status)[0].node_name)
     with scenario.inject_fault("kill", "agent", node):
         ClusterFile(node.directory, "another secret").record_join("another-id")
+        shutil.rmtree(node.directory / REPLICA_DIRECTORY_NAME)
+        with open_files(tmp_path / "replica") as replica:
+            replica.handle_request(build_copy(ENTRIES))
+            shutil.copytree(tmp_path / "replica", node.directory / REPLICA_DIRECTORY_NAME)
         (node.directory / "jobs" / status.job_id / "1-1-1.partial").touch()
         files = read_tree(node.directory)
     scenario.wait_until(lambda: "another cluster" in get_problem(scenario, node))
@@ -124,4 +131,9 @@ def test_a_directory_of_another_cluster_is_neither_counted_nor_changed(create_sc
     assert read_tree(node.directory) == files
     with scenario.inject_fault("kill", "agent", node):
         (node.directory / CLUSTER_FILE_NAME).unlink()
+    scenario.cluster.wait_for_witnesses(scenario.cluster.nodes)
+    (diverged_path,) = node.directory.glob("replica.diverged-*")
+    scenario.wait_until(
+        lambda: any(str(diverged_path) in n.set_aside_paths for n in scenario.client.list_nodes())
+    )
     scenario.check_promises()
