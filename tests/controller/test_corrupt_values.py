@@ -6,7 +6,6 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
 from soapstone.controller.archive.entries import build_tombstone
 from soapstone.controller.archive.requests import ArchiveJobs, RestoreJobs
 from soapstone.controller.environment import RecordWrite
@@ -16,7 +15,6 @@ from soapstone.controller.metadata.blobs import read_blobs
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.history import pack_block, read_rows
 from soapstone.controller.metadata.layout import Metadata, get_archived_key
-from soapstone.controller.metadata.rollback import RESTORED_KEY, read_rollback
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
 from soapstone.controller.metadata.threads import CallKind, classify_write
@@ -24,15 +22,8 @@ from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import InputFile, TokenFile
 from tests.controller.metadata.test_metadata import begin_term, build_change, build_creation
-from tests.simulation.test_archive import (
-    archive_every_ended_job,  # noqa: F401
-    archive_jobs,
-    load_job,
-)
 from tests.simulation.training import build_job
-from tests.simulation.world import World
 from tests.support.history import generate_row, store_rows
-from tests.support.threaded_controller import ThreadedController
 
 
 @pytest.fixture
@@ -135,23 +126,6 @@ def test_a_deleted_job_whose_archived_record_is_corrupt_stays_deleted(store):
     assert record.is_deleted
 
 
-@pytest.mark.parametrize("prefix", ["archive/jobs/", "blobs/"])
-def test_a_corrupt_archived_job_returns_from_the_nodes(prefix):
-    world = World(seed=1, node_count=3)
-    (job_id,) = archive_jobs(world, job_count=1)
-    expected = world.checker.records.pop(job_id)
-    store = world.store
-    corrupt_keys = [key for key in store.entries if key.startswith(prefix)]
-    store.entries = {k: value for k, value in store.entries.items() if k not in corrupt_keys}
-    store.list_corrupt_keys = lambda start: [
-        key for key in corrupt_keys if key.startswith(start) and key not in store.entries
-    ]
-    load_job(world, job_id)
-    machine = commands.find_job(world.coordinator, job_id)
-    assert (machine.record.step, machine.job.last_step) == (expected.step, expected.last_step)
-    assert machine.record.state == "finished"
-
-
 def test_no_block_is_deleted_while_a_list_of_used_blocks_is_corrupt(store):
     metadata = Metadata(store)
     attachments = AttachmentStore(metadata, begin_term(metadata))
@@ -159,23 +133,6 @@ def test_no_block_is_deleted_while_a_list_of_used_blocks_is_corrupt(store):
     attachments.retain_blocks("job", ["0" * 32])
     corrupt_values(store, "attachments/jobs/")
     assert [attachments.delete_unused_blocks() for _ in range(2)] == [set(), set()]
-
-
-def test_a_corrupt_note_of_a_rollback_continues_the_wait(store):
-    store.apply_stored(Transaction(puts={RESTORED_KEY: b"corrupt value"}))
-    assert read_rollback(store) is not None
-    store.apply(Transaction(deleted_keys=(RESTORED_KEY,)))
-    assert read_rollback(store) is None
-
-
-@pytest.mark.parametrize("prefix", ["jobs/", "registry"])
-def test_a_controller_that_finds_a_corrupt_record_or_registry_asks_the_nodes(tmp_path, prefix):
-    with ThreadedController(tmp_path) as controller:
-        controller.client.submit_job(build_job())
-        controller.client.add_user("ada")
-        corrupt_values(controller.store, prefix)
-    with ThreadedController(tmp_path) as controller:
-        assert controller.controller.active.coordinator.restoration.evidence.is_strong
 
 
 def test_an_sqlite_file_that_no_rebuild_repairs_is_left_as_it_is(tmp_path):

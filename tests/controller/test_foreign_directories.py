@@ -1,24 +1,16 @@
-"""Which directories a cluster adopts, if their nodes have its secret and another cluster id."""
+"""A cluster uses no directory with another cluster id, even if its node has the same secret."""
 
-import msgspec
 import pytest
 
-from soapstone.controller.node_identity import REGISTRY_SIGNATURE_BYTES
-from soapstone.controller.restore.registry_mirror import RegistryCopy
 from soapstone.protocol.messages import Heartbeat, Join
-from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World, build_node
+from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster
 
 
-def build_join(name, cluster_id, registry=None, **fields):
-    copy = msgspec.msgpack.encode(RegistryCopy(registry or Registry(cluster_id=cluster_id), {}))
-    defaults = {
-        "job_ids": ("job-1",),
-        "has_cluster_file": True,
-        "registry": copy + bytes(REGISTRY_SIGNATURE_BYTES),
-    }
+def build_join(name, cluster_id, **fields):
+    defaults = {"job_ids": ("job-1",), "has_cluster_file": True}
     return Join(
         versions=VERSIONS,
         node=build_node(name),
@@ -57,9 +49,9 @@ def test_a_cluster_with_a_committed_step_refuses_another_id(world):
     assert world.coordinator.check_join(build_join("a", "own")) is None
 
 
-def test_the_registry_of_a_foreign_directory_without_jobs_is_ignored(world):
+def test_a_foreign_directory_without_jobs_joins_as_a_new_one(world):
     commit_step(world)
-    assert join_node(world, build_join("a", "other", job_ids=())).registry is None
+    assert not join_node(world, build_join("a", "other", job_ids=())).has_cluster_file
     assert world.coordinator.check_join(build_join("b", "other")).is_foreign
 
 
@@ -69,31 +61,44 @@ def test_a_new_cluster_does_not_take_the_id_of_one_with_another_secret():
     assert world.coordinator.check_join(build_join("b", "other", has_other_secret=True)).is_foreign
 
 
-def test_a_late_node_is_accepted_after_a_loss_of_the_metadata(world):
-    assert join_node(world, build_join("a", "lost")).registry is not None
+def test_a_late_node_and_one_that_the_snapshot_lacks_are_accepted_after_a_restore(tmp_path):
+    with WitnessedCluster(tmp_path) as cluster:
+        cluster.save_snapshot()
+        for name in ("node3", "node4"):
+            cluster.wipe_node(name)
+        cluster.connect_nodes(["node3"])
+        cluster.wait_for_witnesses(["node0", "node1", "node2", "node3"])
+        cluster.client.submit_job(WAITING_JOB)
+        cluster_id = cluster.nodes["node0"].cluster_id
+        for is_lost in (True, False):
+            cluster.stop_controller()
+            if is_lost:
+                cluster.database_path.unlink()
+            restart = cluster.start_controller if is_lost else cluster.restore_snapshot
+            restart(["node4", "node0", "node1", "node2"])  # The first has an empty disk.
+            assert len(cluster.client.list_jobs()) == 1
+            coordinator = cluster.controller.controller.active.coordinator
+            assert coordinator.check_join(build_join("node3", cluster_id)) is None
+            assert coordinator.check_join(build_join("other", "other")).is_foreign
+
+
+def test_a_directory_without_its_cluster_file_joins_and_keeps_its_unknown_jobs(world):
     commit_step(world)
-    assert world.coordinator.check_join(build_join("b", "lost")) is None
-    assert world.coordinator.check_join(build_join("c", "other")).is_foreign
+    join_node(world, build_join("a", "random", has_cluster_file=False))
+    assert world.coordinator.unknown_job_ids == {"job-1"}
+    assert world.coordinator.check_join(build_join("b", "random")).is_foreign
 
 
-def test_a_node_that_only_the_metadata_has_forgotten_is_accepted(world):
-    commit_step(world)
-    world.coordinator.restoration.reports.reported_hosts["a"] = "a"
-    join_node(world, build_join("a", "lost"))
-    assert world.coordinator.check_join(build_join("b", "lost")) is None
+def test_the_ids_that_an_earlier_release_has_merged_are_accepted(world):
+    world.coordinator.queue.update_registry(merged_cluster_ids=("merged",))
+    assert world.coordinator.check_join(build_join("a", "merged")) is None
 
 
-def test_a_snapshot_from_before_a_loss_of_the_metadata_accepts_the_later_id(world):
-    commit_step(world)
-    registry = Registry(cluster_id="later", merged_cluster_ids=("own",))
-    assert world.coordinator.check_join(build_join("a", "later", registry)) is None
-
-
-def test_an_operator_adopts_a_cluster_by_deleting_one_cluster_file(world):
-    commit_step(world)
-    registry = Registry(cluster_id="other")
-    join_node(world, build_join("a", "random", registry, has_cluster_file=False))
-    assert world.coordinator.check_join(build_join("b", "other")) is None
+def test_only_migrated_metadata_accepts_the_jobs_of_an_earlier_release(world):
+    join = build_join("a", "own", has_legacy_jobs=True)
+    assert "earlier release" in world.coordinator.check_join(join).reason
+    world.coordinator.queue.update_registry(is_migrated=True)
+    assert world.coordinator.check_join(join) is None
 
 
 def test_an_exclusion_does_not_hide_why_a_directory_is_not_used(world):

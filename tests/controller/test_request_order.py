@@ -10,8 +10,7 @@ from msgspec.structs import replace
 
 from soapstone import client as client_module
 from soapstone.client import Client, ClusterUnavailableError, UpdateConflictError
-from soapstone.protocol.registry import Limits, Registry
-from soapstone.protocol.registry_versions import merge_registries
+from soapstone.protocol.registry import Limits
 from soapstone.protocol.request_order import RECENT_ID_COUNT
 from soapstone.spec.errors import InputError
 from tests.simulation.training import build_job
@@ -187,13 +186,6 @@ def test_concurrent_requests_all_apply(controller):
     assert list(controller.client.list_users()) == names
 
 
-def test_a_restored_registry_adopts_the_request_log_of_a_node():
-    copy = Registry(request_count=2, request_ids=("a", "b"))
-    changes = merge_registries(Registry(request_count=1, request_ids=("a",)), copy)
-    assert changes == {"request_count": 2, "request_ids": ("a", "b")}
-    assert merge_registries(copy, Registry()) == {}
-
-
 RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}"
 
 
@@ -211,7 +203,7 @@ def test_a_response_that_is_cut_anywhere_is_repeated():
         assert Client(",".join([address] * len(RESPONSE)), TOKEN, 120).list_users() == {}
 
 
-@pytest.mark.parametrize("name", ["recomputation-progress", "verified-1", "restored-1"])
+@pytest.mark.parametrize("name", ["recomputation-progress", "verified-1"])
 def test_the_names_of_the_controllers_pins_are_reserved(controller, name):
     with pytest.raises(InputError, match="reserved"):
         controller.client.pin_step(controller.client.submit_job(build_job()), name)

@@ -40,7 +40,9 @@ class GatedStore(SqliteStore):
 class ThreadedController:
     """A context manager. `options` override fields of `ControllerOptions`."""
 
-    def __init__(self, directory, store=None, **options):
+    def __init__(self, directory, store=None, awaits_service=True, **options):
+        self._awaits_service = awaits_service
+        self._loop = None
         defaults = {"secret": SECRET, "token": TOKEN, "timeouts": TIMEOUTS}
         self.options = ControllerOptions(directory=directory, **defaults | options)
         self.store = store or GatedStore(directory / "metadata.sqlite")
@@ -53,7 +55,7 @@ class ThreadedController:
         self.client = Client(self.address, TOKEN, 120)
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve(listener)))
         self._thread.start()
-        wait_until(lambda: self.controller.active)
+        wait_until(lambda: self.controller.active if self._awaits_service else self._loop)
         return self
 
     def __exit__(self, *_):
@@ -69,14 +71,19 @@ class ThreadedController:
         async def call_function():
             return function(self.controller.active)
 
-        return asyncio.run_coroutine_threadsafe(call_function(), self._loop).result()
+        return self.run_in_loop(call_function()).result()
+
+    def run_in_loop(self, coroutine):
+        """Start `coroutine` in the controller's event loop, and return its future."""
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def send_request(self, method, path, body=None, token=TOKEN):
         """Send one attempt without a request id, and return the response's status and body."""
         return send_request(parse_address(self.address), method, path, None, 120, body, token)
 
     async def _serve(self, listener):
-        self._loop, self._task = asyncio.get_running_loop(), asyncio.current_task()
+        self._task = asyncio.current_task()
+        self._loop = asyncio.get_running_loop()
         application = build_application(self.controller, 0)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
