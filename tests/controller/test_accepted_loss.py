@@ -21,20 +21,20 @@ def cluster(tmp_path):
         yield cluster
 
 
-def lose_later_commands(cluster, send_commands=lambda: None):
-    """Restore a snapshot from before `send_commands`, which only absent witnesses have seen."""
+def lose_later_command(cluster):
+    """Restore a snapshot from before a command that only absent witnesses have seen."""
+    cluster.wait_for_witnesses(cluster.nodes)
     cluster.save_snapshot()
     cluster.disconnect_nodes(["node2"])
-    send_commands()
     cluster.client.add_user("lost")
     cluster.restore_snapshot(["node2"])
-    cluster.wait_for_problem("node1")
+    cluster.wait_for_problem("1 of 3")
 
 
 def test_no_command_and_no_drain_ends_the_wait(cluster):
     job_id = cluster.client.submit_job(WAITING_JOB)
     token = cluster.client.add_user("ada")
-    lose_later_commands(cluster)
+    lose_later_command(cluster)
     drain = msgspec.json.encode(api.DrainChange(("node0", "node1"), True))
     submission = msgspec.json.encode(api.Submission(api.Specification(WAITING_JOB), "key"))
     for method, path, body in (
@@ -62,7 +62,7 @@ def test_an_override_seals_jobs_and_continues_the_unfinished_ones(cluster):
     )
     cluster.client.pause_job(paused_id)
     cluster.client.cancel_job(cancelled_id)
-    lose_later_commands(cluster)
+    lose_later_command(cluster)
     client = cluster.client
     assert set(client.get_recovery().job_ids) == {queued_id, paused_id}
     successors = client.accept_loss().successors
@@ -86,7 +86,7 @@ def test_an_override_seals_jobs_and_continues_the_unfinished_ones(cluster):
 @pytest.mark.parametrize("is_restored_again", [False, True])
 def test_successors_outlast_a_restart_and_a_further_restore(cluster, is_restored_again):
     job_id = cluster.client.submit_job(WAITING_JOB)
-    lose_later_commands(cluster)
+    lose_later_command(cluster)
     successor_id = cluster.client.accept_loss().successors[job_id]
     new_id = cluster.client.submit_job(WAITING_JOB)
     (cluster.restore_snapshot if is_restored_again else cluster.restart_controller)()
@@ -97,13 +97,13 @@ def test_successors_outlast_a_restart_and_a_further_restore(cluster, is_restored
 
 def test_a_second_override_continues_the_successor_once(cluster):
     job_id = cluster.client.submit_job(WAITING_JOB, idempotency_key="key")
-    lose_later_commands(cluster)
+    lose_later_command(cluster)
     first_id = cluster.client.accept_loss().successors[job_id]
     for name in ("node0", "node1"):
         cluster.wipe_node(name)
     cluster.connect_nodes(["node0", "node1"])
     cluster.wait_for_witnesses(cluster.nodes)
-    lose_later_commands(cluster)
+    lose_later_command(cluster)
     successors = cluster.client.accept_loss().successors
     assert successors[job_id] == first_id != successors[first_id]
     unfinished = [item.job_id for item in cluster.client.list_jobs() if item.state != "cancelled"]
@@ -113,7 +113,7 @@ def test_a_second_override_continues_the_successor_once(cluster):
 
 def test_only_lost_steps_of_this_cluster_are_suspect(cluster):
     job_id = cluster.client.submit_job(WAITING_JOB)
-    lose_later_commands(cluster)
+    lose_later_command(cluster)
     client = cluster.client
     client.accept_loss()
     own = Ancestor("job-0123456789ab", 5, cluster_id=cluster.nodes["node2"].cluster_id, digest="1")
@@ -134,7 +134,7 @@ def test_a_duplicate_of_a_cancel_from_before_the_restore_cancels_no_successor(cl
         count = send_cancel(0).json()["request_count"]
         assert send_cancel(count).status_code == 200
         cluster.client.resume_job(job_id)
-        lose_later_commands(cluster)
+        lose_later_command(cluster)
         assert send_cancel(count).status_code == 503
         successor_id = cluster.client.accept_loss().successors[job_id]
         send_cancel(count)

@@ -1,5 +1,6 @@
 """Every response comes from durable state of a current term, and goes to a current token."""
 
+import asyncio
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -44,7 +45,7 @@ def test_a_deposed_controller_answers_no_read(controller, path):
     job_id = controller.client.submit_job(build_job())
     controller.store.blocked_prefix = "pulse"  # Its heartbeat would end the term.
     controller.store.has_blocked.wait()
-    controller.controller._detector.prepare_store = controller.store._is_unblocked.wait
+    controller.controller._prepare_store = asyncio.Event().wait  # It begins no further term.
     metadata = Metadata(controller.store)
     assert metadata.begin_term(metadata.read_leadership(), "other")
     assert controller.send_request("GET", path.replace("ID", job_id))[0] == 503

@@ -36,9 +36,11 @@ def commit_step(world):
 @pytest.fixture
 def world():
     """A cluster that has taken the id "own" from a node with an empty disk."""
-    world = World(seed=1, node_count=2)
-    world.queue.run_for(1)
+    world = World(seed=1, node_count=0)
     join_node(world, build_join("new", "own", job_ids=(), has_cluster_file=False))
+    for name in ("node0", "node1"):
+        world.add_node(build_node(name))
+    world.queue.run_for(1)
     return world
 
 

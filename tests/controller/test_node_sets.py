@@ -91,22 +91,22 @@ def test_the_repair_of_a_given_plan_has_no_longer_log_than_was_admitted(interval
     assert repaired.snapshot_interval == min(interval, 8)
 
 
-def test_a_given_plan_that_has_trained_is_replaced_without_a_previous_plan():
+def test_a_given_plan_is_replaced_only_once_it_has_run():
     job, cluster = describe_job(256, 3), describe_cluster(3)
     given = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
     specification = Specification(job, Planning(plan=given))
     remaining = cluster.select_nodes(cluster.nodes[:2])
     with pytest.raises(InputError, match="the plan needs 3 nodes"):
         choose_plan(specification, remaining, None)
-    plan = choose_plan(specification, remaining, None, has_trained=True)
+    plan = choose_plan(specification, remaining, given)
     assert plan.nodes and set(plan.nodes) <= {node.name for node in remaining.nodes}
 
 
-def test_a_given_plan_that_has_trained_is_not_replaced_because_it_is_offered_small_nodes(
+def test_a_given_plan_is_not_replaced_because_it_is_offered_small_nodes(
     monkeypatch,
 ):
     job, cluster = describe_job(256, 3), describe_cluster(3)
     given = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
     monkeypatch.setattr(planner_process, "adapt_plan", Mock(side_effect=InputError("does not fit")))
     with pytest.raises(InputError, match="does not fit"):
-        choose_plan(Specification(job, Planning(plan=given)), cluster, None, has_trained=True)
+        choose_plan(Specification(job, Planning(plan=given)), cluster, None)

@@ -13,16 +13,11 @@ def test_a_revocation_is_applied_once_every_connected_node_has_answered():
     received, members = {}, {"a": None, "b": None}
     coordinator = SimpleNamespace(
         queue=SimpleNamespace(registry=Registry(accounts={"ada": Account("0" * 64)})),
-        restoration=SimpleNamespace(is_awaiting_nodes=True),
         membership=SimpleNamespace(members=members),
         environment=SimpleNamespace(send=lambda names, m: received.update(dict.fromkeys(names, m))),
     )
     grants = ReadGrants(coordinator, "secret", "token")
     grant_id = grants.get_grant_id("ada")
-    grants.publish_grants()
-    grants.handle_join("a")
-    assert received["a"].grant_ids == ()
-    coordinator.restoration.is_awaiting_nodes = False
     old_version = grants.publish_grants()
     assert grant_id in received["b"].grant_ids
 

@@ -19,7 +19,7 @@ def test_a_job_without_hashes_is_compared_by_versions(tmp_path, monkeypatch):
     path = write_job_file(tmp_path)
     stored = resolve_job(path, ["data.full_hash=false"])
     submission_hash = hash_submission(Submission(Specification(stored), "key"))
-    record = Mock(origin=None, submission_hash=submission_hash)
+    record = Mock(job_id="job", origin=None, submission_hash=submission_hash)
     check_repetition(Submission(Specification(resolve_job(path)), "key"), record, stored)
     os.utime(tmp_path / "tokens.bin", (1, 1))
     with pytest.raises(InputError, match="other files"):

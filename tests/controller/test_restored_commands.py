@@ -26,7 +26,6 @@ from soapstone.spec.attachments import hash_block
 from soapstone.spec.errors import InputError
 from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.support.commands import wait_until
-from tests.support.controllers import TOKEN
 from tests.support.stores import build_retain
 from tests.support.threaded_controller import ThreadedController
 from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster
@@ -342,7 +341,8 @@ def test_an_unacknowledged_submission_reports_its_key(late_failure):
     with pytest.raises(ClusterUnavailableError) as error:
         late_failure.client.submit_job(WAITING_JOB)
     (key,) = re.findall("idempotency key ([0-9a-f]+)", str(error.value))
-    assert wait_until(lambda: late_failure.client.find_submission(key)).job_id in str(error.value)
+    job_id = late_failure.client.submit_job(WAITING_JOB, idempotency_key=key)
+    assert [item.job_id for item in late_failure.client.list_jobs()] == [job_id]
 
 
 def test_an_unreleased_block_is_not_reported_as_stored(late_failure):
@@ -359,21 +359,21 @@ def test_an_unreleased_block_is_not_reported_as_stored(late_failure):
     assert status == 503 or block_id.encode() in response
 
 
-def test_a_tokenizer_survives_a_restore_after_its_first_witnesses_are_drained(tmp_path):
-    with WitnessedCluster(tmp_path, node_count=3) as cluster:
-        cluster.save_snapshot()
-        model = build_job_with_tokenizer(tmp_path, b"block").model
-        cluster.client.submit_job(replace(WAITING_JOB, model=model))
-        old_names = list(cluster.nodes)
-        new_names = ["node3", "node4"]
-        cluster.client.set_draining(old_names, True)
-        wait_until(lambda: sum(map(bool, cluster.client.list_drain_blockers().values())) >= 2)
-        for name in new_names:
-            cluster.wipe_node(name)
-        cluster.connect_nodes(new_names)
-        wait_until(lambda: not any(cluster.client.list_drain_blockers().values()))
-        cluster.restore_snapshot(new_names)
-        assert (
-            zlib.decompress(cluster.client.read_attachment_block(hash_block(b"block"))) == b"block"
-        )
-        assert Client(cluster.controller.address, TOKEN).list_jobs()
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_a_drain_waits_until_other_hosts_have_a_tokenizer(cluster, tmp_path, is_connected):
+    client = cluster.client
+    cluster.save_snapshot()
+    model = build_job_with_tokenizer(tmp_path, b"block").model
+    client.submit_job(replace(WAITING_JOB, model=model))
+    old_names = list(cluster.nodes)
+    new_names = ["node3", "node4"]
+    for name in new_names:
+        cluster.wipe_node(name)
+    if not is_connected:
+        cluster.disconnect_nodes(old_names)
+    cluster.connect_nodes(new_names)
+    wait_until(lambda: len(client.list_nodes()) == 5)
+    client.set_draining(old_names, True)
+    wait_until(lambda: not any(client.list_drain_blockers().values()))
+    cluster.restore_snapshot(new_names)
+    assert zlib.decompress(cluster.client.read_attachment_block(hash_block(b"block"))) == b"block"

@@ -160,7 +160,6 @@ class WitnessedCluster:
         return wait_until(lambda: text in (controller.problem or "") and controller.problem)
 
     def save_snapshot(self):
-        self.wait_for_witnesses([item.name for item in self.read_log_status().witnesses])
         with (
             closing(sqlite3.connect(self.database_path)) as source,
             closing(sqlite3.connect(self._directory / "snapshot.sqlite")) as target,
