@@ -20,7 +20,6 @@ from contextlib import closing
 from pathlib import Path
 
 import psutil
-from soapstone.protocol.lineage import get_version
 
 from soapstone.client import Client, find_channel_address
 from soapstone.controller.options import ControllerOptions

@@ -39,20 +39,6 @@ def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(state_cou
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the only mounted host")
-def test_an_audit_reports_backups_that_are_all_on_a_host_without_the_mount():
-    assert visibility.audit_local_backups("node0", [20, 30]) == (10, 20, 30)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it may be a writer without the mount"
-)
-@pytest.mark.parametrize("node_count", [4, 7])
-def test_an_audit_counts_the_backups_of_the_only_mounted_host(node_count):
-    names = [f"node{index}" for index in range(node_count - 1)]
-    assert visibility.audit_skipped_backup(World(seed=1, node_count=node_count), names) == (5,)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies name no writer")
 def test_local_copies_of_an_earlier_release_do_not_confirm_each_other():
     world, job_id = visibility.start_last_backup(3, ["node0", "node1"])
@@ -81,16 +67,3 @@ def test_a_step_stays_missing_if_its_differing_digest_cannot_be_compared(fault):
     visibility.update_checkpoint(world, job_id, backup_url=url, backup_every=5)
     world.queue.run_for(10)
     assert 20 in world.get_status(job_id).missing_backup_steps
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one host clears no listed step")
-def test_a_later_audit_counts_the_backups_of_the_only_mounted_host():
-    world = World(seed=1, node_count=2)
-    visibility.audit_skipped_backup(world, ["node1"], ["node0"])
-    (job_id,) = world.coordinator.jobs
-    world.agents["node0"].kill()
-    world.restart_node("node0")
-    world.controllers[-1].kill()
-    world.take_over()
-    world.queue.run_for(300)
-    assert world.get_status(job_id).missing_backup_steps == (5,)

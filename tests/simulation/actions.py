@@ -26,3 +26,12 @@ def finish_job(world, job_id):
     """Wait until the job has finished, and its stores have heard of that."""
     world.wait_for_status(job_id, "finished", seconds=200)
     world.queue.run_for(5)
+
+
+def retire_absent_nodes(world):
+    """Stop waiting for the witnesses that are down, as `drain` does while the log waits for them."""
+    agents = world.agents
+    names = [item.name for item in world.controllers[-1].log.get_status().witnesses]
+    world.controllers[-1].log.retire_nodes(
+        n for n in names if n not in agents or not agents[n].is_alive
+    )

@@ -38,6 +38,7 @@ class Disk:
         self.segments = defaultdict(dict)
         self.logged = {}
         self.is_failing = False
+        self.is_only_full = False  # The replica then still writes, into the space that it reserves.
 
     def copy(self):
         return copy.deepcopy(self)

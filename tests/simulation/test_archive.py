@@ -1,6 +1,6 @@
 """Ended jobs leave the controller's memory, and keep every promise."""
 
-import contextlib
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -9,13 +9,13 @@ from soapstone.controller import commands
 from soapstone.controller.archive import archiver, takeover
 from soapstone.controller.metadata import archive
 from soapstone.controller.metadata.compaction import compact_next_job
-from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.protocol import messages, specification_blobs
 from soapstone.protocol.record import Origin, Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, InputFile, Resources, TokenFile
+from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.schedules import Schedule
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import corrupt_chunk, list_holders, list_stored_steps
@@ -77,16 +77,24 @@ def list_page(world, after="", limit=100):
 
 
 def compact_archive(world):
-    controller = world.controllers[-1]
-    while compact_next_job(world.store, controller.term):
-        if controller.metadata.read_term() != controller.term:
+    world.call_metadata(compact_jobs)
+
+
+def compact_jobs(metadata, term):
+    while compact_next_job(metadata.store, term):
+        if metadata.read_term() != term:
             break  # A deposed controller's writes never apply.
 
 
 def test_a_takeover_and_node_restarts_write_nothing_about_archived_jobs(world):
     job_ids = archive_jobs(world)
     written_keys = set()
-    world.store.on_change = written_keys.update
+
+    def record_keys(puts):
+        world.checker.check_transaction(puts)
+        written_keys.update(puts)
+
+    world.store.on_change = record_keys
     fail_over(world)
     assert not world.coordinator.jobs
     assert not world.coordinator.archive.index.entries
@@ -180,6 +188,7 @@ def test_jobs_that_cannot_be_repaired_are_reported_and_stay_archived():
     status = world.get_status(job_ids[0])
     assert (status.copy_count, status.kept_copy_counts) == (1, {2: 1, 4: 1})
     world.add_node(replace(world.agents["node1"].node, name="new", host="new"))
+    retire_absent_nodes(world)
     world.run_until(lambda: count_copies(world, job_ids) == {2})
 
 
@@ -270,7 +279,7 @@ def test_an_archived_child_without_a_step_keeps_its_archived_parents_pin(world, 
 @pytest.mark.parametrize("lost_prefix", [archive.TOTALS_KEY, archive.INDEX_PREFIX])
 def test_a_job_outlives_a_corrupt_index_entry_or_total(world, lost_prefix):
     job_ids = archive_jobs(world, 2)
-    del world.store.entries[next(k for k in world.store.entries if k.startswith(lost_prefix))]
+    world.store.corrupt_values(next(k for k in world.store.entries if k.startswith(lost_prefix)))
     fail_over(world)
     world.queue.run_for(20)
     assert [status.job_id for status in list_page(world)] == job_ids
@@ -316,9 +325,10 @@ class ArchiveSchedule(Schedule):
     """Random faults and commands on a cluster that already has archived jobs."""
 
     def inject_compaction(self):
-        if self.world.controllers:
-            with contextlib.suppress(MetadataUnavailableError):
-                compact_archive(self.world)
+        for controller in self.world.list_serving_controllers()[-1:]:
+            controller.driver.start_call(
+                partial(compact_jobs, controller.metadata, controller.term)
+            )
 
     def _submit_jobs(self):
         for key in "ab":
@@ -331,7 +341,7 @@ class ArchiveSchedule(Schedule):
 
     def _send_command(self, command, *arguments, job_id=None):
         job_id = job_id or self.random.choice(self._job_ids)
-        for controller in self.world.controllers:
+        for controller in self.world.list_serving_controllers():
             controller.coordinator.archive.load_job(job_id)
         self.queue.run_for(0.3)
         super()._send_command(command, *arguments, job_id=job_id)

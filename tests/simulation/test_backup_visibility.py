@@ -9,9 +9,8 @@ from soapstone.controller.replication import retention
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import drop_messages, finish_job
+from tests.simulation.actions import drop_messages, finish_job, retire_absent_nodes
 from tests.simulation.test_copies import list_backup_steps, update_checkpoint
-from tests.simulation.test_kept_steps import skip_backup_as_first_release
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World
 
@@ -56,16 +55,6 @@ def test_the_warning_names_both_hosts_if_either_may_lack_the_mount(unmounted_nam
     assert "host0, host1 wrote it" in message
 
 
-def test_a_new_backup_url_makes_no_audited_backup_missing():
-    world = World(seed=1, node_count=3)
-    assert audit_skipped_backup(world, []) == (5,)
-    (job_id,) = world.coordinator.jobs
-    update_checkpoint(world, job_id, backup_url="/new")
-    world.queue.run_for(300)
-    assert list_backup_steps(world, "/new") == [30]
-    assert world.get_status(job_id).missing_backup_steps == (5,)
-
-
 def test_a_url_is_written_once():
     world = run_job(2, ["node0", "node1"], "s3://write-only")
     assert sum(map(len, world.local_backups.values())) == 3
@@ -77,6 +66,7 @@ def test_backups_are_written_but_pending_while_no_other_host_is_connected(is_dra
     job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
     finish_job(world, job_id)
     world.agents["node1"].kill()
+    retire_absent_nodes(world)
     update_checkpoint(world, job_id, backup_url="/backups")
     world.queue.run_for(60)
     assert list_backup_steps(world, "/backups") == [10, 20, 30]
@@ -253,85 +243,6 @@ def test_a_node_may_disconnect_while_its_digests_wait_for_the_history(caplog):
     wait_for_backups(world, job_id)
     assert world.get_status(job_id).missing_backup_count == 0
     assert "cannot handle this job" not in caplog.text
-
-
-@pytest.mark.parametrize("has_other_digest", [False, True])
-def test_an_audit_compares_the_digest_of_a_missing_step(has_other_digest):
-    world = World(seed=1, node_count=3)
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
-    finish_job(world, job_id)
-    url = f"/backups/{job_id}/step-5"
-    digest = "digest of a lost history" if has_other_digest else world.backups[url]
-    skip_backup_as_first_release(world, job_id, 5)
-    world.queue.run_for(60)
-    assert world.get_status(job_id).missing_backup_steps == (5,)
-    world.backups[url] = digest
-    world.controllers[-1].kill()
-    world.take_over()
-    world.queue.run_for(60)
-    assert world.get_status(job_id).missing_backup_steps == ((5,) if has_other_digest else ())
-
-
-def audit_skipped_backup(world, unmounted_names, silent_names=()):
-    """Return the steps reported as missing for an ended job that lacks only that of step 5."""
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
-    finish_job(world, job_id)
-    skip_backup_as_first_release(world, job_id, 5)
-    world.local_backups = {name: {} for name in unmounted_names}
-    for name in silent_names:
-        drop_messages(world.agents[name], WriteBackup)
-    world.queue.run_for(300)
-    return world.get_status(job_id).missing_backup_steps
-
-
-@pytest.mark.parametrize(
-    ("node_count", "unmounted_indices"),
-    [(2, [0]), (2, [1]), (3, [0, 1]), (4, [0, 2]), (5, [0, 1, 2]), (8, range(6))],
-)
-def test_an_audit_reports_no_backup_that_another_host_finds(node_count, unmounted_indices):
-    names = [f"node{index}" for index in unmounted_indices]
-    assert audit_skipped_backup(World(seed=1, node_count=node_count), names) == (5,)
-
-
-def audit_local_backups(name, local_steps, node_count=3):
-    """Return the missing steps of an ended job whose `local_steps` are only on node `name`."""
-    world = World(seed=1, node_count=node_count)
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
-    finish_job(world, job_id)
-    skip_backup_as_first_release(world, job_id, 10)
-    urls = [f"/backups/{job_id}/step-{step}" for step in local_steps]
-    world.local_backups = {name: {url: world.backups.pop(url) for url in urls}}
-    world.queue.run_for(300)
-    missing_steps = world.get_status(job_id).missing_backup_steps
-    world.controllers[-1].kill()
-    world.take_over()
-    world.queue.run_for(300)
-    assert world.get_status(job_id).missing_backup_steps == missing_steps
-    return missing_steps
-
-
-@pytest.mark.parametrize("name", ["node0", "node1", "node2"])
-def test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds(name):
-    assert audit_local_backups(name, [20]) == (10, 20)
-
-
-@pytest.mark.parametrize("name", ["node0", "node3"])
-def test_an_audit_reports_backups_that_three_other_hosts_lack(name):
-    assert audit_local_backups(name, [20, 30], node_count=4) == (10, 20, 30)
-
-
-def test_an_audit_reports_a_last_step_that_is_no_multiple_of_the_interval():
-    world = World(seed=1, node_count=3)
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=100))
-    finish_job(world, job_id)
-    skip_backup_as_first_release(world, job_id, 30)
-    world.queue.run_for(60)
-    assert world.get_status(job_id).missing_backup_steps == (30,)
-
-
-@pytest.mark.parametrize("silent_name", ["node0", "node1", "node2"])
-def test_an_audit_reports_a_missing_backup_although_one_host_does_not_answer(silent_name):
-    assert audit_skipped_backup(World(seed=1, node_count=3), [], [silent_name]) == (5,)
 
 
 def test_a_host_without_the_mount_does_not_confirm_its_own_missing_backups():

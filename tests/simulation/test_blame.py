@@ -5,7 +5,6 @@ import pytest
 from soapstone.controller import quarantine, status
 from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
 from soapstone.controller.job.phases import JobPhase
-from soapstone.controller.metadata.layout import Metadata
 from soapstone.operations.doctor import judge_nodes
 from soapstone.protocol.messages import StepWork
 from soapstone.protocol.registry import SuspectSteps
@@ -170,9 +169,7 @@ def test_a_miscomputing_node_is_quarantined_until_an_operator_lifts_it():
     job_id = start_job(world, last_step=60)
     world.agents["node2"].worker.fail("miscomputation", "core 3 is wrong")
     step = world.wait_for_status(job_id, "starting").step
-    Metadata(world.store).write_registry(
-        world.controllers[-1].term, world.coordinator.queue.registry
-    )
+    world.wait_for_registry()
     world.controllers[-1].kill()
     world.restart_node("node2")
     running = world.wait_for_status(job_id, "running", step + 20)

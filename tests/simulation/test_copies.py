@@ -12,6 +12,7 @@ from soapstone.protocol import api, messages
 from soapstone.protocol.storage_notes import describe_lost_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
+from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_scenarios import (
     corrupt_chunk,
     finish_job,
@@ -110,6 +111,7 @@ def test_a_step_without_copies_blocks_only_the_drain_of_its_holders(monkeypatch,
     other = next(name for name in world.agents if name not in holders)
     for name in (*holders, other):
         world.agents[name].kill()
+    retire_absent_nodes(world)
     world.queue.run_for(20)
     assert find_drain_blocker(world.coordinator, other) is None
     blocker = find_drain_blocker(world.coordinator, holders[0])
@@ -175,7 +177,7 @@ def test_a_step_is_backed_up_although_every_disk_is_full(world):
     finish_job(world, job_id)
     world.queue.run_for(2)
     for agent in world.agents.values():
-        agent.store.disk.is_failing = True
+        agent.store.disk.is_failing = agent.store.disk.is_only_full = True
     world.queue.run_for(2)
     update_checkpoint(world, job_id, backup_url="/backups")
     world.run_until(lambda: list_backup_steps(world, "/backups") == [30])

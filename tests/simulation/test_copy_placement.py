@@ -16,6 +16,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.ranges import count_chunks
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation import training
+from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_archive import wait_for_archive
 from tests.simulation.test_scenarios import (
     finish_job,
@@ -125,6 +126,14 @@ def ignore_fences(agent):
     return receive
 
 
+def move_witnesses(world):
+    """Add two empty nodes, so that no absent node is needed for its replica of the metadata."""
+    for name in ("spare0", "spare1"):
+        world.add_node(build_node(name))
+    retire_absent_nodes(world)
+    world.queue.run_for(10)
+
+
 def test_a_holder_whose_store_hung_when_its_job_ended_is_not_drained(archives_jobs):
     world = World(seed=1, node_count=2)
     job_id = start_job(world, last_step=1000)
@@ -133,7 +142,7 @@ def test_a_holder_whose_store_hung_when_its_job_ended_is_not_drained(archives_jo
     world.queue.run_for(30)
     for agent in world.agents.values():
         agent.kill()
-    world.queue.run_for(10)
+    move_witnesses(world)
     assert find_drain_blocker(world.coordinator, "node1").is_permanent
 
 
@@ -145,6 +154,7 @@ def test_a_node_whose_store_hangs_is_not_drained_with_the_only_copy():
     world.agents.pop("node1").kill()
     for name in ("node2", "node3"):
         world.add_node(build_node(name))
+    retire_absent_nodes(world)
     reservations.set_drained(world.coordinator, ["node0"], True)
     world.queue.run_for(20)
     blocker = find_drain_blocker(world.coordinator, "node0")
@@ -158,11 +168,12 @@ def test_a_holder_that_was_down_when_its_job_was_archived_is_not_drained(monkeyp
     job_id = start_job(world, last_step=8)
     finish_job(world, job_id)
     world.agents["node1"].kill()
+    retire_absent_nodes(world)
     world.queue.run_for(10)
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
     wait_for_archive(world)
     world.agents["node0"].kill()
-    world.queue.run_for(10)
+    move_witnesses(world)
     assert find_drain_blocker(world.coordinator, "node1").is_permanent
 
 

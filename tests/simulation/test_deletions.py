@@ -13,6 +13,8 @@ from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation import schedules
+from tests.simulation.actions import retire_absent_nodes
+from tests.simulation.outcome import wait_for_service
 from tests.simulation.test_archive import ArchiveSchedule
 from tests.simulation.test_recomputation import (
     replace_nodes,
@@ -65,6 +67,7 @@ def test_a_repair_of_a_step_that_was_just_rebuilt_keeps_every_pins_placement(wor
     world.slow_seconds = 100
     world.agents["node2"].kill()
     world.add_node(build_node("node4"))
+    retire_absent_nodes(world)
     world.queue.run_for(20)
     world.slow_seconds = 0
     assert wait_for_result(world, job_id).recomputation.error is None
@@ -107,14 +110,22 @@ class DeletionSchedule(ArchiveSchedule):
 
     def inject_quarantine(self):
         name = self._choose_agent().name
-        if self.world.controllers and self.world.controllers[-1].is_responsive:
-            coordinator = self.world.coordinator
+        for controller in self.world.list_serving_controllers()[-1:]:
+            coordinator = controller.coordinator
             quarantine.quarantine_node(coordinator, name, "simulated")
             self.queue.schedule(8.0, self._lift_quarantine, coordinator, name)
 
     def _lift_quarantine(self, coordinator, name):
         with contextlib.suppress(InputError):
             quarantine.lift_quarantine(coordinator, name)
+
+    def _heal_faults(self):
+        """The controller that has quarantined a node may be gone."""
+        super()._heal_faults()
+        self.queue.run_for(15)
+        coordinator = wait_for_service(self.world).coordinator
+        for name in list(coordinator.queue.registry.quarantines):
+            self._lift_quarantine(coordinator, name)
 
     def _submit_jobs(self):
         for last_step in (7, 40):
@@ -157,6 +168,7 @@ def test_deletions_under_random_faults_lose_nothing_and_leave_nothing(monkeypatc
 def test_a_copy_that_ends_after_the_release_of_its_step_is_deleted(world, job_id):
     world.agents["node0"].kill()
     world.add_node(build_node("node2"))
+    retire_absent_nodes(world)
     store, delayed_writes = world.agents["node2"].store, []
     write, store.write = store.write, lambda *arguments: delayed_writes.append(arguments)
     world.run_until(lambda: len(delayed_writes) == 3)

@@ -81,7 +81,7 @@ def build_backup_child(ancestors):
 
 def list_step_ancestors(world, job_id, step):
     machine = load_job(world, job_id)
-    return ancestry.extend_ancestors(machine.record, machine.job, step)
+    return ancestry.extend_ancestors(machine.record, step, world.coordinator.membership.cluster_id)
 
 
 def wait_for_suspicion(world, job_id):
@@ -131,8 +131,7 @@ def test_a_child_fails_if_the_controller_dies_at_the_verdict(world):
 @pytest.mark.parametrize("source", ["job id", "backup", "backup of version 2"])
 def test_a_new_job_from_a_wrong_step_is_refused(world, source):
     parent_id = train_parent(world)
-    parent = world.coordinator.jobs[parent_id]
-    ancestors = ancestry.extend_ancestors(parent.record, parent.job, 20)
+    ancestors = list_step_ancestors(world, parent_id, 20)
     start_verification(world, parent_id)
     world.wait_for_status(parent_id, "failed")
     job, origin = build_child(20), Origin(parent_id, 20)
@@ -363,29 +362,3 @@ def test_a_wrong_step_is_refused_after_many_newer_verdicts(world):
     world.queue.run_for(2)
     with pytest.raises(InputError, match="first wrong step is step 14"):
         world.submit_job(job, "child")
-
-
-def test_a_wrong_step_of_a_job_that_the_second_release_deleted_is_refused(world, monkeypatch):
-    parent_id = train_parent(world)
-    job = build_backup_child(list_step_ancestors(world, parent_id, 20))
-    build_tombstone = archiver.build_tombstone
-    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
-    with monkeypatch.context() as patch:
-        patch.setattr(registry, "MAX_VERDICT_COUNT", 0)
-        patch.setattr(
-            archiver,
-            "build_tombstone",
-            lambda record: replace(build_tombstone(record), ancestors=None, wrong_step=None),
-        )
-        start_verification(world, parent_id)
-        world.wait_for_status(parent_id, "failed")
-        load_job(world, parent_id)
-        delete_job(world, parent_id)
-        world.run_until(lambda: not world.coordinator.deleted)
-        world.queue.run_for(2)
-        world.controllers[-1].kill()
-    world.take_over()
-    world.queue.run_for(30)
-    with pytest.raises(InputError, match="first wrong step is step 14"):
-        world.submit_job(job, "child")
-    assert not world.coordinator.archive.index.entries[parent_id].is_of_version_2

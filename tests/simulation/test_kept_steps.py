@@ -7,8 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller import commands
-from soapstone.controller.archive import archiver
-from soapstone.controller.archive.entries import build_entry
 from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.controller.replication.retention import MAX_SPARE_ORIGIN_COUNT
 from soapstone.protocol import messages
@@ -96,76 +94,6 @@ def test_a_backup_that_ends_just_after_an_update_is_repeated_at_the_new_url(worl
 
     machine.handle_message = update_and_handle
     world.run_until(lambda: list_backup_steps(world, "/new") == [8])
-
-
-def skip_backup_as_first_release(world, job_id, step):
-    """Leave the record and the destination as the first release does after skipping `step`."""
-    world.run_until(lambda: world.get_status(job_id).pending_backup_step is None)
-    del world.backups[f"/backups/{job_id}/step-{step}"]
-    world.coordinator.jobs[job_id].writer.update(submission_hash=None)
-    world.queue.run_for(2)
-    world.controllers[-1].kill()
-    world.take_over()
-
-
-def test_backups_that_the_first_release_skipped_are_reported(world):
-    job_id = start_job(world, 11, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
-    skip_backup_as_first_release(world, job_id, 5)
-    status = finish_job(world, job_id)
-    assert (status.missing_backup_count, status.missing_backup_steps) == (1, (5,))
-
-
-@pytest.mark.parametrize("resident_count", [0, 32])
-def test_skipped_backups_of_a_job_that_ended_under_the_first_release_are_reported(
-    monkeypatch, resident_count
-):
-    world = World(seed=1, node_count=2)
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
-    finish_job(world, job_id)
-    skip_backup_as_first_release(world, job_id, 5)
-    monkeypatch.setattr("soapstone.controller.archive.archiver.RESIDENT_JOB_COUNT", resident_count)
-    world.queue.run_for(120)
-    assert (job_id in world.coordinator.jobs) == bool(resident_count)
-    world.run_until(lambda: world.coordinator.archive.load_job(job_id))
-    assert world.coordinator.jobs[job_id].record.missing_backups.ranges == ((5, 6, 1),)
-    assert world.get_status(job_id).missing_backup_steps == (5,)
-    assert 5 not in list_backup_steps(world, "/backups")
-
-
-def test_skipped_backups_of_a_job_that_the_second_release_archived_are_reported(monkeypatch):
-    world = World(seed=1, node_count=2)
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
-    finish_job(world, job_id)
-    world.run_until(lambda: world.get_status(job_id).pending_backup_step is None)
-    del world.backups[f"/backups/{job_id}/step-5"]
-    world.coordinator.jobs[job_id].writer.update(submission_hash=None)
-    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
-    with monkeypatch.context() as patch:
-        patch.setattr(
-            archiver, "build_entry", lambda job: replace(build_entry(job), ancestors=None)
-        )
-        world.run_until(lambda: job_id not in world.coordinator.jobs, 120)
-        world.queue.run_for(1)
-        world.controllers[-1].kill()
-    world.take_over()
-    world.queue.run_for(120)
-    assert world.get_status(job_id).missing_backup_steps == (5,)
-    assert not world.coordinator.archive.index.entries[job_id].is_of_version_2
-
-
-@pytest.mark.parametrize("backup_every", [2, 10])
-def test_a_new_interval_does_not_apply_to_the_steps_of_the_first_release(world, backup_every):
-    job_id = start_job(world, 11, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
-    hold_job(world, job_id)
-    skip_backup_as_first_release(world, job_id, 5)
-    world.wait_for_status(job_id)
-    update_checkpoint(world, job_id, backup_every=backup_every)
-    world.queue.run_for(2)
-    world.controllers[-1].kill()
-    world.take_over()
-    world.wait_for_status(job_id)
-    world.run_command(commands.resume_job, job_id)
-    assert finish_job(world, job_id).missing_backup_steps == (5,)
 
 
 def test_existing_backups_are_not_missing_after_their_url_is_set_again(world):

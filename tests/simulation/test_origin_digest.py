@@ -7,12 +7,14 @@ from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from tests.simulation.actions import finish_job
 from tests.simulation.test_descendants import build_child, train_parent
+from tests.simulation.training import compute_reference_digest
+from tests.simulation.world import World
 
 
 def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other():
-    world = build_world()
+    world = World(seed=1, node_count=3)
     first_id = train_parent(world, wrong_steps=())
-    job = build_child(20, origin_digest=read_digests(world, first_id)[20])
+    job = build_child(20, origin_digest=compute_reference_digest(1, 20))
     second_id = world.submit_job(job, "second", Origin(first_id, 20))
     finish_job(world, second_id)
     job, origin = build_child(23, origin_digest=job.origin_digest), Origin(second_id, 23)

@@ -1,11 +1,12 @@
 """Several users' jobs in the fault simulator."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.environment import PlanFailure
-from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.controller.queue.deferred_admission import DeferredAdmission
 from soapstone.protocol import api
@@ -13,6 +14,7 @@ from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
+from tests.simulation.outcome import wait_for_service
 from tests.simulation.schedules import Schedule
 from tests.simulation.training import build_job
 from tests.simulation.world import World, build_node
@@ -44,12 +46,17 @@ class SharedSchedule(Schedule):
         self.world.run_until(lambda: len(self.world.checker.records) == 4)
 
     def inject_drain(self):
-        if self.world.controllers:
-            queue = self.world.coordinator.queue
+        for controller in self.world.list_serving_controllers()[-1:]:
+            queue = controller.coordinator.queue
             queue.update_registry(drained_nodes=(self._choose_agent().name,))
             self.queue.schedule(
-                self.queue.draw_delay(4.0), lambda: queue.update_registry(drained_nodes=())
+                self.queue.draw_delay(4.0), partial(queue.update_registry, drained_nodes=())
             )
+
+    def _heal_faults(self):
+        super()._heal_faults()
+        self.queue.run_for(15)  # The controller that has drained a node may be gone.
+        wait_for_service(self.world).coordinator.queue.update_registry(drained_nodes=())
 
     def _has_last_backups(self):
         return True
@@ -243,8 +250,8 @@ def test_a_failover_keeps_the_time_for_which_a_wide_job_was_passed():
     queue = world.coordinator.queue
     world.run_until(lambda: queue.scheduler.aging.select_longest_waits().get(wide, 0) > 5, 300)
     queue.update_registry()
-    Metadata(world.store).write_registry(world.controllers[-1].term, queue.registry)
     expected_seconds = queue.scheduler.aging.select_longest_waits()[wide]
+    world.wait_for_registry()
     world.controllers[-1].kill()
     world.take_over()
     world.run_until(lambda: wide in world.coordinator.queue.grants)

@@ -8,6 +8,7 @@ from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.schedules import Schedule
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import finish_job, hold_job, list_stored_steps, start_job
@@ -25,6 +26,7 @@ def replace_nodes(world, job_id):
     for index in range(2):
         world.agents[f"node{index}"].kill()
         world.add_node(build_node(f"node{index + 2}"))
+    retire_absent_nodes(world)
     world.queue.run_for(3)
     return world.get_status(job_id).step
 
@@ -116,15 +118,6 @@ def test_a_cancelled_rebuild_ends_when_intact_copies_return(world):
     world.restart_node("node0")
     assert wait_for_result(world, job_id).state == "cancelled"
     world.run_command(commands.resume_job, job_id)
-    finish_job(world, job_id)
-
-
-def test_a_rebuild_of_format_version_1_continues(world):
-    job_id = start_job(world, min_step=10)
-    replace_nodes(world, job_id)
-    world.coordinator.jobs[job_id].writer.update(is_rebuilding=True)
-    world.queue.run_for(1)
-    world.controllers[-1].kill()
     finish_job(world, job_id)
 
 

@@ -5,7 +5,6 @@ import pytest
 from soapstone.controller import commands, quarantine
 from soapstone.controller.archive import archiver
 from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
-from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.recomputation_commands import cancel_verification
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol.api import PinRequest
@@ -13,7 +12,6 @@ from soapstone.protocol.messages import StepWork
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import restore_metadata
 from tests.simulation.test_recomputation import (
     run_verification,
     start_child,
@@ -80,9 +78,9 @@ def test_an_interrupted_verification_continues(world, interrupt):
 
 def test_a_successor_that_finds_only_the_quarantine_verifies_its_steps(world):
     job_id = start_job(world, wrong_steps=[14])
+    world.controllers[-1].write_record = lambda write: None
     quarantine_node(world)
-    registry = world.coordinator.queue.registry
-    Metadata(world.store).write_registry(world.controllers[-1].term, registry)
+    world.wait_for_registry()
     world.controllers[-1].kill()
     assert world.wait_for_status(job_id, "failed").wrong_step == 14
 
@@ -137,7 +135,7 @@ def test_a_restore_keeps_the_resume_over_steps_that_cannot_be_recomputed(world):
     backup = dict(world.store.entries)
     world.run_command(commands.resume_job, job_id)
     world.wait_for_status(job_id, min_step=26)
-    restore_metadata(world, backup, is_detected=True)
+    world.restore_metadata(backup)
     assert finish_job(world, job_id).suspect_steps == (1, 20)
 
 

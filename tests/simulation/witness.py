@@ -6,7 +6,7 @@ import sqlite3
 from msgspec.structs import replace
 
 from soapstone.protocol.versions import VERSIONS
-from soapstone.protocol.witness import Append, Promise, ReadPage, ReadStatus, WitnessHello
+from soapstone.protocol.witness import ReadPage, ReadStatus, WitnessHello
 from soapstone.storage.replica import Replica
 from tests.simulation.events import Session
 
@@ -82,7 +82,7 @@ class WitnessService:
         self._deadlines[controller] = deadline
         if self.is_hung:
             return
-        if self._disk.is_failing and isinstance(request, Append | Promise | ReadStatus):
+        if self._get_status().error and not isinstance(request, ReadPage):
             self._send(session, self._get_status())
             return
         replica_file = self._disk.replica_file
@@ -90,8 +90,10 @@ class WitnessService:
         self._agent.world.checker.log.note_status(replica_file.status)
 
     def _get_status(self):
-        error = "the disk is failing" if self._disk.is_failing else None
-        return replace(self._disk.replica_file.status, error=error)
+        disk = self._disk
+        status = disk.replica_file.status
+        is_failing = disk.is_failing and not disk.is_only_full
+        return replace(status, error="the disk is failing") if is_failing else status
 
     def _build_hello(self):
         node = self._agent.node

@@ -173,6 +173,14 @@ class World:
         self.run_until(lambda: results, interval_seconds=0.001)
         return results[0]
 
+    def wait_for_registry(self):
+        """Return as soon as the registry's changes so far are released."""
+        controller = self.controllers[-1]
+        sequence = controller.coordinator.queue.registry.sequence
+        controller.advance_soon()
+        while controller.stored_registry.sequence < sequence:
+            self.queue.run_next_event()
+
     def close(self):
         for controller in list(self.controllers):
             controller.kill(is_silent=True)
