@@ -39,17 +39,6 @@ def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(state_cou
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies name no writer")
-def test_local_copies_of_an_earlier_release_do_not_confirm_each_other():
-    world, job_id = visibility.start_last_backup(3, ["node0", "node1"])
-    world.run_until(lambda: all(world.local_backups.values()))
-    world.controllers[-1].kill()
-    world.backup_writers.clear()
-    world.take_over()
-    visibility.wait_for_backups(world, job_id)
-    assert visibility.list_backup_steps(world, "/backups") == [30]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of the two digests is unknown")
 @pytest.mark.parametrize("fault", ["unreadable_manifest", "lost_row"])
 def test_a_step_stays_missing_if_its_differing_digest_cannot_be_compared(fault):

@@ -29,9 +29,7 @@ def finish_job(world, job_id):
 
 
 def retire_absent_nodes(world):
-    """Stop waiting for the witnesses that are down, as `drain` does while the log waits for them."""
-    agents = world.agents
-    names = [item.name for item in world.controllers[-1].log.get_status().witnesses]
-    world.controllers[-1].log.retire_nodes(
-        n for n in names if n not in agents or not agents[n].is_alive
-    )
+    """Stop waiting for the witnesses that are down, as a `drain` does that the log blocks."""
+    world.queue.run_for(0.2)
+    log = world.controllers[-1].log
+    log.retire_nodes(log.get_status().needed_nodes)

@@ -180,12 +180,12 @@ class Agent(Process):
         if self.queue.now - self._heard_at > timeouts.silence_seconds:
             self.close_session()
         if self.session is None:
-            self._join_controller()
+            self.join_controller()
         else:
             self.send(self.build_heartbeat())
         self.schedule(timeouts.heartbeat_seconds, self._run_timer)
 
-    def _join_controller(self):
+    def join_controller(self):
         network = self.world.network
         controllers = [
             controller

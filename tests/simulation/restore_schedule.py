@@ -31,7 +31,7 @@ from tests.simulation.training import build_job
 from tests.simulation.witness import ReplicaFile
 from tests.simulation.world import World, build_node
 
-FAULT_SECONDS = 60.0
+FAULT_SECONDS = 45.0
 OVERRIDE_SECONDS = 40.0
 MAX_RESTORE_COUNT = 3
 MAX_JOB_COUNT = 4
@@ -313,10 +313,10 @@ class RestoreSchedule(ProcessFaults):
         """With all hosts running, only the loss of two disks may need an override."""
         world = self.world
         for _ in range(int(TIMEOUT_SECONDS / OVERRIDE_SECONDS)):
-            self.queue.run_for(OVERRIDE_SECONDS)
-            controller = world.find_current_controller()
-            if controller is not None and controller.log.get_status().problem is None:
-                return
+            for _ in range(int(OVERRIDE_SECONDS)):
+                self.queue.run_for(1)
+                if world.checker.log.is_intact() and world.find_current_controller():
+                    return
             is_expected = self._damage_count >= world.checker.log.count_tolerated_losses() + 1
             problem = world.controllers[-1].log.get_status().problem
             require(is_expected or self.counts["overrides"], f"recovery: {problem}")

@@ -307,9 +307,14 @@ def test_archived_jobs_share_a_file_list_until_the_last_is_deleted(world, monkey
     files = [InputFile(f"/data/{index}.bin", 200, f"{hash((index,)):x}") for index in range(2000)]
     data = replace(build_job().data, files=tuple(TokenFile(f, "uint16", 0, 100) for f in files))
     job_ids = archive_jobs(world, 4, data=data)
-    uncompacted_bytes = sum(map(len, world.store.entries.values()))
+
+    def count_bytes():
+        entries = world.store.entries.items()
+        return sum(len(value) for key, value in entries if not key.startswith("log/"))
+
+    uncompacted_bytes = count_bytes()
     compact_archive(world)
-    assert sum(map(len, world.store.entries.values())) < 0.35 * uncompacted_bytes
+    assert count_bytes() < 0.35 * uncompacted_bytes
     for job_id in job_ids:
         world.checker.check_history(job_id)
         load_job(world, job_id)

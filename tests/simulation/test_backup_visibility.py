@@ -256,3 +256,13 @@ def test_a_host_without_the_mount_does_not_confirm_its_own_missing_backups():
     status = world.get_status(job_id)
     steps = [*list_backup_steps(world, "/backups"), *status.missing_backup_steps]
     assert (status.pending_backup_step, sorted(steps)) == (None, list(range(20, 301, 20)))
+
+
+def test_local_copies_of_an_earlier_release_do_not_confirm_each_other():
+    world, job_id = start_last_backup(3, ["node0", "node1"])
+    world.run_until(lambda: all(world.local_backups.values()))
+    world.controllers[-1].kill()
+    world.backup_writers.clear()
+    world.take_over()
+    wait_for_backups(world, job_id)
+    assert list_backup_steps(world, "/backups") == [30]

@@ -12,6 +12,7 @@ from soapstone.protocol.record import PROGRESS_PIN, Pin
 from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
+from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_recomputation import (
     run_verification,
     start_rebuild,
@@ -61,6 +62,7 @@ def test_a_rebuild_claims_no_step_that_it_skipped(world):
     for index in range(2):
         world.agents[f"node{index}"].kill()
         world.add_node(build_node(f"new{index}"))
+    retire_absent_nodes(world)
     world.run_until(lambda: world.checker.records[job_id].recomputation.step == 3)
     set_drained(world.coordinator, ["node0", "node1"], True)
     erase_steps(world, job_id, "node0", range(41, 150))

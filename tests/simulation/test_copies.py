@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.controller import commands, quarantine, status
 from soapstone.controller.archive import archiver
+from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.replication.backup_schedule import MAX_WAITING_STEP_COUNT
 from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.operations.doctor import judge_kept_steps
@@ -12,7 +13,6 @@ from soapstone.protocol import api, messages
 from soapstone.protocol.storage_notes import describe_lost_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_scenarios import (
     corrupt_chunk,
     finish_job,
@@ -111,7 +111,7 @@ def test_a_step_without_copies_blocks_only_the_drain_of_its_holders(monkeypatch,
     other = next(name for name in world.agents if name not in holders)
     for name in (*holders, other):
         world.agents[name].kill()
-    retire_absent_nodes(world)
+    set_drained(world.coordinator, [*holders, other], True)
     world.queue.run_for(20)
     assert find_drain_blocker(world.coordinator, other) is None
     blocker = find_drain_blocker(world.coordinator, holders[0])

@@ -53,7 +53,7 @@ def load_job(world, job_id):
 
 def start_verification(world, job_id):
     machine = load_job(world, job_id)
-    world.run_until(lambda: machine.replicas.is_verified)
+    world.run_until(lambda: machine.replicas.is_surveyed)
     verify_job(machine, VerifyRequest())
 
 
@@ -179,7 +179,7 @@ def test_an_init_from_of_a_suspect_step_is_suspect(world):
     assert wait_for_suspicion(world, child_id).inherited_suspicion.job_id == parent_id
 
 
-def test_a_child_is_suspect_until_its_cancelled_parent_is_verified(world):
+def test_a_child_is_suspect_until_its_cancelled_parent_is_surveyed(world):
     parent_id = start_job(world)
     world.run_command(commands.cancel_job, parent_id)
     world.queue.run_for(5)

@@ -1,6 +1,6 @@
 """A new controller gives the nodes time to leave its predecessor."""
 
-from tests.simulation.actions import fail_over, kill_nodes
+from tests.simulation.actions import fail_over
 from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World
 
@@ -9,7 +9,9 @@ def test_nodes_that_the_predecessor_releases_late_pause_no_job():
     world = World(seed=1)
     job_id = start_job(world)
     fail_over(world)
-    kill_nodes(world, list(world.agents))
+    for agent in world.agents.values():  # Its witness session is with all controllers.
+        agent.close_session()
+        agent.join_controller = lambda: None
     world.queue.run_for(2.5 * world.timeouts.silence_seconds)
     assert world.get_status(job_id).reason == "recovering: the controller changed"
     world.queue.run_for(world.timeouts.silence_seconds)

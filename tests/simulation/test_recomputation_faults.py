@@ -8,6 +8,7 @@ from soapstone.protocol.api import VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_recomputation import (
     replace_nodes,
     start_child,
@@ -84,6 +85,7 @@ def test_progress_is_used_again_when_its_holders_return(world, purpose):
     for index, name in enumerate(holders):
         world.agents[name].kill()
         world.add_node(build_node(f"new{index}"))
+    retire_absent_nodes(world)
     world.run_until(lambda: world.checker.records[job_id].recomputation.step == 3)
     world.restart_node(holders[0])
     steps = set()
@@ -106,6 +108,7 @@ def test_a_verification_claims_no_step_that_it_skipped(world):
     for index in range(2):
         world.agents[f"node{index}"].kill()
         world.add_node(build_node(f"new{index}"))
+    retire_absent_nodes(world)
     world.run_until(lambda: world.checker.records[job_id].recomputation.step == 3)
     world.restart_node("node0")
     recomputation = wait_for_result(world, job_id).recomputation

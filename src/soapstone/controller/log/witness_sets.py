@@ -47,9 +47,13 @@ class WitnessSelector:
         self._failed_at: dict[Witness, float] = {}
 
     def find_retired_ids(self, state: LogState, now: float) -> set[str]:
-        """Return the witnesses of `state` that have a new disk, or were drained while absent."""
-        present_ids = {p.status.replica_id for p in self._peers.values() if p.is_working}
-        connected_ids = {peer.status.replica_id for peer in self._peers.values()}
+        """Return the witnesses of `state` that have a new disk, or were drained while absent.
+
+        A disk that was rolled back to before the end of its first copy counts as a new one.
+        """
+        holders = [peer for peer in self._peers.values() if peer.status.state]
+        present_ids = {peer.status.replica_id for peer in holders if peer.is_working}
+        connected_ids = {peer.status.replica_id for peer in holders}
         drained = self.roles.drained if self.roles else frozenset()
         return {
             item.replica_id
