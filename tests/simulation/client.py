@@ -1,5 +1,6 @@
 """Sends commands as the HTTP routes do, and checks that no later answer undoes one."""
 
+import bisect
 import contextlib
 from typing import NamedTuple
 
@@ -122,8 +123,8 @@ class Client:
     def _add_command(self, controller, subject, facts, is_confirmed):
         order = controller.epoch, next(self._world.sequence)
         command = Command(controller, subject, facts, order, is_confirmed)
-        self._commands.setdefault((controller.timeline, subject), []).append(command)
-        self._commands[controller.timeline, subject].sort(key=lambda item: item.order)
+        commands = self._commands[controller.timeline, subject]
+        bisect.insort(commands, command, key=lambda item: item.order)
         self._pending.append(command)
         controller.advance_soon()
         return command
@@ -131,10 +132,10 @@ class Client:
     def _check_facts(self, controller, subject, facts):
         """Return False if the controller would not answer."""
         self.collect_acknowledgements()
+        first = Command(controller, subject, facts, (0, 0))
+        commands = self._commands.setdefault((controller.timeline, subject), [first])
         if not controller.is_current:
             return False
-        first = Command(controller, subject, facts, (controller.epoch, -1))
-        commands = self._commands.setdefault((controller.timeline, subject), [first])
         with contextlib.suppress(StopIteration):
             match = next(item for item in commands if matches_facts(item.facts, facts))
             later = commands[commands.index(match) + 1 :]

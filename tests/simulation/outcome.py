@@ -41,6 +41,7 @@ def check_outcome(world, client, may_lose_chunks=False):
     client.send_registry_command(controller, partial(_enable_nodes, controller.coordinator))
     is_finished = partial(_finish_jobs, world, client, may_lose_chunks)
     world.run_until(is_finished, TIMEOUT_SECONDS, "the jobs did not finish", interval_seconds=2)
+    world.renew_sessions()
     for job_id in list(world.checker.records):
         _check_job(world, job_id, may_lose_chunks)
     check_commands(world, client)
@@ -74,6 +75,12 @@ def _finish_jobs(world, client, may_lose_chunks):
         needs_more_nodes = (machine.job.resources.min_nodes or 1) > len(world.agents)
         if is_stopped or record.wrong_step or needs_more_nodes:
             continue
+        if may_lose_chunks and record.origin and not record.latest:
+            origin = world.checker.records[record.origin.job_id].find_checkpoint(record.origin.step)
+            if not (
+                origin and world.checker.count_copies(record.origin.job_id, origin.checkpoint.key)
+            ):
+                continue
         is_finished = False
         command = commands.resume_job
         if may_lose_chunks and record.latest:

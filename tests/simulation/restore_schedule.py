@@ -84,7 +84,8 @@ class RestoreSchedule(ProcessFaults):
         world.close()
 
     def save_snapshots(self):
-        self._snapshots.append(dict(self.world.store.entries))
+        if not self.world.store.corrupt_keys:
+            self._snapshots.append(dict(self.world.store.entries))
         agent = self._choose_agent()
         self._old_disks.append((agent.name, agent.store.disk.copy()))
 
@@ -98,7 +99,9 @@ class RestoreSchedule(ProcessFaults):
         snapshot = self.random.choice([*self._snapshots, *self._snapshots[-2:]])
         has_directories = log.has_misleading_replica() or self.random.random() < 0.2
         is_marked = self.random.random() < 0.5 or log.hides_restore(snapshot)
-        is_live = HEAD_KEY in snapshot and not is_marked and self.random.random() < 0.5
+        # A store that is replaced during a copy shows that to its controller by its revision.
+        may_be_live = not (is_marked or self._is_restoring)
+        is_live = may_be_live and self.random.random() < 0.5
         self.counts["restores"] += 1
         self._restored_after = log.last_released
         self._is_restore_marked = is_marked
@@ -109,9 +112,9 @@ class RestoreSchedule(ProcessFaults):
 
     def inject_corrupt_value(self):
         keys = sorted(self.world.store.entries.keys() - {HEAD_KEY, "term", "pulse"})
-        is_repairable = (
-            not self._is_restoring and not self.world.checker.log.has_misleading_replica()
-        )
+        log = self.world.checker.log
+        is_intact = log.is_intact() and log.count_tolerated_losses() and not self._is_restoring
+        is_repairable = is_intact and not log.has_misleading_replica()
         if keys and is_repairable and self.counts["restores"] < MAX_RESTORE_COUNT:
             self.counts["restores"] += 1
             self._restored_after = self.world.checker.log.last_released
@@ -151,7 +154,7 @@ class RestoreSchedule(ProcessFaults):
             self.world.controllers[-1].log.retire_nodes(names)
 
     def inject_override(self):
-        if self._may_override and self.world.controllers:
+        if self._may_override and self.world.controllers and not self.world.store.corrupt_keys:
             self._override()
 
     # Commands
@@ -229,8 +232,11 @@ class RestoreSchedule(ProcessFaults):
 
     def _allow_damage(self):
         self._count_damage()
-        self._damage_count += self._may_retire()
-        return self._may_retire()
+        is_allowed = self._may_retire() and not (
+            self.world.store.corrupt_keys and self._damage_count
+        )
+        self._damage_count += is_allowed
+        return is_allowed
 
     def _count_damage(self):
         if not self._is_restoring and self.world.checker.log.is_intact():

@@ -218,11 +218,8 @@ class Schedule(ProcessFaults):
         )
 
     def _check_replication(self):
-        """A channel loses no message without ending, so only a new session repairs such a loss."""
         world, checker = self.world, self.world.checker
-        if world.network.has_had_anomaly:
-            for agent in world.agents.values():
-                agent.schedule(5.0, agent.close_session)
+        world.renew_sessions()
         for agent in world.agents.values():
             agent.schedule(0.0, agent.store.scrub)
 

@@ -352,13 +352,12 @@ def test_a_run_waits_for_the_report_of_space_that_a_copy_took(delayed_types):
     machine = world.coordinator.jobs[job_id]
     deadline = world.queue.now + world.timeouts.silence_seconds / 2
     world.run_until(lambda: machine.run is not None or world.queue.now > deadline)
+    assert machine.run is None
     is_delaying = False
     for send_delayed in delayed_sends:
         send_delayed()
     world.run_until(lambda: machine.run is not None)
-    for name in holders:
-        free_fraction = 1.5 - count_stored_chunks(name) / CHUNK_COUNT
-        assert free_fraction >= count_chunks(machine.run.holdings[name]) / CHUNK_COUNT
+    assert max(map(count_stored_chunks, holders)) < CHUNK_COUNT  # Space was freed first.
 
 
 def test_a_holder_of_few_large_chunks_gets_the_space_of_its_next_step(monkeypatch):

@@ -181,6 +181,11 @@ class World:
         while controller.stored_registry.sequence < sequence:
             self.queue.run_next_event()
 
+    def renew_sessions(self):
+        """A channel loses no message without ending, so only a new session repairs such a loss."""
+        for agent in self.agents.values() if self.network.has_had_anomaly else ():
+            agent.schedule(5.0, agent.close_session)
+
     def close(self):
         for controller in list(self.controllers):
             controller.kill(is_silent=True)
