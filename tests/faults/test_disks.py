@@ -92,6 +92,25 @@ def test_node_returns_with_another_disk(create_scenario, content):
 
 
 def test_old_disk_does_not_stand_in_for_the_only_current_copy(create_scenario):
+    scenario = create_scenario()
+    with scenario.kill_members("kill node", scenario.cluster.nodes):
+        for node in scenario.cluster.nodes:
+            disks.save_snapshot(node)
+    scenario.wait_for_progress()
+    held = scenario.pause_job()
+    first, second = (scenario.cluster.get_member(c.node_name) for c in scenario.find_copies(held))
+    with scenario.kill_members("kill node", [first, second], is_outage=True):
+        disks.restore_snapshot(first)
+        first.start()
+        scenario.client.resume_job(held.job_id)
+        status = scenario.wait_for_status(lambda s: f"{first.name} (copy lost" in (s.reason or ""))
+        assert f"{second.name} (disconnected)" in status.reason
+        scenario.wait_until(lambda: scenario.recorder.status.reason == status.reason)
+        first.kill()
+    scenario.check_promises()
+
+
+def test_old_disk_does_not_stand_in_for_the_only_current_witness(create_scenario):
     scenario = create_scenario(node_count=2)
     first, second = scenario.cluster.nodes
     with scenario.kill_members("kill node", [first]):
@@ -100,8 +119,9 @@ def test_old_disk_does_not_stand_in_for_the_only_current_copy(create_scenario):
     with scenario.kill_members("kill node", [first, second], is_outage=True):
         disks.restore_snapshot(first)
         first.start()
-        status = scenario.wait_for_status(lambda s: "node0 (copy lost" in (s.reason or ""))
-        assert "node1 (disconnected)" in status.reason
+        expected = "missing: node1 on host1 (not connected)"
+        status = scenario.wait_for_status(lambda s: expected in (s.reason or ""))
+        assert status.state == "paused"
         first.kill()
     scenario.check_promises()
 
