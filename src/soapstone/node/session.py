@@ -74,7 +74,9 @@ class Session:
             return
         try:
             await self._run_session(
-                replace(self.join, job_ids=(), has_legacy_jobs=False, cluster_id=None)
+                replace(
+                    self.join, job_ids=(), has_legacy_jobs=False, cluster_id=None, is_foreign=True
+                )
             )
         finally:
             self.cluster_file.refusal = None  # The next controller may be the directory's own.

@@ -134,6 +134,8 @@ class WitnessService:
 
     def _prepare_write(self, request: Promise | Append) -> None:
         """Mark the directory before it has a replica, which an earlier release would let age."""
+        if self._cluster_file.refusal is not None:
+            raise PermissionError("the directory belongs to another cluster")
         self._store.directory.restore_lock()
         if isinstance(request, Append):
             self._store.directory.claim_ownership()

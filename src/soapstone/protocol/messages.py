@@ -92,6 +92,7 @@ class Join(Message, frozen=True, kw_only=True):
     miscomputation: "WorkerFailed | None" = None
     free_disk_bytes: int | None = None
     has_legacy_jobs: bool = False
+    is_foreign: bool = False  # A `Refusal` has said so, and the node offers none of its files.
 
 
 class Welcome(Message, frozen=True, kw_only=True):

@@ -26,7 +26,8 @@ def describe_roles(membership: Membership) -> NodeRoles:
     draining = (name for name, member in membership.members.items() if member.is_draining)
     avoided = membership.drained.union(draining)
     hosts = {name: node.host for name, node in membership.known.items()}
-    return NodeRoles(frozenset(membership.members), avoided, membership.drained_by_operator, hosts)
+    accepted = frozenset(name for name, m in membership.members.items() if not m.join.is_foreign)
+    return NodeRoles(accepted, avoided, membership.drained_by_operator, hosts)
 
 
 class WitnessSelector:
