@@ -52,16 +52,17 @@ def _describe_shortage(
     def count_needed(members: Sequence[Witness]) -> int:
         if is_restore:
             return quorum.count_needed_for_restore(members)
-        remaining_count = len(members) - quorum.count_members(members, state.retired_ids)
-        return min(quorum.COPY_COUNT, remaining_count) or 1
+        remaining = (item for item in members if item.replica_id not in state.retired_ids)
+        return min(quorum.COPY_COUNT, quorum.count_hosts(remaining)) or 1
 
-    members = min(
-        state.witness_sets, key=lambda s: quorum.count_members(s, replica_ids) - count_needed(s)
-    )
+    def count_answers(members: Sequence[Witness]) -> int:
+        return quorum.count_answers(members, replica_ids, is_restore)
+
+    members = min(state.witness_sets, key=lambda item: count_answers(item) - count_needed(item))
     missing = [item for item in members if item.replica_id not in replica_ids]
     needed_count = count_needed(members)
     text = (
-        f"{len(members) - len(missing)} of {len(members)} witnesses have answered, and "
+        f"{count_answers(members)} of {quorum.count_hosts(members)} witnesses have answered, and "
         f"{needed_count} {'is' if needed_count == 1 else 'are'} needed; missing: "
         + ", ".join(_describe_missing(item, peers.get(item.name)) for item in missing)
     )

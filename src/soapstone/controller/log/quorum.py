@@ -1,6 +1,6 @@
 """Which witnesses suffice for a release, a takeover and a restore, and which hosts become ones.
 
-A released transaction is on two witnesses of each set, so all but one of a set include a holder.
+A released transaction is on two hosts of each set, so all hosts but one include a holder.
 """
 
 from collections import Counter
@@ -41,16 +41,26 @@ def list_witnesses(state: LogState) -> list[Witness]:
     return list(dict.fromkeys(item for members in state.witness_sets for item in members))
 
 
-def count_members(members: Sequence[Witness], replica_ids: Collection[str]) -> int:
-    """Return how many of `members` are among `replica_ids`."""
-    return sum(item.replica_id in replica_ids for item in members)
+def count_hosts(members: Iterable[Witness]) -> int:
+    """Return the number of hosts of `members`."""
+    return len({item.host for item in members})
+
+
+def count_answers(
+    members: Sequence[Witness], replica_ids: Collection[str], is_restore: bool = False
+) -> int:
+    """Return the number of hosts of which `replica_ids` have a member, or for a restore all."""
+    if is_restore:
+        missing = (item for item in members if item.replica_id not in replica_ids)
+        return count_hosts(members) - count_hosts(missing)
+    return count_hosts(item for item in members if item.replica_id in replica_ids)
 
 
 def has_write_quorum(
     members: Sequence[Witness], replica_ids: Collection[str], retired_ids: Collection[str]
 ) -> bool:
-    """Return whether `replica_ids` include two of `members`, or all that are not retired."""
-    return count_members(members, replica_ids) >= COPY_COUNT or all(
+    """Return whether `replica_ids` include two hosts of `members`, or all unretired ones."""
+    return count_answers(members, replica_ids) >= COPY_COUNT or all(
         item.replica_id in replica_ids or item.replica_id in retired_ids for item in members
     )
 
@@ -69,14 +79,14 @@ def may_take_over(state: LogState, fenced_ids: Collection[str]) -> bool:
 
 
 def count_needed_for_restore(members: Sequence[Witness]) -> int:
-    """Return how many of `members` must answer after a rollback."""
-    return max(1, len(members) - 1)
+    """Return how many hosts of `members` must answer after a rollback."""
+    return max(1, count_hosts(members) - 1)
 
 
 def may_restore(state: LogState, fenced_ids: Collection[str]) -> bool:
     """Return whether no transaction after `state`, the highest of `fenced_ids`, was released."""
     return bool(state.witness_sets) and all(
-        count_members(members, fenced_ids) >= count_needed_for_restore(members)
+        count_answers(members, fenced_ids, is_restore=True) >= count_needed_for_restore(members)
         for members in state.witness_sets
     )
 
@@ -90,15 +100,17 @@ def is_diverged(state: LogState, other: LogState) -> bool:
 
 
 def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
-    """Return up to `WITNESS_COUNT` witnesses on different hosts, spread evenly over racks."""
-    remaining = list(candidates)
+    """Return up to `WITNESS_COUNT` witnesses on different hosts, spread evenly over racks.
+
+    If there are only two hosts, each gets a second, so that no single node is indispensable.
+    """
+    candidates = remaining = sorted(candidates, key=lambda item: (item.rank, item.witness.name))
     selected: list[Witness] = []
     present_count = 0
     rack_counts: Counter[str | None] = Counter()
     while remaining and len(selected) < WITNESS_COUNT:
         witness, preference, _ = min(
-            remaining,
-            key=lambda c: (c.preference, rack_counts[c.witness.rack], c.rank, c.witness.name),
+            remaining, key=lambda item: (item.preference, rack_counts[item.witness.rack])
         )
         copy_count = present_count if preference is Preference.AVOIDED else len(selected)
         if preference >= Preference.AVOIDED and copy_count >= COPY_COUNT:
@@ -111,4 +123,8 @@ def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
             for item in remaining
             if item.witness.host != witness.host and item.witness.replica_id != witness.replica_id
         ]
+    usable = [item.witness for item in candidates if item.preference is Preference.USABLE]
+    for first in selected[:] if len(selected) == COPY_COUNT else ():
+        siblings = [w for w in usable if w.host == first.host and w.replica_id != first.replica_id]
+        selected += siblings[:1]
     return tuple(sorted(selected, key=lambda witness: witness.name))

@@ -1,0 +1,51 @@
+"""The choice of witnesses, and the intersection of their quorums."""
+
+from collections import Counter
+from itertools import combinations
+
+import pytest
+
+from soapstone.controller.log import quorum
+from soapstone.protocol.witness import LogState, Position, Witness
+
+
+def select_witnesses(host_count, nodes_per_host=1, rack_count=1):
+    return quorum.select_witnesses(
+        quorum.Candidate(Witness(f"{host}-{i}", f"{host}", f"{host % rack_count}", f"{host}-{i}"))
+        for host in range(host_count)
+        for i in range(nodes_per_host)
+    )
+
+
+def build_state(members):
+    return LogState(log_id="log", position=Position(), witness_sets=(members,))
+
+
+@pytest.mark.parametrize("nodes_per_host", [1, 3])
+@pytest.mark.parametrize("host_count", range(1, 7))
+def test_every_restore_includes_a_holder_of_every_release(host_count, nodes_per_host):
+    members = select_witnesses(host_count, nodes_per_host)
+    state = build_state(members)
+    ids = [item.replica_id for item in members]
+    subsets = [set(subset) for size in range(len(ids) + 1) for subset in combinations(ids, size)]
+    releases = [subset for subset in subsets if quorum.may_release(state, subset)]
+    restores = [subset for subset in subsets if quorum.may_restore(state, subset)]
+    assert releases and restores
+    assert all(release & restore for release in releases for restore in restores)
+    for release in releases:
+        assert len({key.partition("-")[0] for key in release}) >= min(2, host_count)
+
+
+@pytest.mark.parametrize(("host_count", "nodes_per_host"), [(2, 2), (2, 5), (3, 1), (9, 4)])
+def test_no_single_node_is_needed_for_a_release(host_count, nodes_per_host):
+    members = select_witnesses(host_count, nodes_per_host)
+    for lost in members:
+        ids = {item.replica_id for item in members if item != lost}
+        assert quorum.may_release(build_state(members), ids)
+
+
+@pytest.mark.parametrize(("rack_count", "expected"), [(2, [2, 3]), (3, [1, 2, 2]), (8, [1] * 5)])
+def test_witnesses_are_spread_evenly_over_racks(rack_count, expected):
+    members = select_witnesses(40, 2, rack_count)
+    assert sorted(Counter(item.rack for item in members).values()) == expected
+    assert quorum.count_hosts(members) == quorum.WITNESS_COUNT
