@@ -22,6 +22,7 @@ from soapstone.controller.metadata.store import (
     MetadataStore,
     MetadataUnavailableError,
     Outcome,
+    TooFewWitnessesError,
     Transaction,
 )
 from soapstone.controller.options import ControllerOptions
@@ -145,8 +146,10 @@ class LogService:
 
     def _check_progress(self) -> None:
         self._check_term()
-        if (problem := self._store_error or self.status.problem) is not None:
-            raise MetadataUnavailableError(problem)
+        if (error := self._store_error) is not None:
+            raise MetadataUnavailableError(error)
+        if (problem := self.status.problem) is not None:
+            raise TooFewWitnessesError(problem)
 
     def _handle_message(self, name: str, message: FromWitness | None) -> None:
         if message is None:

@@ -16,6 +16,10 @@ class MetadataUnavailableError(SoapstoneError):
     """The store did not answer. A transaction may have been applied, or may be applied later."""
 
 
+class TooFewWitnessesError(MetadataUnavailableError):
+    """The log cannot release a transaction until witnesses return."""
+
+
 class DeposedError(SoapstoneError):
     """Another controller has taken over, or has changed a record."""
 

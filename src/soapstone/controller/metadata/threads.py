@@ -8,7 +8,7 @@ from enum import Enum, auto
 from typing import TypeVar
 
 from soapstone.controller.environment import RecordWrite
-from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.metadata.store import MetadataUnavailableError, TooFewWitnessesError
 
 logger = logging.getLogger(__name__)
 
@@ -65,5 +65,6 @@ class MetadataThreads:
             try:
                 return await self.call_once(kind, function, *arguments)
             except MetadataUnavailableError as error:
-                logger.warning("repeating %s: %s", function.__name__, error)
+                if not isinstance(error, TooFewWitnessesError):  # That is logged once.
+                    logger.warning("repeating %s: %s", function.__name__, error)
                 await asyncio.sleep(METADATA_RETRY_SECONDS)
