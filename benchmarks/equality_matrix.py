@@ -1,6 +1,6 @@
 """Trains 600 steps for every node count, strategy and target, and compares with the reference.
 
-Run from the repository root: python -m benchmarks.equality_matrix [--parallel N]
+Run from the repository root: python -m benchmarks.equality_matrix [--parallel N] [--families ...]
 Model families and thread counts rotate through the cases, so that each strategy meets all of them.
 """
 
@@ -16,17 +16,16 @@ from pathlib import Path
 from tests.support.equality import Case, check_case, prepare_family
 from tests.support.jobs import FAMILY_CONFIGS
 
-FAMILIES = tuple(FAMILY_CONFIGS)
 NODE_COUNTS = (2, 3, 5, 8)
 STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "search")
 
 
-def list_cases() -> list[Case]:
+def list_cases(families: list[str]) -> list[Case]:
     """Return the matrix of 40 cases."""
     axes = itertools.product(enumerate(NODE_COUNTS), enumerate(STRATEGIES), (False, True))
     return [
         Case(
-            FAMILIES[(row + column + 2 * is_avx2) % len(FAMILIES)],
+            families[(row + column + 2 * is_avx2) % len(families)],
             node_count,
             strategy,
             1 + (row + column + is_avx2) % 3,
@@ -53,11 +52,17 @@ def main() -> None:
     """Run the matrix, and exit with status 1 if any case fails."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parallel", type=int, default=1, help="cases that run at the same time")
-    parallel_count = parser.parse_args().parallel
-    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(parallel_count) as executor:
-        paths = executor.map(lambda name: prepare_family(Path(directory, name), name), FAMILIES)
-        job_paths = dict(zip(FAMILIES, paths, strict=True))
-        results = list(executor.map(lambda c: run_case(c, job_paths[c.family]), list_cases()))
+    parser.add_argument("--families", nargs="+", choices=FAMILY_CONFIGS, default=[*FAMILY_CONFIGS])
+    options = parser.parse_args()
+    families = options.families
+    cases = list_cases(families)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        ThreadPoolExecutor(options.parallel) as executor,
+    ):
+        paths = executor.map(lambda name: prepare_family(Path(directory, name), name), families)
+        job_paths = dict(zip(families, paths, strict=True))
+        results = list(executor.map(lambda c: run_case(c, job_paths[c.family]), cases))
     print(f"{sum(results)} of {len(results)} cases equal the reference")
     sys.exit(0 if all(results) else 1)
 

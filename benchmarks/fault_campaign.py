@@ -26,6 +26,7 @@ from tests.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_ca
 from tests.faults.history import read_events
 from tests.faults.launcher import Launcher
 from tests.faults.shared_campaign import run_shared_campaign
+from tests.support.jobs import FAMILY_CONFIGS, TINY_CONFIGS
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,6 +39,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--snapshot-every", type=int, nargs="+", default=[1, 1, 3, 8], help="each seed draws one")
     add("--parallel", type=int, default=6, help="clusters that run at the same time")
     add("--slow", action="store_true", help="lasting slowdowns beside the faults")
+    add(
+        "--families",
+        nargs="+",
+        choices=FAMILY_CONFIGS,
+        default=list(TINY_CONFIGS),
+        help="not with --shared",
+    )
     add = parser.add_mutually_exclusive_group().add_argument
     add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
     add("--corruption", action="store_true", help="flipped bits, in both precisions and formats")
@@ -74,7 +82,9 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                     is_slow=options.slow,
                 )
             elif options.corruption:
-                run_corruption_campaign(launcher, directory, seed, options.faults_per_cluster)
+                run_corruption_campaign(
+                    launcher, directory, seed, options.faults_per_cluster, options.families
+                )
             else:
                 interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
                 run_campaign(
@@ -85,6 +95,7 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                     interval,
                     is_extended=True,
                     is_slow=options.slow,
+                    families=options.families,
                 )
     except Exception:
         error = traceback.format_exc()

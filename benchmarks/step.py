@@ -128,7 +128,7 @@ def report_steps(engine: Engine, options: argparse.Namespace) -> None:
 
 def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     """Add the options of `create_job` and `create_engine`."""
-    parser.add_argument("model", type=Path, help="a Llama config.json")
+    parser.add_argument("model", type=Path, help="a config.json")
     parser.add_argument("--layers", type=int, help="override the model's layer count")
     parser.add_argument("--sequence-length", type=int, default=512)
     parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")

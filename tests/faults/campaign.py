@@ -25,7 +25,14 @@ LONG_FAULT_SECONDS = 23.0  # Beyond the timeout of disks and connections.
 
 
 def run_campaign(
-    launcher, directory, seed, fault_count, snapshot_interval, is_extended=False, is_slow=False
+    launcher,
+    directory,
+    seed,
+    fault_count,
+    snapshot_interval,
+    is_extended=False,
+    is_slow=False,
+    families=TINY_CONFIGS,
 ):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
@@ -35,7 +42,7 @@ def run_campaign(
     generator = random.Random(seed)
     job = build_tiny_job(
         directory,
-        generator.choice(sorted(TINY_CONFIGS)),
+        generator.choice(sorted(families)),
         packing=generator.choice(("concatenate", "document")),
         last_step=JOB_STEP_COUNT,
         validation_token_count=300,

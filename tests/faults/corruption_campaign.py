@@ -41,7 +41,7 @@ ETCD_STRUCTURE = "etcd structure"
 CORRUPTION_KINDS = (*kinds.ARMED_KINDS, kinds.UNREADABLE_DISK, ETCD_ENTRY, ETCD_STRUCTURE)
 
 
-def run_corruption_campaign(launcher, directory, seed, fault_count):
+def run_corruption_campaign(launcher, directory, seed, fault_count, families=TINY_CONFIGS):
     """Inject `fault_count` or more of `CORRUPTION_KINDS`, and assert that all promises hold.
 
     28 consecutive seeds have every combination of plan kind, precision and durable format. The
@@ -49,7 +49,7 @@ def run_corruption_campaign(launcher, directory, seed, fault_count):
     """
     generator = random.Random(seed)
     plan_kind = PLAN_KINDS[seed % len(PLAN_KINDS)]
-    job = _build_job(directory, seed, plan_kind, generator)
+    job = _build_job(directory, seed, plan_kind, generator, families)
     planning = {"strategy": plan_kind}
     if plan_kind == "relays":
         exchange = generator.choice(("host", "rack", "ring"))
@@ -74,11 +74,11 @@ def run_corruption_campaign(launcher, directory, seed, fault_count):
         assert not quarantines, quarantines
 
 
-def _build_job(directory, seed, plan_kind, generator):
+def _build_job(directory, seed, plan_kind, generator, families):
     has_large_gradients = generator.random() < LARGE_GRADIENT_PROBABILITY
     return build_tiny_job(
         directory,
-        "llama" if has_large_gradients else generator.choice(sorted(TINY_CONFIGS)),
+        "llama" if has_large_gradients else generator.choice(sorted(families)),
         config=LARGE_CONFIG if has_large_gradients else None,
         packing=generator.choice(("concatenate", "document")),
         last_step=JOB_STEP_COUNT,

@@ -2,17 +2,17 @@
 
 import json
 import random
-from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 import transformers
+from transformers.core_model_loading import revert_weight_conversion
 
 from soapstone.jobs.compare import list_changes
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.registry import FAMILIES, parse_architecture
-from soapstone.models.stored_tensors import list_stored_tensors
+from soapstone.models.stored_tensors import list_stored_tensors, split_stored_tensors
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
@@ -21,11 +21,16 @@ from soapstone.spec.errors import InputError
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.finite_differences import check_gradients
-from tests.support.jobs import FAMILY_CONFIGS, TINY_CONFIGS, build_tiny_job
+from tests.support.jobs import (
+    FAMILY_CONFIGS,
+    PUBLISHED_CONFIG_DIRECTORY,
+    TINY_CONFIGS,
+    build_tiny_job,
+)
 from tests.support.large_gradients import PAD_TOKEN_ID, build_padded_job
 from tests.support.sharding import use_threads
 
-PUBLISHED_CONFIGS = sorted((Path(__file__).parent / "published_configs").glob("*.json"))
+PUBLISHED_CONFIGS = sorted(PUBLISHED_CONFIG_DIRECTORY.glob("*.json"))
 # tests/runtime runs the others under many more plans.
 OTHER_FAMILIES = [family for family in FAMILIES if family not in TINY_CONFIGS]
 PLANS = [(name, 0) for name in ("data", "fsdp", "pipeline", "tensor", "3d", "search")]
@@ -41,6 +46,8 @@ def build_small_job(directory, family, **options):
 @pytest.mark.parametrize("family", FAMILIES)
 def test_each_gradient_equals_a_finite_difference_of_the_loss(tmp_path, family):
     config = {"initializer_range": 0.15, "pad_token_id": None}
+    if experts := parse_architecture(FAMILY_CONFIGS[family]).experts:
+        config["num_experts_per_tok"] = experts.expert_count  # The loss jumps with a selection.
     check_gradients(build_tiny_job(tmp_path, family, config=config, global_batch_size=2))
 
 
@@ -49,9 +56,10 @@ def test_a_published_config_has_the_tensors_of_transformers(path):
     with torch.device("meta"):
         config = transformers.AutoConfig.from_pretrained(path)
         model = transformers.AutoModelForCausalLM.from_config(config)
+    saved = revert_weight_conversion(model, dict(model.named_parameters()))
     tensors = list_stored_tensors(parse_architecture(json.loads(path.read_text())))
-    actual = {tensor.name.replace("embed_out", "lm_head"): tensor.shape for tensor in tensors}
-    assert actual == {name: parameter.shape for name, parameter in model.named_parameters()}
+    actual = {tensor.name: tensor.shape for tensor in split_stored_tensors(tensors)}
+    assert actual == {name: parameter.shape for name, parameter in saved.items()}
 
 
 def test_a_parameter_without_a_module_is_not_left_out_of_an_export(monkeypatch):
@@ -109,7 +117,7 @@ def test_a_scaled_gradient_does_not_depend_on_the_plan(tmp_path, family):
     assert run_engines(job, plan_job(job, build_cluster(3), "tensor")) == expected
 
 
-@pytest.mark.parametrize("family", ["qwen3", "smollm3", "olmo2", "gemma3_text"])
+@pytest.mark.parametrize("family", ["qwen3", "smollm3", "olmo2", "gemma3_text", "olmoe"])
 def test_leading_padding_has_a_finite_gradient_at_any_depth(tmp_path, family):
     """Transformers gives NaN here."""
     config = {"num_hidden_layers": 24, "pad_token_id": PAD_TOKEN_ID, "rms_norm_eps": 1e-12}

@@ -165,6 +165,48 @@ VARIANTS = {
         },
         {},
     ),
+    "olmo3": ("olmo3", {}, {}),
+    "olmo3-yarn-layer-types": (
+        "olmo3",
+        {
+            "num_hidden_layers": 3,
+            "layer_types": ALTERNATING_LAYERS,
+            "rope_theta": 50.0,
+            "rope_scaling": YARN,
+            "rope_parameters": {
+                "full_attention": YARN,
+                "sliding_attention": {"rope_type": "default", "rope_theta": 50.0},
+            },
+        },
+        {},
+    ),
+    "qwen3_moe": ("qwen3_moe", {}, {}),
+    "qwen3_moe-periodic-window-documents": (
+        "qwen3_moe",
+        {
+            "num_hidden_layers": 4,
+            "mlp_only_layers": [],
+            "decoder_sparse_step": 2,
+            "norm_topk_prob": False,
+            "use_sliding_window": True,
+            "sliding_window": 5,
+        },
+        {"packing": "document"},
+    ),
+    "qwen3_moe-unbalanced-long": ("qwen3_moe", {"router_aux_loss_coef": 0.0}, LONG),
+    # The zero embedding of a padding token would tie all logits of the first router.
+    "olmoe": ("olmoe", {"pad_token_id": None}, {}),
+    "olmoe-renormalized-biases-gelu": (
+        "olmoe",
+        {"norm_topk_prob": True, "attention_bias": True, "hidden_act": "gelu"},
+        {},
+    ),
+    "mixtral": ("mixtral", {}, {}),
+    "mixtral-one-of-three-z-loss": (
+        "mixtral",
+        {"num_local_experts": 3, "num_experts_per_tok": 1, "router_aux_loss_coef": 0.1},
+        {"z_loss": 1e-2},
+    ),
 }
 # At 1e-3, PyTorch's own float32 and float64 runs of the variants with 3e-4 already differ by 5e-6.
 LEARNING_RATES = {"gpt2": 3e-3, "llama": 3e-3, "mistral": 3e-3, "qwen2": 3e-3, "llama-wide": 3e-4}

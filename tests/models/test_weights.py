@@ -19,6 +19,7 @@ from soapstone.models.weights import load_initial_weights
 from soapstone.spec.errors import DataChangedError, InputError
 from tests.support import transformers_peer as peer
 from tests.support.jobs import FAMILY_CONFIGS, build_tiny_job
+from tests.support.transformers_peer import load_model
 
 
 def load_chunks(job, step=1):
@@ -38,14 +39,6 @@ def export_job(job, directory, **options):
 def import_job(directory, family):
     job = build_tiny_job(directory.parent / "data", family)
     return msgspec.structs.replace(job, model=read_model(init_from=str(directory)))
-
-
-def load_model(directory):
-    model, report = transformers.AutoModelForCausalLM.from_pretrained(
-        directory, output_loading_info=True
-    )
-    assert not any(report.values()), report
-    return model
 
 
 def assert_same_weights(actual, expected, dtype=torch.float32):

@@ -53,6 +53,8 @@ def build_case(directory, family, config):
         ("gpt2", {"n_layer": 1}, 3),
         ("gpt_neox", {"num_hidden_layers": 1}, 1),
         ("qwen3", {"num_hidden_layers": 1, "hidden_size": 2}, 1),  # Fewer rows than owners.
+        ("mixtral", {"num_hidden_layers": 1}, 3),  # An expert has several chunks.
+        ("olmoe", {"num_hidden_layers": 1, "num_experts": 50}, 1),  # A chunk has several experts.
     ],
 )
 def test_each_element_is_read_once(tmp_path, monkeypatch, family, config, part_count):

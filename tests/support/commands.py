@@ -24,6 +24,7 @@ MACHINE_INDEPENDENT_KEYS = (
     "gradient_norm",
     "learning_rate",
     "target_tokens",
+    "statistics",
     "samples",
     "digest",
 )

@@ -1,5 +1,6 @@
 """Tiny jobs on generated, learnable token files."""
 
+import json
 from pathlib import Path
 
 import numpy as np
@@ -65,8 +66,43 @@ FAMILY_CONFIGS = TINY_CONFIGS | {
         "sliding_window": 11,
         "sliding_window_pattern": 2,
     },
+    "qwen3_moe": {
+        "model_type": "qwen3_moe",
+        **_LLAMA_LIKE,
+        "head_dim": 20,
+        "num_experts": 7,
+        "num_experts_per_tok": 3,
+        "moe_intermediate_size": 24,
+        "norm_topk_prob": True,
+        "mlp_only_layers": [1],
+        "router_aux_loss_coef": 0.05,
+    },
+    "olmoe": {
+        "model_type": "olmoe",
+        **_LLAMA_LIKE,
+        "intermediate_size": 12,
+        "num_experts": 18,
+        "num_experts_per_tok": 4,
+    },
+    "mixtral": {
+        "model_type": "mixtral",
+        **_LLAMA_LIKE,
+        "intermediate_size": 40,
+        "num_local_experts": 4,
+        "sliding_window": 11,
+    },
+    "olmo3": {"model_type": "olmo3", **_LLAMA_LIKE, "num_hidden_layers": 4, "sliding_window": 11},
 }
 """A tiny config of every family, with each kind of layer that the family has."""
+
+SPARSE_FAMILIES = ("qwen3_moe", "olmoe", "mixtral")
+
+PUBLISHED_CONFIG_DIRECTORY = Path(__file__).parents[1] / "models/published_configs"
+
+
+def read_published_config(name: str) -> dict:
+    """Return the config of the published model `name`."""
+    return json.loads((PUBLISHED_CONFIG_DIRECTORY / f"{name}.json").read_text())
 
 
 def generate_tokens(token_count: int, vocabulary_size: int, seed: int = 0) -> np.ndarray:

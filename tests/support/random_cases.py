@@ -2,9 +2,10 @@
 
 import random
 
+from soapstone.models.registry import FAMILIES
 from soapstone.planner.planning import plan_job
 from tests.support.engines import build_cluster
-from tests.support.jobs import build_tiny_job
+from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
 
 
 def draw_config(generator, family):
@@ -18,7 +19,7 @@ def draw_config(generator, family):
             "n_head": head_count,
             "n_layer": layer_count,
         }
-    return config | {
+    config |= {
         "hidden_size": head_count * head_size,
         "intermediate_size": generator.randint(10, 90),
         "num_hidden_layers": layer_count,
@@ -26,11 +27,23 @@ def draw_config(generator, family):
         "num_key_value_heads": group_count,
         "attention_dropout": generator.choice([0.0, 0.1]),
     }
+    return config | (draw_expert_keys(generator, family) if family in SPARSE_FAMILIES else {})
 
 
-def draw_case(directory, seed):
+def draw_expert_keys(generator, family):
+    expert_count = generator.choice([1, 2, 3, 5, 6])
+    keys = {
+        FAMILIES[family].expert_count_key: expert_count,
+        FAMILIES[family].expert_size_key: generator.randint(3, 24),
+        "num_experts_per_tok": generator.randint(1, min(expert_count, 4)),
+        "router_aux_loss_coef": generator.choice([0.0, 0.02, 0.02]),
+    }
+    return keys
+
+
+def draw_case(directory, seed, families=("gpt2", "llama", "mistral", "qwen2")):
     generator = random.Random(seed)
-    family = generator.choice(["gpt2", "llama", "mistral", "qwen2"])
+    family = generator.choice(families)
     batch_size = generator.randint(1, 9)
     job = build_tiny_job(
         directory / str(seed),

@@ -5,7 +5,6 @@ import math
 
 import torch
 import transformers
-from safetensors.torch import load_file
 
 from soapstone.data.reader import SampleReader
 from soapstone.models.export import write_model
@@ -32,7 +31,7 @@ def create_peer_model(directory, config):
 def compute_peer_loss(model, samples, z_loss=0.0):
     """Return the mean loss over the targets of `samples`. Padding follows them and is ignored.
 
-    `z_loss` changes only its gradient.
+    `z_loss` and the balancing loss of a sparse model change only its gradient.
     """
     tokens = [torch.from_numpy(sample) for sample in samples]
     inputs = torch.nn.utils.rnn.pad_sequence([t[:-1] for t in tokens], batch_first=True)
@@ -42,7 +41,17 @@ def compute_peer_loss(model, samples, z_loss=0.0):
     if z_loss:
         penalty = z_loss * logits.logsumexp(-1)[targets >= 0].square().mean()
         loss = loss + (penalty - penalty.detach())
+    if coefficient := getattr(model.config, "router_aux_loss_coef", 0):
+        penalty = coefficient * compute_peer_balancing_loss(model, samples)
+        loss = loss + (penalty - penalty.detach())
     return loss
+
+
+def compute_peer_balancing_loss(model, samples):
+    """Return the mean of Transformers' loss for each sample alone, weighted by its targets."""
+    inputs = [torch.from_numpy(sample[None, :-1]) for sample in samples]
+    losses = [ids.numel() * model(ids, output_router_logits=True).aux_loss for ids in inputs]
+    return sum(losses) / sum(ids.numel() for ids in inputs)
 
 
 def read_step_samples(job, step):
@@ -72,9 +81,17 @@ def train_peer(model, job):
 def export_tensors(job, graph, arrays, directory):
     """Return the flat `arrays`, one for each chunk, as tensors under Transformers' names."""
     write_model(job, graph, lambda chunk: arrays[chunk.number], directory)
-    tensors = load_file(directory / "model.safetensors")
-    # Transformers 5 renames the head of GPT-NeoX when it loads a checkpoint.
-    return {name.replace("embed_out.", "lm_head."): tensor for name, tensor in tensors.items()}
+    model = load_model(directory)
+    return {name: parameter.detach() for name, parameter in model.named_parameters()}
+
+
+def load_model(directory):
+    """Return the model in `directory`, of whose tensors none may be missing or unexpected."""
+    model, report = transformers.AutoModelForCausalLM.from_pretrained(
+        directory, output_loading_info=True
+    )
+    assert not any(report.values()), report
+    return model
 
 
 def compute_relative_error(actual, expected):

@@ -1,6 +1,7 @@
 """`soapstone plan`: search for a plan and explain it, without training."""
 
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -63,8 +64,10 @@ def run_plan(
     from soapstone.planner.planning import SimulatedPlan, adapt_plan, find_plan, simulate_plan
     from soapstone.planner.report.explain import explain_plan
     from soapstone.planner.report.rendering import render_explanation
+    from soapstone.planner.report.time_limit import list_token_allowances
     from soapstone.planner.report.timeline import build_predicted_trace
     from soapstone.spec.cluster import Cluster
+    from soapstone.spec.job import Job
 
     machine_flags = options.list_given_options(context, "node_count", "core_count", "memory_bytes")
     flags = [*options.list_given_options(context, "cluster_path", "address"), *machine_flags[:1]]
@@ -94,13 +97,16 @@ def run_plan(
     else:
         cluster = create_client(address, ca_file).get_cluster()
 
-    def plan_on_nodes(nodes: Cluster) -> SimulatedPlan:
+    def plan_on_nodes(job: Job, nodes: Cluster) -> SimulatedPlan:
         if planning.plan is None:
             return find_plan(job, nodes, planning.strategy, planning.search_seed)
         return simulate_plan(job, nodes, adapt_plan(job, nodes, planning.plan))
 
-    with prefix_errors(job_path):
-        simulated = try_node_sets(job, cluster, plan_on_nodes)
+    def plan_job(job: Job) -> SimulatedPlan:
+        with prefix_errors(job_path):
+            return try_node_sets(job, cluster, partial(plan_on_nodes, job))
+
+    simulated = plan_job(job)
     if output is not None:
         options.write_output("--output", output, options.format_json(simulated.plan))
     if timeline is not None:
@@ -109,10 +115,15 @@ def run_plan(
     if picture is not None:
         options.write_output("--picture", picture, draw_job_plan(job, simulated.plan))
     explanation = explain_plan(simulated)
+    allowances = list_token_allowances(simulated, plan_job)
     if as_json:
-        extras = {"predicted": simulated.plan.predicted, "sources": list_source_usage(job)}
+        extras = {
+            "predicted": simulated.plan.predicted,
+            "sources": list_source_usage(job),
+            "time_limit": allowances,
+        }
         options.print_json(asdict(explanation) | extras)
     else:
         width = None if sys.stdout.isatty() else REDIRECTED_WIDTH
-        Console(width=width).print(render_explanation(explanation))
+        Console(width=width).print(render_explanation(explanation, allowances))
         print(describe_source_usage(job), end="")

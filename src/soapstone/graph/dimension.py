@@ -111,12 +111,25 @@ def build_dimension(name: str, size: int, feature_block: int) -> Dimension:
 
     Boundaries are multiples of 64, or of a smaller power of two for a small `feature_block`.
     """
+    return build_expert_dimension(name, 1, size, feature_block)
+
+
+def build_expert_dimension(
+    name: str, expert_count: int, expert_size: int, feature_block: int
+) -> Dimension:
+    """Return a dimension that is halved by expert, and each expert like `build_dimension`."""
+    size = expert_count * expert_size
     _check_leaf_count(
         f"the {name} size {size} over feature_block = {feature_block}", size // feature_block
     )
     unit = max(2, min(64, 1 << (feature_block.bit_length() - 1) >> 1))
-    root = _build_tree(0, size, (), lambda count: unit if count > feature_block else None)
-    return Dimension(name, root)
+
+    def get_unit(count: int) -> int | None:
+        if count > expert_size:
+            return expert_size
+        return unit if count > feature_block else None
+
+    return Dimension(name, _build_tree(0, size, (), get_unit))
 
 
 def build_head_dimension(

@@ -128,6 +128,13 @@ class Operator(ABC):
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the passes of `shard` in execution order: the same sequence for every shard."""
 
+    def extend_shard(self, shard: Shard) -> Shard:
+        """Return `shard` with any further subtrees that only the check of slices may cut.
+
+        An operator needs them if its private tensors depend on the subtrees of its `dimensions`.
+        """
+        return shard
+
     def get_whole_shard(self, batch_tokens: int) -> Shard:
         """Return the shard that covers the whole operator."""
         features = tuple(dimension.root for dimension in self.dimensions)

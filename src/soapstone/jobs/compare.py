@@ -14,15 +14,16 @@ from soapstone.jobs.phases import list_phase_settings
 from soapstone.spec.input_files import find_edited_file
 from soapstone.spec.job import Dataset, DatasetPart, InputFile, Job
 
-_ROTARY_KEYS = (
+_FREE_KEYS = (
     "max_position_embeddings",
     "rope_local_base_freq",
     "rope_parameters",
     "rope_scaling",
     "rope_theta",
     "rotary_emb_base",
+    "router_aux_loss_coef",
 )
-"""The config keys that extend the context of a model with RoPE. No weight depends on them."""
+"""The config keys that a resume may change: those of RoPE and of the balancing loss."""
 
 _NULL = object()
 """A config's null, which differs from an absent key: that has the family's default."""
@@ -86,7 +87,7 @@ def list_model_changes(old: Job, new: Job) -> list[Change]:
     changes = [change for change in changes if not is_respelling(change)]
     if parse_architecture(old.model.config).position_count is not None:
         return changes  # Learned positions are weights.
-    return [item for item in changes if item.key.removeprefix("model.config.") not in _ROTARY_KEYS]
+    return [item for item in changes if item.key.removeprefix("model.config.") not in _FREE_KEYS]
 
 
 def list_layout_changes(old: Dataset, new: Dataset) -> dict[str, list[Change]]:

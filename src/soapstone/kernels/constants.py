@@ -18,6 +18,12 @@ LANE_COUNT = 16
 SCRATCH_BYTES_PER_THREAD = 4 * 2**20
 """Scratch memory of each thread that runs kernels. Kernels allocate nothing else."""
 
+EXPERT_BLOCK_ROWS = 512
+"""The most tokens of one expert whose weight gradient is summed in float32."""
+
+MAX_EXPERT_COUNT = 4096
+"""The most experts of one layer. A router's row must fit a thread's scratch memory."""
+
 PACKED_BLOCK_SIZE = 64
 """Consecutive integers that `integers.pack_integers` stores with one bit width."""
 

@@ -1,6 +1,7 @@
 """The known-answer test that a node passes before it may join a cluster."""
 
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 import xxhash
@@ -8,6 +9,9 @@ import xxhash
 from soapstone.kernels import integers
 from soapstone.kernels.attention import causal as attention
 from soapstone.kernels.constants import get_max_packed_bytes
+from soapstone.kernels.experts import activation as slot_activation
+from soapstone.kernels.experts import products as slot_products
+from soapstone.kernels.experts import routing, slots
 from soapstone.kernels.matmul import products as matmul
 from soapstone.kernels.rowwise import (
     activation,
@@ -142,6 +146,40 @@ def _run_activation() -> list[np.ndarray]:
     return results
 
 
+def _run_routing() -> list[np.ndarray]:
+    logits = _create_matrix(1, 40, 21)
+    gates, counts, penalties, *gradients = np.zeros((5, 40, 21), np.float32)
+    routing.compute_gates(gates, logits, 3, renormalize=False)
+    loads = routing.compute_logit_gradient(gradients[0], gates, logits, 3, renormalize=True)
+    routing.count_selections(counts, logits, None, 3)
+    routing.compute_penalties(penalties, 0, counts, _BLOCKS, np.ones(40, np.int64), 1)
+    losses = routing.compute_balancing_gradient(gradients[1], penalties, logits, 0.01)
+    return [gates, loads, penalties, losses, *gradients]
+
+
+def _run_experts(precision: Precision) -> list[np.ndarray]:
+    source = _create_matrix(1, 40, 75)
+    weights = _create_matrix(2, 3 * 75, 75) / 8
+    gates, gate_gradient = np.zeros((2, 40, 3), np.float32)
+    routing.compute_gates(gates, _create_matrix(3, 40, 3), 2, renormalize=True)
+    up, product, terms, *gradients = np.zeros((5, 40, 2 * 75), np.float32)
+    multiply = partial(slot_products.multiply_slots, precision=precision)
+    multiply(up, gates, 2, [(source, weights)], _TREE, transpose_weights=True)
+    slot_activation.activate_slots("silu", terms, gates, 2, up, up)
+    slot_activation.compute_slot_gradients(
+        "silu", [product, *gradients], gate_gradient, gates, [terms, up, up], _TREE
+    )
+    pairs = [(gradient, weights) for gradient in gradients]
+    multiply(terms, gates, 2, pairs, _TREE, transpose_weights=False)
+    output = np.zeros((40, 75), np.float32)
+    slots.sum_slots(output, terms, gates, _TREE[1])
+    sums = np.zeros(weights.shape, np.int64)
+    slot_products.accumulate_slot_products(
+        sums, gates, 2, product, source, _BLOCKS, _LIMIT, precision=precision
+    )
+    return [gate_gradient, output, sums]
+
+
 def _run_random() -> list[np.ndarray]:
     weights, dropped = np.zeros((2, 40, 75), np.float32)
     normal.fill_normal(weights, 12345, 7, 0.0, 0.02)
@@ -182,6 +220,9 @@ _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "norm": (_run_norm, "06a210d222a3a5be"),
     "query and key norms": (_run_query_key_norms, "a9abe9bc29674366"),
     "activation": (_run_activation, "a1ea2c05ec63764d"),
+    "routing": (_run_routing, "7a48ec8b6e843223"),
+    "experts": (lambda: _run_experts(Precision.FLOAT32), "cc7062fa61beece5"),
+    "experts in bfloat16": (lambda: _run_experts(Precision.BFLOAT16), "f57d4ac02ea75563"),
     "initialization and dropout": (_run_random, "e9d4d71ab407d1fb"),
     "embedding, tree and integer sums": (_run_sums, "cbbd72399796b6f2"),
     "AdamW": (_run_adamw, "820f2b940eca7570"),

@@ -6,7 +6,7 @@ from typing import Any, ClassVar, NamedTuple
 
 from soapstone.graph.operator import Operator
 from soapstone.graph.tensor import Tensor
-from soapstone.models.builder import BuildOptions, GraphBuilder
+from soapstone.models.builder import BuildOptions, ExpertSettings, GraphBuilder
 from soapstone.models.config_keys import ConfigKeys
 
 
@@ -15,9 +15,10 @@ class CheckpointLayout(NamedTuple):
 
     `layer_modules` are relative to the operator `layers.N` and the module `<layer_list>.N`. A
     module of several operators is fused: it has the rows of each in turn, or with
-    `interleaves_heads` one head of each in turn. Products store their matrices as (output features,
-    input features), or with `stores_inputs_first` transposed. Imports ignore the constants whose
-    names end in `buffer_suffixes`, which older versions of Transformers saved.
+    `interleaves_heads` one head of each in turn. A module with `*` in its name exists once
+    for each expert. Products store their matrices as (output features, input features), or with
+    `stores_inputs_first` transposed. Imports ignore the constants whose names end in
+    `buffer_suffixes`, which older versions of Transformers saved.
     """
 
     base_prefix: str
@@ -57,6 +58,7 @@ class Architecture(ABC):
     head_size: int
     position_count: int | None = None
     padding_index: int | None = None
+    experts: ExpertSettings | None = None
 
     def __init__(self, keys: ConfigKeys) -> None:
         self.vocabulary_size = keys.get_count("vocab_size")
@@ -81,6 +83,7 @@ class Architecture(ABC):
         stream = self.complete_embedding(builder, stream)
         for index in range(self.layer_count):
             stream = self.add_layer(builder, f"layers.{index}", stream, index)
+        builder.add_balancing_loss()
         builder.add_loss(self.add_norm(builder, "final_norm", stream), self.is_tied)
         return builder.operators
 

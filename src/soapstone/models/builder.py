@@ -7,6 +7,7 @@ from typing import NamedTuple, Protocol
 from soapstone.graph.dimension import (
     Dimension,
     build_dimension,
+    build_expert_dimension,
     build_head_dimension,
     build_uncut_dimension,
 )
@@ -18,10 +19,12 @@ from soapstone.graph.operators.bias import Bias
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.operators.dropout import Dropout
 from soapstone.graph.operators.embedding import Embedding
+from soapstone.graph.operators.experts import Experts, ExpertWeights
 from soapstone.graph.operators.head_norm import HeadRmsNorm
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
+from soapstone.graph.operators.routing import BalancingLoss, ExpertGates, Router, SelectionCounts
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.precision import Precision
 
@@ -36,6 +39,16 @@ class BuildOptions(NamedTuple):
     precision: Precision = Precision.FLOAT32
     z_loss: float = 0.0
     gradient_version: int = 1
+
+
+class ExpertSettings(NamedTuple):
+    """A mixture of `expert_count` gated MLPs of `expert_size` features, `top_k` for each token."""
+
+    expert_count: int
+    expert_size: int
+    top_k: int
+    renormalize: bool
+    balancing_coefficient: float
 
 
 class ModelSizes(Protocol):
@@ -68,6 +81,8 @@ class GraphBuilder:
         self._heads = build_head_dimension(
             "heads", sizes.kv_head_count, sizes.head_count // sizes.kv_head_count, sizes.head_size
         )
+        self._expert_dimensions: dict[ExpertSettings, tuple[Dimension, Dimension]] = {}
+        self._selection_counts: list[Tensor] = []
 
     def create_dimension(self, name: str, size: int) -> Dimension:
         """Return a new dimension with the job's `feature_block`."""
@@ -148,6 +163,51 @@ class GraphBuilder:
         return self.add_output_projection(
             f"{name}.down", result, has_bias=True, deviation=deviation
         )
+
+    def add_experts(
+        self, name: str, source: Tensor, settings: ExpertSettings, function: ActivationFunction
+    ) -> Tensor:
+        """Append a router, its part of the balancing loss, and the experts that it selects."""
+        logit_rows, expert_rows = self._get_expert_dimensions(settings)
+        router_name = f"{name}.router"
+        router = Router(router_name, source, self.create_matrix(router_name, logit_rows))
+        logits = self.add_operator(router)
+        if coefficient := settings.balancing_coefficient:
+            earlier = self._selection_counts[-1] if self._selection_counts else None
+            counts = SelectionCounts(f"{name}.counts", logits, earlier, settings.top_k, coefficient)
+            self._selection_counts.append(self.add_operator(counts))
+        gates = ExpertGates(f"{name}.gates", logits, settings.top_k, settings.renormalize)
+        experts_name = f"{name}.experts"
+        weights = (
+            self.create_matrix(f"{experts_name}.{part}", expert_rows)
+            for part in ExpertWeights._fields
+        )
+        experts = Experts(
+            experts_name,
+            source,
+            self.add_operator(gates),
+            ExpertWeights(*weights),
+            top_k=settings.top_k,
+            function=function,
+            token_block=self._options.token_block,
+            precision=self._options.precision,
+        )
+        return self.add_operator(experts)
+
+    def _get_expert_dimensions(self, settings: ExpertSettings) -> tuple[Dimension, Dimension]:
+        """Return the rows of a router and of the experts' matrices, which all layers share."""
+        if settings not in self._expert_dimensions:
+            sizes = settings.expert_count, settings.expert_size, self._options.feature_block
+            self._expert_dimensions[settings] = (
+                self.create_dimension("logits", settings.expert_count),
+                build_expert_dimension("experts", *sizes),
+            )
+        return self._expert_dimensions[settings]
+
+    def add_balancing_loss(self) -> None:
+        """Append the end of the balancing loss of all `add_experts` so far, if they have one."""
+        if counts := self._selection_counts:
+            self.operators.append(BalancingLoss("balancing_loss", counts[-1], len(counts)))
 
     def add_query_key_value(self, block_name: str, source: Tensor, has_bias: bool) -> list[Tensor]:
         """Append the three projections of an attention block, and return each."""

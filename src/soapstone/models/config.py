@@ -42,6 +42,9 @@ from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import Model
 
 _MAX_BLOCK = 512
+_MAX_SPARSE_TOKEN_BLOCK = 2048
+"""An expert gets only a few of a token block's tokens (journal/experts.md)."""
+
 _SMALL_FILE_PATTERNS = (
     CONFIG_NAME,
     GENERATION_CONFIG_NAME,
@@ -230,4 +233,5 @@ def get_default_blocks(config: Mapping[str, Any], sequence_length: int) -> tuple
     architecture = parse_architecture(config)
     check_sequence_length(architecture, sequence_length)
     largest_smaller_power = 1 << max(1, (architecture.hidden_size - 1).bit_length() - 1)
-    return min(_MAX_BLOCK, sequence_length), min(_MAX_BLOCK, largest_smaller_power)
+    max_token_block = _MAX_SPARSE_TOKEN_BLOCK if architecture.experts else _MAX_BLOCK
+    return min(max_token_block, sequence_length), min(_MAX_BLOCK, largest_smaller_power)

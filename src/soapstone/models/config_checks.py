@@ -5,7 +5,7 @@ from typing import Any
 
 from soapstone.models.config_keys import ConfigKeys, has_loadable_type
 from soapstone.models.llama_like import LlamaLike
-from soapstone.models.registry import parse_architecture
+from soapstone.models.registry import has_layer_rope_tables, parse_architecture
 from soapstone.models.rotary_keys import remove_false_tables
 from soapstone.spec.errors import warn_user
 from soapstone.spec.settings import format_setting
@@ -42,7 +42,8 @@ def check_new_config(
     if "rope_scaling" in new_values and _has_ignored_rope_type(config):
         keys.refuse(
             "rope_scaling",
-            "is not supported: Transformers does not apply its type in model_type = gemma3_text; "
+            "is not supported: Transformers does not apply its type in model_type = "
+            f"{config['model_type']}; "
             'set model.overrides.rope_scaling.rope_type to that type, or to "default"',
         )
     if stored_config:
@@ -78,10 +79,10 @@ def _check_rope_table(keys: ConfigKeys, key: str, value: Any, overrides: Mapping
 
 
 def _has_ignored_rope_type(config: Mapping[str, Any]) -> bool:
-    """Transformers 5 merges Gemma's `rope_scaling` into a table with `rope_type = "default"`."""
+    """Transformers 5 may merge `rope_scaling` into a table with `rope_type = "default"`."""
     table = config["rope_scaling"]
     return (
-        config["model_type"] == "gemma3_text"
+        has_layer_rope_tables(config)
         and not (config.get("rope_parameters") or {}).get("full_attention")
         and "rope_type" not in table
         and table.get("type", "default") != "default"

@@ -138,6 +138,12 @@ class ConfigKeys:
             self.refuse(key, f"contradicts {effective_key} = {json.dumps(value)}")
         self._used_keys.add(key)
 
+    def require_value(self, key: str, value: Any) -> None:
+        """Refuse `key` unless it is absent, null, or the one supported `value`."""
+        if self.values.get(key) not in (None, value):
+            self.refuse(key, f"is not supported; only {json.dumps(value)} is")
+        self._used_keys.add(key)
+
     def get_table(self, key: str) -> "ConfigKeys":
         """Return the keys of a nested object, which are none if it is absent or null."""
         values = self.get_value(key) or {}
@@ -178,6 +184,13 @@ class ConfigKeys:
             self.refuse(key, "must be a positive number")
         return float(value)
 
+    def get_non_negative(self, key: str, default: float) -> float:
+        """Return a finite number of at least 0."""
+        value = self.get_value(key, default)
+        if type(value) not in (int, float) or not 0 <= value < math.inf:
+            self.refuse(key, "must be 0 or a positive number")
+        return float(value)
+
     def get_probability(self, key: str, default: float) -> float:
         """Return a number in [0, 1)."""
         value = self.get_value(key, default)
@@ -213,5 +226,4 @@ class ConfigKeys:
                 nearest = difflib.get_close_matches(key, self._used_keys, n=1)
                 hint = f" (nearest valid key: {nearest[0]})" if nearest else ""
                 self.refuse(key, f"is not supported{hint}; remove it to train without it")
-            if value != NEUTRAL_VALUES[key]:
-                self.refuse(key, f"is not supported; only {json.dumps(NEUTRAL_VALUES[key])} is")
+            self.require_value(key, NEUTRAL_VALUES[key])

@@ -26,7 +26,7 @@ from soapstone.models.inference_settings import (
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
 from soapstone.models.rotary_keys import remove_false_tables
-from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
+from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors, split_stored_tensors
 from soapstone.models.tensor_writer import TensorWriter, WeightReader
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Ancestor, Job
@@ -141,7 +141,8 @@ def _write_weights(
     for name, shard in zip(names if len(shards) > 1 else [WEIGHTS_NAME], shards, strict=True):
         writer.write_file(directory / name, shard)
     if len(shards) > 1:
-        weight_map = {t.name: n for n, shard in zip(names, shards, strict=True) for t in shard}
+        files = zip(names, map(split_stored_tensors, shards), strict=True)
+        weight_map = {tensor.name: name for name, shard in files for tensor in shard}
         metadata = {"total_size": graph.parameter_count * dtype.itemsize}
         _write_json(
             directory / WEIGHTS_INDEX_NAME, {"metadata": metadata, "weight_map": weight_map}
@@ -152,9 +153,10 @@ def _group_shards(tensors: Sequence[StoredTensor], max_elements: int) -> list[li
     shards: list[list[StoredTensor]] = []
     element_count = 0
     for tensor in tensors:
-        if not shards or element_count + math.prod(tensor.shape) > max_elements:
+        tensor_elements = tensor.expert_count * math.prod(tensor.shape)
+        if not shards or element_count + tensor_elements > max_elements:
             shards.append([])
             element_count = 0
         shards[-1].append(tensor)
-        element_count += math.prod(tensor.shape)
+        element_count += tensor_elements
     return shards

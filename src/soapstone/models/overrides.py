@@ -9,7 +9,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from soapstone.models.registry import is_same_architecture, parse_architecture
+from soapstone.models.registry import (
+    has_layer_rope_tables,
+    is_same_architecture,
+    parse_architecture,
+)
+from soapstone.models.sparse_llama_like import EXPERT_COUNT_KEYS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model
 from soapstone.spec.settings import format_setting
@@ -20,6 +25,7 @@ _SPELLINGS = (
     ("num_attention_heads", "n_head"),
     ("max_position_embeddings", "n_positions"),
     ("hidden_act", "hidden_activation"),
+    EXPERT_COUNT_KEYS,
     ("attention_dropout", "attention_probs_dropout_prob"),
     ("hidden_dropout", "hidden_dropout_prob"),
     ("rope_local_base_freq", "rope_parameters.sliding_attention.rope_theta"),
@@ -124,8 +130,7 @@ def _set_value(config: dict[str, Any], key: str, value: Any) -> None:
         key = "rope_parameters"
         value = value if table is tables else {"full_attention": value}
     elif key == "rope_parameters" and not tables and (scaling := config.get("rope_scaling")):
-        has_layer_tables = config["model_type"] == "gemma3_text"
-        config[key] = {"full_attention": scaling} if has_layer_tables else scaling
+        config[key] = {"full_attention": scaling} if has_layer_rope_tables(config) else scaling
     config[key] = _merge_values(config.get(key), value)
     if key == "rope_parameters" and isinstance(value, dict):
         table = config[key].get("full_attention") or config[key]

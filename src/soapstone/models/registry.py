@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
+from soapstone.models.alternating_llama_like import AlternatingLlamaLike
 from soapstone.models.architecture import Architecture
 from soapstone.models.config_keys import ConfigKeys
 from soapstone.models.families.gemma3_text import Gemma3Text
@@ -10,9 +11,13 @@ from soapstone.models.families.gpt2 import Gpt2
 from soapstone.models.families.gpt_neox import GptNeoX
 from soapstone.models.families.llama import Llama
 from soapstone.models.families.mistral import Mistral
+from soapstone.models.families.mixtral import Mixtral
 from soapstone.models.families.olmo2 import Olmo2
+from soapstone.models.families.olmo3 import Olmo3
+from soapstone.models.families.olmoe import Olmoe
 from soapstone.models.families.qwen2 import Qwen2
 from soapstone.models.families.qwen3 import Qwen3
+from soapstone.models.families.qwen3_moe import Qwen3Moe
 from soapstone.models.families.smollm3 import SmolLm3
 from soapstone.spec.errors import InputError
 from soapstone.spec.nesting import check_nested_values
@@ -25,9 +30,13 @@ FAMILIES: Mapping[str, type[Architecture]] = {
     "gpt_neox": GptNeoX,
     "llama": Llama,
     "mistral": Mistral,
+    "mixtral": Mixtral,
     "olmo2": Olmo2,
+    "olmo3": Olmo3,
+    "olmoe": Olmoe,
     "qwen2": Qwen2,
     "qwen3": Qwen3,
+    "qwen3_moe": Qwen3Moe,
     "smollm3": SmolLm3,
 }
 
@@ -44,6 +53,11 @@ def parse_architecture(config: Mapping[str, Any], source: str = "model config") 
     architecture = family(keys)
     keys.refuse_unused_keys()
     return architecture
+
+
+def has_layer_rope_tables(config: Mapping[str, Any]) -> bool:
+    """Return whether `rope_parameters` has a table for each layer type in `config`'s family."""
+    return issubclass(FAMILIES.get(str(config["model_type"]), object), AlternatingLlamaLike)
 
 
 def is_same_architecture(first: Mapping[str, Any], second: Mapping[str, Any]) -> bool:

@@ -71,6 +71,19 @@ class FileTensor(NamedTuple):
         added_row_count = row_count - self.shape[0]
         return self._replace(shape=(row_count, *self.shape[1:]), added_row_count=added_row_count)
 
+    def check_layout(self, shape: tuple[int, ...]) -> None:
+        """Refuse this tensor unless it has `shape`, which the model needs, and a known dtype."""
+        if self.shape != shape:
+            raise InputError(
+                f"{self.file.url}: {self.name} has shape {list(self.shape)}, but the model "
+                f"config needs {list(shape)}"
+            )
+        if self.dtype_code not in ELEMENT_BYTES:
+            raise InputError(
+                f"{self.file.url}: {self.name} has dtype {self.dtype_code}; "
+                f"supported: {', '.join(ELEMENT_BYTES)}"
+            )
+
     def read_rows(self, start: int, stop: int) -> NDArray[Any]:
         """Return a range of rows as floats. A vector has one column."""
         stored_count = self.shape[0] - self.added_row_count

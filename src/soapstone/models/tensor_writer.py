@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from soapstone.data.parallel import run_in_order
 from soapstone.graph.graph import Chunk, Graph
-from soapstone.models.stored_tensors import StoredTensor
+from soapstone.models.stored_tensors import StoredTensor, split_stored_tensors
 from soapstone.models.tensor_file import encode_header, encode_values, get_dtype
 from soapstone.spec.errors import InputError
 
@@ -40,7 +40,8 @@ class TensorWriter:
         """Write `tensors` in order. The caller must fsync the file."""
         tasks = (task for tensor in tensors for task in self._iterate_tasks(tensor))
         with path.open("wb") as file, ThreadPoolExecutor(self._thread_count) as executor:
-            file.write(encode_header({t.name: t.shape for t in tensors}, self._dtype_code))
+            shapes = {tensor.name: tensor.shape for tensor in split_stored_tensors(tensors)}
+            file.write(encode_header(shapes, self._dtype_code))
             flushed_bytes = 0
             for block in run_in_order(executor, tasks, 2 * self._thread_count):
                 if block is not None:
@@ -57,10 +58,28 @@ class TensorWriter:
         if not tensor.is_transposed and len(tensor.parameters) == 1:
             yield from (partial(self._convert_chunk, chunk) for chunk in chunks)
             return
-        values = np.empty(tensor.shape, self.dtype)
-        stack = values.T if tensor.is_transposed else values.reshape(len(values), -1)
+        parts = tensor.split_experts()
+        for group in _group_chunks(chunks, tensor):
+            first_expert = group[0].region.row_start // tensor.row_count
+            stop_expert = group[-1].region.row_stop // tensor.row_count
+            yield from self._iterate_stack_tasks(group, parts[first_expert:stop_expert])
+
+    def _iterate_stack_tasks(
+        self, chunks: Sequence[Chunk], tensors: Sequence[StoredTensor]
+    ) -> Iterator[_Task]:
+        """Yield the tasks that assemble `tensors`, which have one shape, from all of `chunks`."""
+        values = np.empty((len(tensors), *tensors[0].shape), self.dtype)
+        stacks = [
+            matrix.T if tensors[0].is_transposed else matrix.reshape(len(matrix), -1)
+            for matrix in values
+        ]
         for chunk in chunks:
-            yield partial(self._copy_runs, chunk, tensor.list_runs(chunk), stack)
+            runs = [
+                (stack[stack_rows], rows)
+                for tensor, stack in zip(tensors, stacks, strict=True)
+                for stack_rows, rows in tensor.list_runs(chunk)
+            ]
+            yield partial(self._copy_runs, chunk, runs)
         yield lambda: values
 
     def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
@@ -74,12 +93,20 @@ class TensorWriter:
                 f"{self.dtype} cannot hold; export as bfloat16 or float32"
             ) from None
 
-    def _copy_runs(
-        self, chunk: Chunk, runs: list[tuple[slice, slice]], stack: NDArray[Any]
-    ) -> None:
+    def _copy_runs(self, chunk: Chunk, runs: list[tuple[NDArray[Any], slice]]) -> None:
         band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
-        for stack_rows, rows in runs:
+        for target, rows in runs:
             source = band[rows]
-            target = stack[stack_rows]
             for start in range(0, len(source), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
                 target[start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS]
+
+
+def _group_chunks(chunks: Sequence[Chunk], tensor: StoredTensor) -> Iterator[list[Chunk]]:
+    """Yield the shortest runs of `chunks` that fill whole tensors of `tensor.split_experts`."""
+    group: list[Chunk] = []
+    for chunk in chunks:
+        group.append(chunk)
+        is_last_parameter = chunk.parameter.name == tensor.parameters[-1]
+        if is_last_parameter and chunk.region.row_stop % tensor.row_count == 0:
+            yield group
+            group = []

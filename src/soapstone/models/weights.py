@@ -13,9 +13,10 @@ from soapstone.failpoints import reach_failpoint
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.tensor import Region
 from soapstone.models.architecture import Architecture
+from soapstone.models.fused_experts import split_fused_experts
 from soapstone.models.registry import parse_architecture
-from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
-from soapstone.models.tensor_file import ELEMENT_BYTES, FileTensor, list_file_tensors
+from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors, split_stored_tensors
+from soapstone.models.tensor_file import FileTensor, list_file_tensors
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.errors import CorruptionError, InputError
 from soapstone.spec.job import InputFile, Job
@@ -98,7 +99,7 @@ class _ChunkReader:
     ) -> None:
         """Fill `targets`, which are `field` of the states, by chunk number."""
         for stored, source in _match_tensors(self._model, files)[0]:
-            chunks = [chunk for name in stored.parameters for chunk in self._chunks[name]]
+            chunks = [c for p in stored.parameters for c in stored.select_chunks(self._chunks[p])]
             matrices = {
                 chunk: targets[chunk.number].reshape(chunk.region.row_count, -1)
                 for chunk in chunks
@@ -123,10 +124,11 @@ class _ChunkReader:
     ) -> None:
         """Read this node's rows of `source`. Each of them is a column of all `chunks`."""
         own_rows = self._select_rows(chunks, source.shape[0])
-        self.missing_count += (source.shape[0] - len(own_rows)) * sum(map(len, matrices.values()))
+        runs = [(chunk, *run) for chunk in chunks for run in stored.list_runs(chunk)]
+        column_count = sum(rows.stop - rows.start for chunk, _, rows in runs if chunk in matrices)
+        self.missing_count += (source.shape[0] - len(own_rows)) * column_count
         for start, stop in _list_row_blocks(source, own_rows):
             columns = _read_finite_rows(source, start, stop).T
-            runs = [(chunk, *run) for chunk in chunks for run in stored.list_runs(chunk)]
             checksums = [_sum_bits(columns[stack_rows]) for _, stack_rows, _ in runs]
             for (chunk, stack_rows, rows), checksum in zip(runs, checksums, strict=True):
                 offset, values = chunk.region.row_start, columns[stack_rows]
@@ -215,44 +217,31 @@ def _match_tensors(
     """
     prefix = model.layout.base_prefix
     head_name = f"{model.layout.head_module}.weight"
-    expected = list_stored_tensors(model)
+    expected = split_stored_tensors(list_stored_tensors(model))
     token_names = (expected[0].name.removeprefix(prefix), head_name)
     found: dict[str, FileTensor] = {}
     for file in files:
-        for tensor in list_file_tensors(FrozenFile(file)):
-            name = head_name if tensor.name == _HEAD_ALIAS else tensor.name.removeprefix(prefix)
+        for name, tensor in split_fused_experts(model, list_file_tensors(FrozenFile(file))):
+            name = head_name if name == _HEAD_ALIAS else name.removeprefix(prefix)
             if name in token_names and 0 < sum(tensor.shape[:1]) < model.vocabulary_size:
                 tensor = tensor.extend_rows(model.vocabulary_size)
             if found.setdefault(name, tensor) is not tensor:
                 raise InputError(f"{file.url}: the checkpoint holds {tensor.name} twice")
     tied_head = found.pop(head_name, None) if model.is_tied else None
     if tied_head is not None:
-        _check_tensor(expected[0], tied_head)
+        tied_head.check_layout(expected[0].shape)
         found.setdefault(expected[0].name.removeprefix(prefix), tied_head)
     matches = []
     for stored in expected:
         source = found.pop(stored.name.removeprefix(prefix), None)
         if source is None:
             raise InputError(f"{files[0].url}: the checkpoint has no tensor {stored.name}")
-        _check_tensor(stored, source)
+        source.check_layout(stored.shape)
         matches.append((stored, source))
     for tensor in found.values():
         if not f".{tensor.name}".endswith(model.layout.buffer_suffixes):
             raise InputError(f"{tensor.file.url}: the model config has no use for {tensor.name}")
     return matches, tied_head
-
-
-def _check_tensor(stored: StoredTensor, source: FileTensor) -> None:
-    if source.shape != stored.shape:
-        raise InputError(
-            f"{source.file.url}: {source.name} has shape {list(source.shape)}, but the model "
-            f"config needs {list(stored.shape)}"
-        )
-    if source.dtype_code not in ELEMENT_BYTES:
-        raise InputError(
-            f"{source.file.url}: {source.name} has dtype {source.dtype_code}; "
-            f"supported: {', '.join(ELEMENT_BYTES)}"
-        )
 
 
 def _check_tied_head(head: FileTensor, embedding: FileTensor) -> None:

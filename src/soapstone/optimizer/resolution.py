@@ -1,7 +1,8 @@
 """Whether the fixed-point sums of a step resolve its smallest gradients.
 
-Only the matrices of `Linear` count. Rows of an embedding or a head can have no gradient in an
-ordinary step, and that of a key's bias is always zero but for rounding.
+Only the matrices that every token passes through count. Rows of an embedding, a head, a router or
+an idle expert can have no gradient in an ordinary step, and that of a key's bias is always zero but
+for rounding.
 """
 
 import math
@@ -38,7 +39,7 @@ def find_smallest_magnitude(
 
     `square_sums` has chunks of `graph`, each with its result of `adamw.convert_gradients`.
     """
-    matrices = {op.parameters[0] for op in graph.operators if isinstance(op, Linear)}
+    matrices = {op.parameters[0] for op in graph.operators if type(op) is Linear}
     scale_bits = 2 * (FIXED_POINT_BITS - exponent) - SQUARE_SUM_BITS
     square_bits = (
         (square_sum * int(target_tokens) ** 2 // chunk.region.element_count).bit_length()

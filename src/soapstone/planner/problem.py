@@ -33,7 +33,9 @@ class Problem:
         self.snapshot_interval = (
             job.checkpoint.snapshot_every
             or snapshot_interval
-            or durability.choose_snapshot_interval(job, self.graph.parameter_count, self.hardware)
+            or durability.choose_snapshot_interval(
+                job, durability.measure_model_work(job, self.graph), self.hardware
+            )
         )
         self.written_bytes_per_element = durability.get_written_bytes_per_element(
             self.snapshot_interval

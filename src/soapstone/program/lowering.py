@@ -108,7 +108,7 @@ class _Lowerer:
 
     def _list_forward_writes(self, operator: int) -> set[Tensor]:
         rounds = self._select_rounds(operator, [Phase.FORWARD])
-        return {access.tensor for shards in rounds for access in shards[0][1].writes}
+        return {write.tensor for shards in rounds for _, work in shards for write in work.writes}
 
     def _emit_recomputation(self, stage: int, rounds: list[_Round], phase: Phase) -> None:
         """Repeat the forward passes of the unsaved tensors that `rounds` read."""

@@ -5,7 +5,11 @@ from contextlib import suppress
 from functools import cache, partial
 
 from soapstone.models.build import build_graph
-from soapstone.planner.cost.durability import choose_snapshot_interval, get_log_bytes_per_element
+from soapstone.planner.cost.durability import (
+    choose_snapshot_interval,
+    get_log_bytes_per_element,
+    measure_model_work,
+)
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.memory.fit import check_totals
@@ -35,7 +39,7 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
     job, planning = specification.job, specification.planning
     nodes = list_node_orders(cluster.nodes)[0]
     cluster = cluster.select_nodes(nodes)
-    parameter_count = build_graph(job).parameter_count
+    work = measure_model_work(job, build_graph(job))
     if planning.plan is None:
         min_nodes, max_nodes, node_seconds = _find_node_range(job, cluster, planning.strategy)
         if (job.resources.min_nodes or 1) > min_nodes:
@@ -43,7 +47,7 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         counts = {max(min_nodes, count) for count in list_node_counts(len(nodes))}
         offers = (Hardware(cluster.select_nodes(nodes[:count])) for count in counts)
         interval = job.checkpoint.snapshot_every or max(
-            choose_snapshot_interval(job, parameter_count, hardware) for hardware in offers
+            choose_snapshot_interval(job, work, hardware) for hardware in offers
         )
     else:
         plan = adapt_plan(job, cluster, planning.plan)
@@ -52,9 +56,9 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
     return Sizing(
         min_nodes,
         max_nodes,
-        state_bytes=STATE_BYTES_PER_ELEMENT * parameter_count,
+        state_bytes=STATE_BYTES_PER_ELEMENT * work.parameter_count,
         step_node_seconds=node_seconds,
-        log_bytes=get_log_bytes_per_element(interval) * parameter_count,
+        log_bytes=get_log_bytes_per_element(interval) * work.parameter_count,
     )
 
 

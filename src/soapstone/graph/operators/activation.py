@@ -10,7 +10,7 @@ from soapstone.spec.plan import Phase
 
 ActivationFunction = Literal["silu", "gelu", "gelu_tanh", "relu"]
 
-_FLOPS_PER_ELEMENT = {"silu": 25.0, "gelu": 50.0, "gelu_tanh": 30.0, "relu": 1.0}
+FLOPS_PER_ELEMENT = {"silu": 25.0, "gelu": 50.0, "gelu_tanh": 30.0, "relu": 1.0}
 
 
 class Activation(Operator):
@@ -19,8 +19,8 @@ class Activation(Operator):
     output: Tensor
 
     def __init__(self, name: str, source: Tensor, function: ActivationFunction) -> None:
-        if function not in _FLOPS_PER_ELEMENT:
-            raise ValueError(f"function={function!r} is not one of {list(_FLOPS_PER_ELEMENT)}")
+        if function not in FLOPS_PER_ELEMENT:
+            raise ValueError(f"function={function!r} is not one of {list(FLOPS_PER_ELEMENT)}")
         self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
         self.output = Tensor(name, source.features)
         self._function = function
@@ -28,7 +28,7 @@ class Activation(Operator):
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the function, and its derivative recomputed from the inputs."""
         tokens, (features,) = shard.tokens, shard.features
-        flops = _FLOPS_PER_ELEMENT[self._function]
+        flops = FLOPS_PER_ELEMENT[self._function]
         return [
             build_rowwise_pass(
                 Phase.FORWARD,

@@ -15,6 +15,7 @@ from soapstone.kernels.jit.cache import FunctionCache
 # Array parameters are C-contiguous if 1-D. If 2-D, they have unit column stride and any row stride.
 Float32Array = Annotated[NDArray[np.float32], types.float32[::1]]
 Float64Array = Annotated[NDArray[np.float64], types.float64[::1]]
+Int32Array = Annotated[NDArray[np.int32], types.int32[::1]]
 Int64Array = Annotated[NDArray[np.int64], types.int64[::1]]
 UInt8Array = Annotated[NDArray[np.uint8], types.uint8[::1]]
 Float32Matrix = Annotated[NDArray[np.float32], types.float32[:, :]]

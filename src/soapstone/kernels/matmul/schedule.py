@@ -41,7 +41,8 @@ class Schedule(NamedTuple):
     block_stack_depth: int
 
 
-def _count_words(length: int, precision: Precision) -> int:
+def count_words(length: int, precision: Precision) -> int:
+    """Return the words into which a chain of `length` terms is packed."""
     if precision == Precision.FLOAT32:
         return length
     return (length + 1) // 2 * (1 if HAS_BFLOAT16_PAIRS else 2)
@@ -114,7 +115,7 @@ def build_schedule(boundaries: bytes, merge_counts: bytes | None, precision: Pre
     steps = _split_leaves(np.frombuffer(boundaries, np.int64).tolist(), merges)
     _assign_levels(steps, merges)
     for step in steps:
-        step[WORD_COUNT] = _count_words(step[STOP] - step[START], precision)
+        step[WORD_COUNT] = count_words(step[STOP] - step[START], precision)
     group_bounds = _cut_groups(steps, MAX_GROUP_WORDS)
     stack: list[list[int]] = []
     group_words = block_stack_depth = 0

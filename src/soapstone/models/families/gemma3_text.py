@@ -8,17 +8,16 @@ from soapstone.graph.operators.activation import ActivationFunction
 from soapstone.graph.operators.rotary import RotarySettings
 from soapstone.graph.operators.scale import Scale
 from soapstone.graph.tensor import Tensor
+from soapstone.models.alternating_llama_like import AlternatingLlamaLike
 from soapstone.models.builder import GraphBuilder
 from soapstone.models.config_keys import ConfigKeys
 from soapstone.models.llama_like import LlamaLike
 from soapstone.models.rotary_keys import (
-    complete_rotary_table,
-    find_rotary_table,
     parse_rotary,
 )
 
 
-class Gemma3Text(LlamaLike):
+class Gemma3Text(AlternatingLlamaLike):
     """Normalizes each block's input and output, and each head of the query and the key.
 
     Every norm multiplies by 1 + weight. Sliding layers have their own unscaled RoPE.
@@ -53,12 +52,7 @@ class Gemma3Text(LlamaLike):
         self.check_head_count(keys)
         self.read_attention_bias(keys)
         self.attention_scale = 1 / math.sqrt(keys.get_count("query_pre_attn_scalar", 256))
-        period = keys.get_count("sliding_window_pattern", 6)
-        are_sliding = [(index + 1) % period != 0 for index in range(self.layer_count)]
-        self.read_layer_types(keys, keys.get_count("sliding_window", 4096), are_sliding)
-
-    def list_fixed_features(self) -> tuple[str, ...]:
-        return ("use_sliding_window",) if any(self.sliding_windows) else ()
+        self.read_alternating_windows(keys, keys.get_count("sliding_window_pattern", 6))
 
     def read_activation(self, keys: ConfigKeys) -> ActivationFunction:
         key = "hidden_activation"
@@ -66,20 +60,8 @@ class Gemma3Text(LlamaLike):
         keys.require_equal("hidden_act", key, name)
         return keys.get_activation(key, name)
 
-    def read_rotary(self, keys: ConfigKeys) -> RotarySettings:
-        tables = keys.get_table("rope_parameters")
-        full = find_rotary_table(keys, tables.get_table("full_attention"))
-        sliding = tables.get_table("sliding_attention")
-        tables.refuse_unused_keys()
-        self.sliding_rotary = parse_rotary(keys, sliding, "rope_local_base_freq")
-        if self.sliding_rotary.scaling != "default":
-            tables.refuse("sliding_attention", "cannot be scaled: Transformers 4 would ignore that")
-        if full.values.get("truncate") is False:
-            full.refuse("truncate", "is not supported: Transformers 5 ignores it in this family")
-        return parse_rotary(keys, full)
-
-    def get_layer_rotary(self, index: int) -> RotarySettings | None:
-        return self.sliding_rotary if self.sliding_windows[index] else self.rotary
+    def read_sliding_rotary(self, keys: ConfigKeys, table: ConfigKeys) -> RotarySettings:
+        return parse_rotary(keys, table, "rope_local_base_freq")
 
     def complete_embedding(self, builder: GraphBuilder, tokens: Tensor) -> Tensor:
         return builder.add_operator(Scale("embedding.scale", tokens, math.sqrt(self.hidden_size)))
@@ -95,18 +77,5 @@ class Gemma3Text(LlamaLike):
     def add_query_key_norm(self, builder: GraphBuilder, name: str, source: Tensor) -> Tensor:
         return builder.add_head_norm(name, source, self.norm_epsilon, has_unit_offset=True)
 
-    def get_export_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
-        # Without this list, a saved `_sliding_window_pattern` could decide in Transformers.
-        kinds = ["sliding_attention" if size else "full_attention" for size in self.sliding_windows]
-        return super().get_export_keys(config) | {"layer_types": kinds}
-
     def get_rotary_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
-        tables = config.get("rope_parameters") or {}
-        exported: dict[str, Any] = {
-            "rope_theta": self.rotary.theta,
-            "rope_local_base_freq": self.sliding_rotary.theta,
-        }
-        if values := config.get("rope_scaling") or tables.get("full_attention"):
-            exported["rope_scaling"] = complete_rotary_table(values, self.rotary)
-            exported["rope_parameters"] = tables | {"full_attention": exported["rope_scaling"]}
-        return exported
+        return super().get_rotary_keys(config) | {"rope_local_base_freq": self.sliding_rotary.theta}

@@ -1,7 +1,9 @@
 """What storing every step costs, and the choice between full state and the redo log."""
 
 from statistics import fmean
+from typing import NamedTuple
 
+from soapstone.graph.graph import Graph
 from soapstone.planner.cost import rates
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.workload import get_step_tokens
@@ -29,7 +31,20 @@ _MAX_SPARE_DISK_FRACTION = 0.75
 _MIN_LOGGED_NODE_BYTES = 8 << 20
 """For a smaller state on each node, a commit's fixed costs exceed those of its bytes."""
 
-_FLOPS_PER_PARAMETER_AND_TOKEN = 6
+
+class ModelWork(NamedTuple):
+    """The parameters that a step stores, and the FLOPs of the products that it computes."""
+
+    parameter_count: int
+    step_flops: float
+
+
+def measure_model_work(job: Job, graph: Graph) -> ModelWork:
+    """Return the work of a step of `job`, from the passes of its `graph`."""
+    tokens = job.data.max_sample_tokens
+    costs = (p.cost for op in graph.operators for p in op.list_passes(op.get_whole_shard(tokens)))
+    flops = sum(cost.flops for cost in costs if cost.kind != "rowwise")
+    return ModelWork(graph.parameter_count, flops / tokens * get_step_tokens(job))
 
 
 def get_written_bytes_per_element(snapshot_interval: int) -> float:
@@ -58,23 +73,21 @@ def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
     return 2 * (snapshot_bytes + get_log_bytes_per_element(snapshot_interval))
 
 
-def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware) -> int:
+def choose_snapshot_interval(job: Job, work: ModelWork, hardware: Hardware) -> int:
     """Return the shortest interval that is cheap in time, or else the cheapest that fits.
 
     Full state is considered only if it causes little wear, or if no log fits.
     """
     if not hardware.nodes:
         return 1
-    node_elements = parameter_count / len(hardware)
+    node_elements = work.parameter_count / len(hardware)
     if node_elements * rates.STATE_BYTES_PER_ELEMENT < _MIN_LOGGED_NODE_BYTES:
         return 1
     disk_bytes = min(node.disk_bytes for node in hardware.nodes) / node_elements
     fitting = _list_fitting_intervals(job, disk_bytes, len(hardware))
-    if _has_excessive_wear(job, parameter_count, hardware):
+    if _has_excessive_wear(job, work, hardware):
         fitting = fitting[1:] or fitting
-    return min(
-        fitting, key=lambda i: max(1.0, _compute_time_ratio(job, parameter_count, hardware, i))
-    )
+    return min(fitting, key=lambda i: max(1.0, _compute_time_ratio(job, work, hardware, i)))
 
 
 def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> list[int]:
@@ -92,29 +105,31 @@ def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> lis
     return [1, *short[-1:], *[_LONG_INTERVAL] * has_space]
 
 
-def _estimate_step_seconds(job: Job, parameter_count: int, hardware: Hardware) -> float:
+def _estimate_step_seconds(work: ModelWork, hardware: Hardware) -> float:
     """The choice precedes the search, so the step time is that of matrix products alone."""
     gflops = sum(map(hardware.get_gflops, range(len(hardware))))
-    return _FLOPS_PER_PARAMETER_AND_TOKEN * parameter_count * get_step_tokens(job) / (gflops * 1e9)
+    return work.step_flops / (gflops * 1e9)
 
 
-def _has_excessive_wear(job: Job, parameter_count: int, hardware: Hardware) -> bool:
+def _has_excessive_wear(job: Job, work: ModelWork, hardware: Hardware) -> bool:
     """Return whether storing the full state in every step exceeds the limit on wear."""
     step_count = job.last_step - job.start_step
-    step_bytes = 2 * parameter_count * rates.STATE_BYTES_PER_ELEMENT
+    step_bytes = 2 * work.parameter_count * rates.STATE_BYTES_PER_ELEMENT
     drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
-    job_days = step_count * _estimate_step_seconds(job, parameter_count, hardware) / 86400
+    job_days = step_count * _estimate_step_seconds(work, hardware) / 86400
     return drive_writes > max(_DRIVE_WRITES_PER_DAY * job_days, _NEGLIGIBLE_DRIVE_WRITES)
 
 
 def _compute_time_ratio(
-    job: Job, parameter_count: int, hardware: Hardware, snapshot_interval: int
+    job: Job, work: ModelWork, hardware: Hardware, snapshot_interval: int
 ) -> float:
     """Return the largest ratio of the time that storing a step takes to its limit."""
     nodes = range(len(hardware))
     gflops = sum(map(hardware.get_gflops, nodes))
-    written_bytes = 2 * parameter_count * get_written_bytes_per_element(snapshot_interval)
-    disk_bytes = written_bytes + parameter_count * get_replayed_bytes_per_element(snapshot_interval)
+    written_bytes = 2 * work.parameter_count * get_written_bytes_per_element(snapshot_interval)
+    disk_bytes = written_bytes + work.parameter_count * get_replayed_bytes_per_element(
+        snapshot_interval
+    )
     core_seconds = disk_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
     # One copy is both sent and received.
     core_seconds += fmean(
@@ -128,4 +143,4 @@ def _compute_time_ratio(
     required_seconds = max(
         core_seconds / _MAX_CORE_FRACTION, transfer_seconds / _MAX_TRANSFER_FRACTION
     )
-    return required_seconds / _estimate_step_seconds(job, parameter_count, hardware)
+    return required_seconds / _estimate_step_seconds(work, hardware)

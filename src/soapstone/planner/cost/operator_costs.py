@@ -1,12 +1,13 @@
 """Approximate costs of stages, summed from cached costs of operators and their outputs."""
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Callable, Container, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import NamedTuple
 
 from soapstone.graph.encoding import FLOAT32, Encoding
-from soapstone.graph.operator import Operator, ParameterShard, Pass
+from soapstone.graph.operator import Access, Operator, ParameterShard, Pass
 from soapstone.graph.tensor import Region, Tensor
 from soapstone.planner.cost import rates
 from soapstone.planner.cost.structure import GraphStructure
@@ -48,7 +49,8 @@ class StageCost(NamedTuple):
 class _Accesses:
     """The passes of one split operator, by tensor.
 
-    Tensors are keyed by their index in (*inputs, output), and gradients by its complement ~index.
+    The bytes of `cost` are those of its private tensors. Others are keyed by their index in
+    (*inputs, output), and gradients by its complement ~index.
     """
 
     cost: StageCost = field(init=False)
@@ -127,15 +129,16 @@ class OperatorCosts:
         )
         cost, held_bytes = producer.cost, _get_largest_rank_bytes(saved)
         deferred_bytes = _get_largest_rank_bytes(producer.get_reads(~own, backward[1:]))
+        released_bytes = held_bytes - _get_largest_rank_bytes(kept)
         return cost._replace(
             forward_seconds=cost.forward_seconds + extra_seconds / 2,
             input_gradient_seconds=cost.input_gradient_seconds + extra_seconds / 2,
             transfer_bytes=fill * byte_count,
             transfer_count=cost.transfer_count + count,
             transfer_rounds=cost.transfer_rounds + sum(bool(move[1]) for move in moves),
-            saved_bytes=0 if split.recompute else held_bytes,
-            deferred_bytes=deferred_bytes,
-            released_bytes=0 if split.recompute else held_bytes - _get_largest_rank_bytes(kept),
+            saved_bytes=0 if split.recompute else cost.saved_bytes + held_bytes,
+            deferred_bytes=cost.deferred_bytes + deferred_bytes,
+            released_bytes=0 if split.recompute else cost.released_bytes + released_bytes,
             scratch_bytes=cost.scratch_bytes + 5 * _get_largest_rank_bytes(reads),
         )
 
@@ -185,6 +188,11 @@ class OperatorCosts:
         weight_elements, peer_count = max(elements.values(), default=0), len(set(split.ranks)) - 1
         rounds = max(partial_counts.values(), default=0) if peer_count else 0
         forward, input_gradient, weight_gradient = (max(s.values(), default=0.0) for s in seconds)
+        written = _collect_private(keys, passes, Phase.FORWARD, attrgetter("writes"))
+        needed, deferred = (
+            _collect_private(keys, passes, phase, attrgetter("reads"))
+            for phase in (Phase.INPUT_GRADIENT, Phase.WEIGHT_GRADIENT)
+        )
         accesses.cost = StageCost(
             forward,
             input_gradient,
@@ -192,9 +200,9 @@ class OperatorCosts:
             transfer_bytes=0.0,
             transfer_count=rounds * peer_count,
             transfer_rounds=rounds,
-            saved_bytes=0.0,
-            deferred_bytes=0.0,
-            released_bytes=0.0,
+            saved_bytes=_get_private_bytes(written & (needed | deferred)),
+            deferred_bytes=_get_private_bytes(deferred - written),
+            released_bytes=_get_private_bytes((written & needed) - deferred),
             weight_elements=weight_elements,
             weight_count=len(operator.parameters),
             gathered_elements=max(gathered.values(), default=0) + split.recompute * weight_elements,
@@ -202,6 +210,30 @@ class OperatorCosts:
             largest_weight_elements=weight_elements,
         )
         return accesses
+
+
+def _collect_private(
+    edges: Container[Tensor],
+    passes: list[tuple[int, int, Pass]],
+    phase: Phase,
+    list_accesses: Callable[[Pass], Iterable[Access]],
+) -> set[tuple[int, Tensor, Region]]:
+    """Return the (rank, tensor, region) of each access in `phase` to a tensor outside `edges`."""
+    return {
+        (rank, tensor, region)
+        for _, rank, work in passes
+        if work.phase == phase
+        for tensor, region, _ in list_accesses(work)
+        if tensor not in edges
+    }
+
+
+def _get_private_bytes(accesses: Iterable[tuple[int, Tensor, Region]]) -> int:
+    """Return the bytes of `accesses` on the rank that has the most."""
+    byte_counts = Counter[int]()
+    for rank, tensor, region in accesses:
+        byte_counts[rank] += region.get_size_bytes(tensor.encoding)
+    return max(byte_counts.values(), default=0)
 
 
 def _list_distinct(pieces: _Pieces) -> _Pieces:

@@ -1,6 +1,6 @@
 """What the search needs to know about a graph, derived from the operators' declarations."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from itertools import accumulate
 
 from soapstone.graph.encoding import FLOAT32
@@ -13,8 +13,9 @@ class GraphStructure:
     """Edges, repeated operators and the tensors that the backward pass reads.
 
     Operators of one `kind` have the same costs. Those of one `role` also have the same consumers.
-    `live_features[i]` counts the features that cross a cut before operator i. `sent_encodings[i]`
-    has the encodings in which its output and that output's gradient are sent.
+    `live_features[i]` counts the features that cross a cut before operator i, and
+    `live_model_features[i]` those that validation computes too. `sent_encodings[i]` has the
+    encodings in which its output and that output's gradient are sent.
     """
 
     def __init__(self, graph: Graph, tokens: int) -> None:
@@ -23,6 +24,8 @@ class GraphStructure:
         self.consumers: list[list[int]] = [[] for _ in operators]
         self.backward_reads: list[set[Tensor]] = []
         self.is_rowwise: list[bool] = []
+        self.reads_own_results: list[bool] = []
+        auxiliary_outputs = set()
         kinds: list[Hashable] = []
         for index, operator in enumerate(operators):
             for tensor in operator.inputs:
@@ -31,6 +34,11 @@ class GraphStructure:
             backward = [work for work in passes if work.phase != Phase.FORWARD]
             self.backward_reads.append({read.tensor for work in backward for read in work.reads})
             self.is_rowwise.append(all(work.cost.kind == "rowwise" for work in passes))
+            forward = (work for work in passes if work.phase == Phase.FORWARD)
+            results = {write.tensor for work in forward for write in work.writes}
+            self.reads_own_results.append(not results.isdisjoint(self.backward_reads[-1]))
+            if all(work.is_gradient for work in passes):
+                auxiliary_outputs.add(operator.output)
             costs = tuple(work.cost for work in passes)
             kinds.append((type(operator), operator.dimensions, costs))
         self.sent_encodings = [
@@ -41,11 +49,18 @@ class GraphStructure:
         ]
         self.kinds = _number_values(kinds)
         self.roles = _number_values([self._describe_role(i) for i in range(len(operators))])
-        changes = [0] * (len(operators) + 1)
-        for tensor, index in self.producers.items():
+        self.live_features = self._count_live_features(self.producers)
+        self.live_model_features = self._count_live_features(
+            self.producers.keys() - auxiliary_outputs
+        )
+
+    def _count_live_features(self, tensors: Iterable[Tensor]) -> list[int]:
+        changes = [0] * (len(self.operators) + 1)
+        for tensor in tensors:
+            index = self.producers[tensor]
             changes[index + 1] += tensor.features.size
             changes[max(self.consumers[index], default=index) + 1] -= tensor.features.size
-        self.live_features = list(accumulate(changes))
+        return list(accumulate(changes))
 
     def _describe_role(self, index: int) -> Hashable:
         output = self.operators[index].output

@@ -1,6 +1,6 @@
 """An explanation as text and tables for a terminal."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import msgspec
 from rich import box
@@ -9,13 +9,16 @@ from rich.table import Table
 from rich.text import Text
 
 from soapstone.planner.report.explain import Baseline, Explanation, StageSummary
+from soapstone.planner.report.time_limit import TokenAllowance
 from soapstone.spec.units import format_bytes, format_seconds
 
 _MAX_STAGE_ROWS = 32
 
 
-def render_explanation(explanation: Explanation) -> RenderableType:
-    """Return the summary, the stages and the baselines."""
+def render_explanation(
+    explanation: Explanation, allowances: Sequence[TokenAllowance] = ()
+) -> RenderableType:
+    """Return the summary, the stages, the baselines and what a time limit allows."""
     title = (
         f"Plan for {explanation.job_name} ({explanation.parameter_count:,} parameters), "
         f"found in {format_seconds(explanation.search_seconds)}. All figures are simulated."
@@ -29,6 +32,7 @@ def render_explanation(explanation: Explanation) -> RenderableType:
         summary,
         _render_stages(explanation.stages),
         _render_baselines(explanation),
+        *([_render_allowances(allowances)] if allowances else []),
     )
 
 
@@ -94,6 +98,13 @@ def _render_baselines(explanation: Explanation) -> Table:
     table.add_row("this plan", str(explanation.node_count), format_seconds(step), "1.00x")
     for baseline in explanation.baselines:
         table.add_row(baseline.name, str(baseline.node_count), *_describe_baseline(baseline, step))
+    return table
+
+
+def _render_allowances(allowances: Sequence[TokenAllowance]) -> Table:
+    table = Table("Precision", "Step", "Tokens within time_limit", box=box.SIMPLE_HEAD)
+    for row in allowances:
+        table.add_row(row.precision, format_seconds(row.step_seconds), f"{row.token_count:,}")
     return table
 
 

@@ -70,12 +70,13 @@ def _spread_ranks(degree: int, width: int) -> tuple[int, ...]:
 
 
 def _select_recomputed(structure: GraphStructure, recomputation: Recomputation) -> list[bool]:
-    """Select, among the operators whose output the backward pass needs, those that repeat."""
+    """Select, among the operators whose results the backward pass needs, those that repeat."""
     recomputed = [False] * len(structure.operators)
     for index in reversed(range(len(recomputed))) if recomputation != "none" else ():
         operator, consumers = structure.operators[index], structure.consumers[index]
-        is_needed = any(recomputed[consumer] for consumer in consumers) or any(
-            operator.output in structure.backward_reads[reader] for reader in (index, *consumers)
+        is_needed = structure.reads_own_results[index] or any(
+            recomputed[consumer] or operator.output in structure.backward_reads[consumer]
+            for consumer in consumers
         )
         if not is_needed or operator.output is None:
             continue
@@ -84,5 +85,6 @@ def _select_recomputed(structure: GraphStructure, recomputation: Recomputation) 
             recomputed[index] = structure.is_rowwise[index] and are_inputs_saved
             recomputed[index] &= bool(operator.inputs)
         else:
-            recomputed[index] = structure.live_features[index + 1] > operator.output.features.size
+            live_features = structure.live_model_features[index + 1]
+            recomputed[index] = live_features > operator.output.features.size
     return recomputed

@@ -111,7 +111,7 @@ class _Recomputation:
             results += arrays.accumulators
         if not work.allows_in_place:
             reads = zip(arrays.reads, work.reads, strict=True)
-            results += [array for array, read in reads if self._part.is_private(read)]
+            results += [array for array, read in reads if self._part.needs_copy(read)]
         return results
 
 
@@ -182,6 +182,7 @@ class RecomputationCheck(IntegrityCheck):
     ) -> list[_Recomputation]:
         rows = call.context.batch.get_rows(call.compute.tokens)
         shard = call.compute.shard._replace(tokens=range(rows.start, rows.stop))
+        shard = operator.extend_shard(shard)
         whole = find_same_pass(PassSlice(operator, call.compute.shard, call.compute.work), shard)
         if whole is None:
             return []

@@ -1,7 +1,7 @@
 """Cuts a random small part out of a pass.
 
 No bit depends on the plan, so the same pass of a smaller shard must reproduce its part of the
-result. That needs nothing from an operator beyond `list_passes`.
+result. That needs nothing from most operators beyond `list_passes`.
 """
 
 import random
@@ -45,10 +45,11 @@ class PassSlice(NamedTuple):
 
     def needs_copy(self, read: Access) -> bool:
         """Return whether the pass may overwrite the memory of `read`."""
-        return self.work.allows_in_place or self.is_private(read)
+        is_modified = self.work.modifies_first_read and read == self.work.reads[0]
+        return self.work.allows_in_place or is_modified
 
     def is_private(self, access: Access) -> bool:
-        """Return whether the tensor of `access` is private to the operator, which may modify it."""
+        """Return whether the tensor of `access` is private to the operator."""
         tensors = filter(None, (*self.operator.inputs, self.operator.output))
         return not any(access.tensor in (tensor, tensor.gradient) for tensor in tensors)
 
