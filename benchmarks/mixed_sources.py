@@ -13,6 +13,7 @@ import tempfile
 import time
 from itertools import pairwise
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -79,7 +80,8 @@ def time_first_batch(encoded_job: bytes, step: int) -> float:
     start_time = time.process_time()
     job = msgspec.msgpack.decode(encoded_job, type=Job)
     loader = BatchLoader(job, Mode.TRAINING, SEQUENCE_LENGTH * job.global_batch_size, 1e3)
-    loader.load_batch(SampleSchedule(job).get_step(step), 1, {0})
+    assignment = SimpleNamespace(micro_batch_count=1, expected_micro_batches={0})
+    loader.load_batch(SampleSchedule(job).get_step(step), assignment)
     return time.process_time() - start_time
 
 

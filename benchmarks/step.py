@@ -48,7 +48,7 @@ class Profile:
             start = time.perf_counter()
             execute(executor, *arguments)
             executor._stream.finish_launches()
-            self._record_instruction(arguments[2], time.perf_counter() - start)
+            self._record_instruction(arguments[1], time.perf_counter() - start)
 
         Executor._execute = execute_timed
 

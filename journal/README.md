@@ -24,6 +24,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 
 | Entry | Topic |
 |---|---|
+| [task-policy](task-policy.md) | The interface between task policies, the executor and the simulator |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | The tiers of the search, and the repair of a plan after a loss |
 | [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |

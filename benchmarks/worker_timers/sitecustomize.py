@@ -42,7 +42,7 @@ class Timers:
         setattr(owner, method_name, call_timed)
 
 
-def name_instruction(_executor, _program, _binding, instruction, *_):
+def name_instruction(_executor, _binding, instruction, *_):
     work = getattr(instruction, "work", None)
     return work.cost.kind if work else type(instruction).__name__
 

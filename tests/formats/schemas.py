@@ -27,6 +27,7 @@ ROOTS = {
         "protocol.messages",
         "protocol.worker_messages",
         "runtime.peers",
+        "program.policies.claims",
         "storage.messages",
     ),
     "Chunk store": (

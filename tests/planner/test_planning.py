@@ -34,7 +34,8 @@ def check_plan(job, cluster, plan):
     assert len(owners) == len(graph.chunks)
     for index, node in enumerate(cluster.nodes):
         owned = [chunk for chunk in graph.chunks if owners[chunk.number] == index]
-        templates, task_bytes = program.get_templates(index), program.expand_node(index).task_bytes
+        templates = program.lowering.get_templates(index)
+        task_bytes = program.expand_node(index).task_bytes
         arena_bytes = ArenaLayout(graph, templates.values(), task_bytes, owned).size_bytes
         assert arena_bytes < min(plan.predicted.peak_memory_bytes, node.memory_bytes)
     assert plan.predicted.peak_memory_bytes <= max(node.memory_bytes for node in cluster.nodes)

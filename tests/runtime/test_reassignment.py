@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.planner.planning import build_plan, plan_job
-from soapstone.runtime.claims import Claims
+from soapstone.program.policies.claims import Claim
+from soapstone.runtime.policy_host import PolicyHost
 from tests.support.adaptation import simulate_dispatch
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
@@ -53,15 +54,17 @@ def test_reassigned_micro_batches_equal_the_reference(
     stage = replace(strategy.stages[0], **stage_options)
     strategy = replace(strategy, stages=(stage,), gradient_exchange=topology, micro_batch_tokens=32)
     plan = replace(build_plan(job, cluster, strategy), may_reassign=True)
-    send_claim, claim_counts = Claims.send_claim, Counter()
+    send_message, claim_counts = PolicyHost.send_message, Counter()
 
-    def claim_as_slow_node(claims, seconds):
+    def claim_as_slow_node(host, receiver, message):
         """Node 1 reports that it is slow, and the others that they are fast."""
-        claim_counts[node := claims._peers.node] += 1
-        time.sleep(0.05 if node == 1 else 0)
-        send_claim(claims, 1e6 if node == 1 else 1e-3)
+        if isinstance(message, Claim):
+            claim_counts[node := host._peers.node] += 1
+            time.sleep(0.05 if node == 1 else 0)
+            message = Claim(1e6 if node == 1 else 1e-3)
+        send_message(host, receiver, message)
 
-    monkeypatch.setattr(Claims, "send_claim", claim_as_slow_node)
+    monkeypatch.setattr(PolicyHost, "send_message", claim_as_slow_node)
     assert run_engines(job, plan) == run_reference(job)
     assert claim_counts[1] < plan.schedule.routes[0].count(1) * job.last_step
     assert claim_counts[1] >= job.last_step

@@ -1,4 +1,5 @@
 import time
+from functools import partial
 from random import Random
 
 import pytest
@@ -7,12 +8,17 @@ from msgspec.structs import replace
 from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.planner.planning import find_plan, plan_job
 from soapstone.planner.replan.rebalance import rebalance_plan
+from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol.speed import Speed
 from soapstone.runtime import work_meter
 from soapstone.runtime.executor import TaskTiming
 from soapstone.spec.plan import Schedule
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
+
+
+def propose_schedule(engine, number, schedule):
+    engine.propose_assignment(number, partial(ScheduleAssignment, schedule, False)).result()
 
 
 def route_to_replica(schedule, replica):
@@ -29,9 +35,9 @@ def test_nodes_change_schedule_together_once_the_last_one_has_it(tmp_path):
     def offer_schedules(index, engine, step):
         is_busy[step - 1, index] = engine.work.gflop_per_core > 0
         if step == 1 + index:
-            engine.offer_schedule(1, route_to_replica(plan.schedule, 0)).result()
+            propose_schedule(engine, 1, route_to_replica(plan.schedule, 0))
         if step == (5 if index else 4):
-            engine.offer_schedule(2, route_to_replica(plan.schedule, 2)).result()
+            propose_schedule(engine, 2, route_to_replica(plan.schedule, 2))
 
     assert run_engines(job, plan, before_step=offer_schedules) == run_reference(job)
     (first,), _, (last,) = plan.strategy.stages[0].replicas
@@ -62,7 +68,7 @@ def test_rebalanced_random_strategies_equal_the_reference(tmp_path):
             schedules.append(result.schedule)
 
         def offer_schedule(index, engine, step, schedules=schedules):
-            engine.offer_schedule(step, schedules[step]).result()
+            propose_schedule(engine, step, schedules[step])
 
         with use_one_cpu():
             assert run_engines(job, plan, before_step=offer_schedule) == expected, seed
@@ -76,7 +82,7 @@ def test_a_schedule_that_exceeds_the_arena_is_refused(tmp_path):
     idle_plan = replace(plan, schedule=route_to_replica(plan.schedule, 0), predicted=predicted)
     with pytest.raises(ValueError, match=r"task_bytes=\d+ exceeds the limit of 0"):
         run_engines(
-            job, idle_plan, before_step=lambda _, e, __: e.offer_schedule(1, plan.schedule).result()
+            job, idle_plan, before_step=lambda _, e, __: propose_schedule(e, 1, plan.schedule)
         )
 
 
@@ -86,7 +92,7 @@ def test_only_workers_without_tasks_probe_their_cpu(tmp_path):
 
     def record_share(index, engine, step):
         shares[index] = engine.work.idle_cpu_share
-        engine.offer_schedule(step, route_to_replica(plan.schedule, 0)).result()
+        propose_schedule(engine, step, route_to_replica(plan.schedule, 0))
 
     run_engines(job, plan, before_step=record_share)
     assert shares.pop(plan.strategy.stages[0].replicas[0][0]) is None
@@ -97,7 +103,7 @@ def test_a_running_step_reports_only_its_own_tasks(tmp_path, monkeypatch):
     monkeypatch.setattr(work_meter, "MIN_PARTIAL_SECONDS", 0.0)
     job = build_tiny_job(tmp_path)
     program = find_plan(job, build_cluster(1), "data").assembly.program
-    meter = work_meter.WorkMeter(job, program.get_templates(0), 1)
+    meter = work_meter.WorkMeter(job, program.lowering.get_templates(0), 1)
     start_time = time.monotonic()
     meter.start_step(start_time, is_idle=False)
     earlier, own = (

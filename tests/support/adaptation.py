@@ -10,12 +10,12 @@ from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import StoredStep
 from soapstone.controller.membership import Membership
 from soapstone.controller.timeouts import Timeouts
+from soapstone.program.policies.dispatcher import Dispatcher
 from soapstone.protocol import messages
 from soapstone.protocol.api import Planning
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.speed import Speed
-from soapstone.runtime.dispatcher import Dispatcher
 from tests.support.planning import describe_cluster
 
 

@@ -1,4 +1,4 @@
-"""Runs the engines of a plan on threads of this process, over real sockets and without disks."""
+"""Runs the engines of a plan on threads of this process, without disks."""
 
 import os
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
@@ -11,6 +11,7 @@ from soapstone.models.weights import load_initial_weights
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.reference import ReferenceTrainer
 from soapstone.runtime.engine import Engine
+from tests.support.memory_mesh import MemoryNetwork
 from tests.support.mesh import create_mesh_factories
 from tests.support.planning import describe_cluster
 
@@ -45,9 +46,21 @@ def use_one_cpu():
         os.sched_setaffinity(0, cpu_ids)
 
 
-def run_engines(job, plan, timeout_seconds=300, before_step=lambda index, engine, step: None):
-    """Return (metrics, digest) for each step of `plan`, on which all nodes must agree."""
-    factories = create_mesh_factories(len(plan.nodes))
+def run_engines(
+    job, plan, timeout_seconds=300, before_step=lambda index, engine, step: None, delivery_seed=None
+):
+    """Return (metrics, digest) for each step of `plan`, on which all nodes must agree.
+
+    With `delivery_seed`, a `MemoryNetwork` replaces the sockets.
+    """
+    run = partial(_run_on_meshes, job, plan, timeout_seconds, before_step)
+    if delivery_seed is None:
+        return run(create_mesh_factories(len(plan.nodes)))
+    with MemoryNetwork(len(plan.nodes), delivery_seed) as network:
+        return run(network.factories)
+
+
+def _run_on_meshes(job, plan, timeout_seconds, before_step, factories):
     engines = [Engine(job, plan, index, factory) for index, factory in enumerate(factories)]
     with ThreadPoolExecutor(len(engines)) as threads:
         try:

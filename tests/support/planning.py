@@ -1,6 +1,9 @@
 """Jobs without token files, and clusters, for tests of the planner."""
 
+from msgspec.structs import replace
+
 from soapstone.models.config import get_default_blocks
+from soapstone.planner.planning import build_plan, plan_job
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Checkpoint, Dataset, Job, Model
 
@@ -63,3 +66,11 @@ def describe_cluster(node_count, *, nodes_per_rack=None, uplink_gbit_s=None, **f
         values = {"name": f"node{index}", "host": f"host{index}", "rack": rack} | defaults | fields
         nodes.append(Node(**{k: v[index] if isinstance(v, list) else v for k, v in values.items()}))
     return Cluster(tuple(nodes), uplink_gbit_s)
+
+
+def build_deferring_plan(job, cluster, name, seed=0):
+    """Return the plan `name` with deferred weight gradients in every stage."""
+    strategy = plan_job(job, cluster, name, seed).strategy
+    stages = tuple(replace(stage, defer_weight_gradients=True) for stage in strategy.stages)
+    tokens = strategy.micro_batch_tokens if name == "random" else job.data.max_sample_tokens
+    return build_plan(job, cluster, replace(strategy, stages=stages, micro_batch_tokens=tokens))

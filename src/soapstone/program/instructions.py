@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -202,3 +203,8 @@ class Template:
     pool_bytes: dict[Pool, int] = field(default_factory=dict)
     resident_weights: dict[ParameterShard, None] = field(default_factory=dict)
     resident_accumulators: dict[ParameterShard, None] = field(default_factory=dict)
+
+    @cached_property
+    def has_local_weight_gradients(self) -> bool:
+        """Whether the weight-gradient phase of the finished template needs no other rank."""
+        return not any(type(i) in (Send, Receive) for i in self.phases[Phase.WEIGHT_GRADIENT])

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import accumulate
 
 from soapstone.graph.encoding import FIXED_POINT, FLOAT32, Encoding
@@ -39,6 +40,20 @@ class Lowering:
     strategy: Strategy
     mode: Mode
     templates: list[list[Template]]
+
+    @cached_property
+    def roles(self) -> dict[int, dict[int, tuple[int, int]]]:
+        """The (replica, rank) of each node, in each stage that it is a member of."""
+        roles: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
+        for stage, options in enumerate(self.strategy.stages):
+            for replica, nodes in enumerate(options.replicas):
+                for rank, node in enumerate(nodes):
+                    roles[node][stage] = (replica, rank)
+        return roles
+
+    def get_templates(self, node: int) -> dict[int, Template]:
+        """Return the template of `node` in each stage that it is a member of."""
+        return {stage: self.templates[stage][rank] for stage, (_, rank) in self.roles[node].items()}
 
 
 def lower_strategy(

@@ -2,19 +2,14 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Sequence
 from dataclasses import dataclass
-from enum import IntEnum
-from typing import NamedTuple
 
+from soapstone.program.actions import Action, ActionKind, Slot
 from soapstone.program.instructions import (
     INBOXES,
     OUTBOXES,
-    Instruction,
-    Location,
     Pool,
     Template,
-    Wait,
 )
 from soapstone.program.layout import Lifetime, assign_offsets
 from soapstone.program.lowering import Lowering
@@ -22,36 +17,12 @@ from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase, Schedule, Task
 
 
-class ActionKind(IntEnum):
-    """What a node does for a task. Actions between two tasks run in this order."""
-
-    CLOSE_OUTBOX = 0  # Wait for the task's sends to other stages.
-    OPEN_INBOX = 1  # Post the task's receives from other stages.
-    RUN = 2  # Run the task's instructions.
-
-
-class Action(NamedTuple):
-    """One action. `offsets[pool]` is where the micro-batch's pool starts in the task memory."""
-
-    kind: ActionKind
-    task: Task
-    template: Template
-    offsets: list[int]
-
-    def list_instructions(self) -> Sequence[Instruction]:
-        """Return the instructions that carry out the action."""
-        if self.kind == ActionKind.OPEN_INBOX:
-            return self.template.inbox[self.task.phase]
-        if self.kind == ActionKind.CLOSE_OUTBOX:
-            return [Wait(send) for send in self.template.outbox[self.task.phase]]
-        return self.template.phases[self.task.phase]
-
-
 @dataclass(frozen=True)
 class NodeProgram:
     """The actions of one run of the schedule, which need `task_bytes` of memory."""
 
     actions: list[Action]
+    micro_batch_count: int
     task_bytes: int
 
 
@@ -60,7 +31,7 @@ class Program:
 
     No wait cycle can form. Nodes run tasks in one global order; a task's inbox is opened before
     the node's previous task; and an outbox is closed only before a task that follows all of the
-    receiving tasks. So the earliest unfinished task never waits for a later one. The executor
+    receiving tasks. So the earliest unfinished task never waits for a later one. The policy
     moves only weight gradients without transfers, which wait for no other node's task.
     """
 
@@ -73,36 +44,28 @@ class Program:
         for task in order:
             replica = schedule.routes[task.stage][task.micro_batch]
             self._replica_tasks[task.stage, replica].append(task)
-        self._roles: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
-        for stage, options in enumerate(lowering.strategy.stages):
-            for replica, nodes in enumerate(options.replicas):
-                for rank, node in enumerate(nodes):
-                    self._roles[node][stage] = (replica, rank)
-
-    def get_node(self, location: Location, micro_batch: int) -> int:
-        """Return the node that is at `location` for `micro_batch`."""
-        replica = self.schedule.routes[location.stage][micro_batch]
-        return self.lowering.strategy.stages[location.stage].replicas[replica][location.rank]
-
-    def get_templates(self, node: int) -> dict[int, Template]:
-        """Return the template of `node` in each stage that it is a member of."""
-        templates = self.lowering.templates
-        return {stage: templates[stage][rank] for stage, (_, rank) in self._roles[node].items()}
+        stages = list(zip(lowering.strategy.stages, schedule.routes, strict=True))
+        self._replicas = [
+            {index: stage.replicas[route[number]] for index, (stage, route) in enumerate(stages)}
+            for number in range(schedule.micro_batch_count)
+        ]
 
     def expand_node(self, node: int) -> NodeProgram:
         """Return the program of `node`, which is empty if it only owns chunks."""
-        templates = self.get_templates(node)
-        offsets: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0] * len(Pool))
-        actions = [
-            Action(kind, task, templates[task.stage], offsets[task.stage, task.micro_batch])
-            for kind, task in self._order_actions(node, templates)
-        ]
-        return NodeProgram(actions, _lay_out_pools(actions))
+        templates = self.lowering.get_templates(node)
+        slots: dict[tuple[int, int], Slot] = {}
+        actions = []
+        for kind, task in self._order_actions(node, templates):
+            if (key := (task.stage, task.micro_batch)) not in slots:
+                replicas = self._replicas[task.micro_batch]
+                slots[key] = Slot(templates[task.stage], [0] * len(Pool), replicas)
+            actions.append(Action(kind, task, slots[key]))
+        return NodeProgram(actions, self.schedule.micro_batch_count, _lay_out_pools(actions))
 
     def _order_actions(
         self, node: int, templates: dict[int, Template]
     ) -> list[tuple[ActionKind, Task]]:
-        roles = self._roles[node].items()
+        roles = self.lowering.roles[node].items()
         tasks = [t for stage, (replica, _) in roles for t in self._replica_tasks[stage, replica]]
         tasks.sort(key=self._indices.__getitem__)
         indices = [self._indices[task] for task in tasks]
@@ -115,14 +78,14 @@ class Program:
             if stages := {send.peer.stage for send in template.outbox[task.phase]}:
                 last = max(self._indices[Task(s, task.micro_batch, task.phase)] for s in stages)
                 actions.append((bisect_right(indices, last), ActionKind.CLOSE_OUTBOX, task))
-        actions.sort(key=lambda action: action[:2])
+        actions.sort(key=lambda action: action[:2])  # Between two tasks, outboxes close first.
         return [(kind, task) for _, kind, task in actions]
 
 
 def _lay_out_pools(actions: list[Action]) -> int:
-    """Fill in the actions' `offsets` and return the total size. All tasks share the scratch."""
+    """Fill in the slots' `offsets` and return the total size. All tasks share the scratch."""
     blocks: dict[tuple[int, int, Pool], tuple[Lifetime, list[int]]] = {}
-    for position, (kind, task, template, offsets) in enumerate(actions):
+    for position, (kind, task, (template, offsets, _)) in enumerate(actions):
         if kind == ActionKind.RUN:
             pools = [Pool.FRAME, Pool.FORWARD_INBOX]
             pools += [Pool.GRADIENT_INBOX] if task.phase != Phase.FORWARD else []
@@ -134,7 +97,9 @@ def _lay_out_pools(actions: list[Action]) -> int:
                 key = (task.stage, task.micro_batch, pool)
                 first = blocks[key][0].first if key in blocks else position
                 blocks[key] = (Lifetime(first, position, size_bytes), offsets)
-    scratch_bytes = max((action.template.pool_bytes[Pool.SCRATCH] for action in actions), default=0)
+    scratch_bytes = max(
+        (item.slot.template.pool_bytes[Pool.SCRATCH] for item in actions), default=0
+    )
     starts, total_bytes = assign_offsets([lifetime for lifetime, _ in blocks.values()])
     for ((_, _, pool), (_, offsets)), start in zip(blocks.items(), starts, strict=True):
         offsets[pool] = scratch_bytes + start

@@ -12,6 +12,7 @@ from soapstone.data.schedule import SampleId
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import MicroBatch
 from soapstone.program.packing import get_prefetch_count, get_sample_cost, pack_samples
+from soapstone.program.policies.policy import Assignment
 from soapstone.runtime.coverage import Coverage, get_step_coverage
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
@@ -33,16 +34,14 @@ class FilledBatch(NamedTuple):
 
 @dataclass(frozen=True)
 class Batch:
-    """Totals over all nodes, and this node's non-empty micro-batches in each schedule run.
+    """The samples of all nodes, packed into numbered micro-batches.
 
-    Each of `runs` maps a micro-batch's number in the schedule to its number in the batch. `filled`
-    are the non-empty micro-batches of all nodes, and `read_micro_batch` returns any of them.
+    `filled` are the numbers of the non-empty ones, and `read_micro_batch` returns any of them.
     `target_tokens` is None if loss masks make it unknown until all micro-batches have been read.
     """
 
     target_tokens: int | None
     coverage: Coverage
-    runs: list[dict[int, int]]
     filled: list[int]
     read_micro_batch: Callable[[int], FilledBatch]
 
@@ -95,10 +94,11 @@ class BatchLoader:
         mean = job.data.mean_sample_tokens
         self._full_cost = token_budget / mean * get_sample_cost(mean, attention_tokens)
 
-    def load_batch(self, sample_ids: Sequence[SampleId], count: int, local: set[int]) -> Batch:
-        """Return the samples in runs of `count` micro-batches, and start to read `local`."""
+    def load_batch(self, sample_ids: Sequence[SampleId], assignment: Assignment) -> Batch:
+        """Return the samples as `assignment` packs them, and start to read those it expects."""
         with self._lock:
             lengths = self._reader.get_input_counts(sample_ids)
+        count = assignment.micro_batch_count
         packed = pack_samples(lengths, self._token_budget, count, self._attention_tokens)
 
         def read_micro_batch(number: int) -> FilledBatch:
@@ -108,17 +108,13 @@ class BatchLoader:
             reach_failpoint("micro_batch.read", batch=tokens)
             return FilledBatch(tokens, fill, checksum)
 
-        runs = [
-            {n: start + n for n in sorted(local) if packed[start + n]}
-            for start in range(0, len(packed), count)
-        ]
-        numbers = [number for run in runs for number in run.values()]
+        filled = [number for number, positions in enumerate(packed) if positions]
+        numbers = [n for n in filled if n % count in assignment.expected_micro_batches]
         window_size = get_prefetch_count(self._token_budget)
         prefetcher = _Prefetcher(read_micro_batch, numbers, window_size, self._thread)
-        filled = [number for number, positions in enumerate(packed) if positions]
         coverage = get_step_coverage(sample_ids, lengths, self._token_block)
         target_tokens = None if self._reader.has_loss_masks else sum(lengths)
-        return Batch(target_tokens, coverage, runs, filled, prefetcher.pop_micro_batch)
+        return Batch(target_tokens, coverage, filled, prefetcher.pop_micro_batch)
 
     def _compute_fill(self, lengths: list[int]) -> float:
         return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost

@@ -15,23 +15,26 @@ from soapstone.runtime.peers import (
 
 
 class Channels:
-    """Matches sends with receives by key. Both ends skip a transfer that has no rows."""
+    """Matches sends with receives by key. Both ends skip a transfer that has no rows.
+
+    A sender learns its receiver from the credit, so it needs no route.
+    """
 
     def __init__(self, peers: Peers, monitor: Monitor) -> None:
         self._peers, self._monitor = peers, monitor
         self._sends: dict[ChannelKey, tuple[Matrix, int]] = {}
         self._received_checksums: dict[ChannelKey, int] = {}
         self._receives: dict[ChannelKey, Matrix] = {}
-        self._credits: set[ChannelKey] = set()
+        self._credits: dict[ChannelKey, int] = {}  # The node that each credit is from.
         peers.register(ActivationCredit, self._handle_credit)
         peers.register(ActivationData, self._handle_data, self._get_buffers)
 
-    def post_send(self, key: ChannelKey, peer: int, source: Matrix, checksum: int) -> None:
+    def post_send(self, key: ChannelKey, source: Matrix, checksum: int) -> None:
         """Start sending `source`, which must not change until `wait_for_send` returns."""
         if source.size:
             with self._monitor.lock:
                 self._sends[key] = source, checksum
-                self._start_transfer(key, peer)
+                self._start_transfer(key)
 
     def post_receive(self, key: ChannelKey, peer: int, target: Matrix) -> None:
         """Reserve `target` for the transfer `key` from `peer`."""
@@ -60,13 +63,13 @@ class Channels:
         return self._received_checksums.pop(key, 0)
 
     def _handle_credit(self, peer: int, message: ActivationCredit) -> None:
-        self._credits.add(message.key)
-        self._start_transfer(message.key, peer)
+        self._credits[message.key] = peer
+        self._start_transfer(message.key)
 
-    def _start_transfer(self, key: ChannelKey, peer: int) -> None:
+    def _start_transfer(self, key: ChannelKey) -> None:
         if key not in self._credits or key not in self._sends:
             return
-        self._credits.remove(key)
+        peer = self._credits.pop(key)
         source, checksum = self._sends[key]
         if peer == self._peers.node:
             self._receives.pop(key)[:] = source

@@ -23,13 +23,13 @@ from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.packing import get_attention_tokens
+from soapstone.program.policies.policy import Assignment, AssignmentBuilder
+from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol.messages import StepWork
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.arena import Arena
-from soapstone.runtime.assignment import Assignment
+from soapstone.runtime.assignment_switch import AssignmentSwitch, Proposal
 from soapstone.runtime.batches import Batch, BatchLoader
-from soapstone.runtime.channels import Channels
-from soapstone.runtime.claims import Claims
 from soapstone.runtime.executor import Executor, PassSettings
 from soapstone.runtime.import_exchange import ImportExchange
 from soapstone.runtime.integrity.activations import ActivationCheck
@@ -46,7 +46,7 @@ from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.mode import Mode
-from soapstone.spec.plan import Plan, Schedule
+from soapstone.spec.plan import Plan
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 
@@ -80,21 +80,26 @@ class Engine:
         reservation: Reservation | None = None,
     ) -> None:
         self._job, self.graph, owners = job, build_graph(job), plan.list_owners()
-        self._node_index, self._node_count = node_index, len(plan.nodes)
+        self._node_index = node_index
         self._lowerings = {
             mode: lower_strategy(job, self.graph, plan.strategy, mode) for mode in job.list_modes()
         }
-        self._assignment = Assignment(self._lowerings, plan.schedule, node_index, 0)
-        self._offered: Future[Assignment] | None = None
-        max_task_bytes = max(self._assignment.task_bytes, plan.predicted.peak_memory_bytes)
-        templates = self._assignment.programs[Mode.TRAINING].get_templates(node_index)
+        assignment = ScheduleAssignment(
+            plan.schedule, plan.may_reassign, self._lowerings, node_index
+        )
+        self._switch = AssignmentSwitch(assignment, len(plan.nodes))
+        max_task_bytes = max(assignment.task_bytes, plan.predicted.peak_memory_bytes)
+        self._templates = {
+            mode: lowering.get_templates(node_index) for mode, lowering in self._lowerings.items()
+        }
+        templates = self._templates[Mode.TRAINING]
         layout = ArenaLayout(
             self.graph,
             templates.values(),
             max_task_bytes,
             [chunk for chunk in self.graph.chunks if owners[chunk.number] == node_index],
         )
-        arena = Arena(layout.size_bytes, max_task_bytes, self._assignment.task_bytes, reservation)
+        arena = Arena(layout.size_bytes, max_task_bytes, assignment.task_bytes, reservation)
         self.arena, monitor = arena, Monitor()
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
         routes = ExchangeRoutes(self._lowerings[Mode.TRAINING])
@@ -108,20 +113,19 @@ class Engine:
             monitor,
             plan.has_limited_uplinks,
         )
-        channels = Channels(self._peers, monitor)
         self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))
         self._create_checks(layout)
         self._executor = Executor(
             job.seed,
+            self._templates,
             arena,
             self._parameters,
-            channels,
+            self._peers,
             monitor,
             self._all_reduce,
             self._checks,
             self._activation_check,
         )
-        self._claims = Claims(self._peers, monitor) if plan.may_reassign else None
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {
             mode: BatchLoader(job, mode, plan.strategy.micro_batch_tokens, attention_tokens)
@@ -139,6 +143,11 @@ class Engine:
         self._gradient_exponent = 0
         self.overflow_count = 0
         self._peers.connect(create_mesh)
+
+    @property
+    def assignment(self) -> Assignment:
+        """The rule by which the node chooses its tasks."""
+        return self._switch.current
 
     @property
     def progress_count(self) -> int:
@@ -159,13 +168,14 @@ class Engine:
         """Return the running step's work and seconds so far. Any thread may call this."""
         return self._meter.measure_partial_step(self._executor.timings)
 
-    def offer_schedule(self, number: int, schedule: Schedule) -> Future[Assignment]:
-        """Prepare `schedule` in the background. Any thread may call this, with a rising `number`.
+    def propose_assignment(self, number: int, build: AssignmentBuilder) -> Future[Proposal]:
+        """Build an assignment in the background. Any thread may call this, with a rising `number`.
 
         The nodes change to it together, after the first step at whose end all have it ready.
         """
-        self._offered = self._reader.submit(self._prepare_assignment, number, schedule)
-        return self._offered
+        proposal = self._reader.submit(self._prepare_proposal, number, build)
+        self._switch.add_proposal(proposal)
+        return proposal
 
     def start(self, step: int, gradient_exponent: int = 0) -> None:
         """Declare that `states` hold the update of `step`, which left `gradient_exponent`."""
@@ -194,7 +204,7 @@ class Engine:
         batch = self._get_batch(step)
         assert batch is not None
         self._prefetch_batch(step + 1)
-        self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
+        self._meter.start_step(start_time, is_idle=not self.assignment.expected_micro_batches)
         results = self._run_batch(step, scale, batch, Mode.TRAINING)
         self._reach_failpoint("engine.after_passes", step)
         totals = build_totals(self.graph, results)
@@ -208,10 +218,10 @@ class Engine:
         sums = ((n, collector.wait_for_chunk(step, n, batch.coverage)) for n in numbers)
         square_sums = self.chunk_check.convert_gradients(sums, target_tokens, scale)
         collector.check_step_end()
-        offered = self._get_ready_assignment()
+        proposal = self._switch.get_ready_proposal()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
         totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
-        totals, votes = self._sum_over_nodes(totals, offered.number, offered.number**2)
+        totals, votes = self._sum_over_nodes(totals, *proposal.list_votes())
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
         work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
@@ -224,9 +234,7 @@ class Engine:
                 f"step {step} has a loss of {totals.target_tokens} targets, but its gradient "
                 f"was divided by {target_tokens}"
             )
-        # The nodes' numbers are all equal exactly if their variance is zero.
-        if offered is not self._assignment and votes[0] ** 2 == self._node_count * votes[1]:
-            self._assignment = offered
+        if self._switch.apply_votes(proposal, votes):
             while self._batches:
                 self._batches.popitem()[1].cancel()
         return totals
@@ -254,9 +262,7 @@ class Engine:
         """Return the totals of one part of `Job.validation` for the weights of `step`."""
         results = PassResults()
         for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
-            batch = self._loaders[Mode.VALIDATION].load_batch(
-                sample_ids, *self._assignment.micro_batches
-            )
+            batch = self._loaders[Mode.VALIDATION].load_batch(sample_ids, self.assignment)
             results.add_results(self._run_batch(step, scale, batch, Mode.VALIDATION))
         totals, _ = self._sum_over_nodes(build_totals(self.graph, results))
         self._verify_weights(totals)
@@ -271,8 +277,7 @@ class Engine:
 
     def _create_checks(self, layout: ArenaLayout) -> None:
         parameters = self._parameters
-        programs = self._assignment.programs.values()
-        templates = [t for p in programs for t in p.get_templates(self._node_index).values()]
+        templates = [item for stages in self._templates.values() for item in stages.values()]
         scratch_memory = self.arena.get_array(
             layout.recomputation_buffer, (layout.recomputation_bytes,), np.uint8
         )
@@ -318,28 +323,18 @@ class Engine:
     def _run_batch(self, step: int, scale: StepScale, batch: Batch, mode: Mode) -> PassResults:
         is_training = mode is Mode.TRAINING
         self._reach_failpoint("engine.before_passes" if is_training else "engine.validating", step)
-        assignment = self._assignment
-        claims = self._claims
         settings = PassSettings(
+            mode,
             get_block_limit(batch.coverage.block_count, self.graph.max_use_count),
             scale.factor,
             PassInspector(self._job, step, scale) if scale.is_inspected else None,
         )
-        programs = assignment.programs[mode], assignment.node_programs[mode]
-        if is_training and claims and (queues := assignment.list_queues(batch)):
-            claims.open_step(queues)
-            if self._node_index in queues:
-                return self._executor.run_claimed(*programs, batch, settings, claims)
-        return self._executor.run_batch(*programs, batch, settings)
+        return self._executor.run_batch(self.assignment, batch, settings)
 
-    def _prepare_assignment(self, number: int, schedule: Schedule) -> Assignment:
-        assignment = Assignment(self._lowerings, schedule, self._node_index, number)
+    def _prepare_proposal(self, number: int, build: AssignmentBuilder) -> Proposal:
+        assignment = build(self._lowerings, self._node_index)
         self.arena.commit_task_memory(assignment.task_bytes)
-        return assignment
-
-    def _get_ready_assignment(self) -> Assignment:
-        offered = self._offered
-        return offered.result() if offered is not None and offered.done() else self._assignment
+        return Proposal(number, assignment)
 
     def _sum_over_nodes(self, totals: StepTotals, *votes: int) -> tuple[StepTotals, list[int]]:
         """Return the sums of all nodes' `totals` and `votes`. This is the step's barrier."""
@@ -362,9 +357,9 @@ class Engine:
     def _prefetch_batch(self, step: int) -> None:
         job = self._job
         if step <= job.last_step and step not in self._batches and step not in job.skip_steps:
-            self._batches[step] = self._reader.submit(self._load_batch, step, self._assignment)
+            self._batches[step] = self._reader.submit(self._load_batch, step, self.assignment)
 
     def _load_batch(self, step: int, assignment: Assignment) -> Batch | None:
         if sample_ids := self._sample_schedule.get_step(step):
-            return self._loaders[Mode.TRAINING].load_batch(sample_ids, *assignment.micro_batches)
+            return self._loaders[Mode.TRAINING].load_batch(sample_ids, assignment)
         return None

@@ -1,7 +1,7 @@
 """A worker's owned chunks and the weights and accumulators that its passes use."""
 
 import threading
-from collections import Counter, defaultdict
+from collections import defaultdict
 from typing import Any
 
 import numpy as np
@@ -101,7 +101,6 @@ class Parameters:
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
-        self._remaining_flushes: Counter[ParameterUse] = Counter()
 
     def fetch_resident_weights(self, step: int) -> None:
         """Switch to the weights of `step`, and start fetching the resident ones in order of use."""
@@ -141,23 +140,13 @@ class Parameters:
         """Record that each token block of `coverage` added `term_count` terms to `use`."""
         self._coverage[use] = self._coverage[use].add(coverage, term_count)
 
-    def expect_flushes(self, counts: Counter[ParameterUse]) -> None:
-        """Set how often the step will call `flush_accumulator` for each resident use."""
-        self._remaining_flushes = counts
-        for use in (ParameterUse(shard, None) for shard in self._layout.accumulators):
-            if not counts[use]:  # Other nodes may relay through this one, or wait for its term.
-                self._start_flush(use)
+    def start_flush(self, use: ParameterUse) -> None:
+        """Start sending the accumulator of `use`. A resident one is sent once in every step.
 
-    def add_flushes(self, counts: Counter[ParameterUse]) -> None:
-        """Expect further calls of `flush_accumulator`, for uses that still expect one."""
-        self._remaining_flushes = self._remaining_flushes + counts
-
-    def flush_accumulator(self, use: ParameterUse) -> None:
-        """Start sending the accumulator of `use`, unless it is resident and will be used again."""
-        if use.buffer is None:
-            self._remaining_flushes[use] -= 1
-        if not self._remaining_flushes[use]:
-            self._start_flush(use)
+        That holds even if no pass used it, because other nodes may relay through this one.
+        """
+        matrix, coverage = self.get_accumulator(use), self._coverage.pop(use, Coverage())
+        self._flushes[use] = self.sender.start_flush(self._step + 1, use, matrix, coverage)
 
     def wait_for_flush(self, use: ParameterUse) -> None:
         """Block until the memory of `use` can be reused."""
@@ -173,7 +162,3 @@ class Parameters:
         """End the gradient threads."""
         self.collector.close()
         self.sender.close()
-
-    def _start_flush(self, use: ParameterUse) -> None:
-        matrix, coverage = self.get_accumulator(use), self._coverage.pop(use, Coverage())
-        self._flushes[use] = self.sender.start_flush(self._step + 1, use, matrix, coverage)

@@ -12,7 +12,7 @@ from soapstone.transport.frames import ChecksumError
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 ChannelKey = tuple[int, int, int]
-"""The run of the schedule, the micro-batch and the channel of an activation transfer."""
+"""The batch's sequence number, the micro-batch and the channel of an activation transfer."""
 
 
 class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
@@ -96,17 +96,11 @@ class GradientData(_Message):
     checksum: int
 
 
-class Claim(_Message):
-    """Asks for another micro-batch of step number `sequence`. The sender's last took `seconds`."""
+class PolicyData(_Message):
+    """An encoded message between the task policies of batch number `sequence`."""
 
     sequence: int
-    seconds: float | None
-
-
-class ClaimAnswer(_Message):
-    """The micro-batch that a `Claim` was given, if any."""
-
-    micro_batch: int | None
+    data: bytes
 
 
 class PartialSums(_Message):
@@ -139,8 +133,7 @@ Message = (
     | GradientOffer
     | GradientCredit
     | GradientData
-    | Claim
-    | ClaimAnswer
+    | PolicyData
     | PartialSums
     | TotalSums
     | OverflowNotice

@@ -14,6 +14,7 @@ from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state, verify_initial_state
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
@@ -129,9 +130,7 @@ class _Worker:
         # The engine's checksums are those of the loaded state only if that is unchanged after them.
         if _compute_digest(start.step, engine.states) != partial_digest:
             raise CorruptionError(f"the state of step {start.step} changed while it was loaded")
-        self._link.handle_reschedule = lambda message: engine.offer_schedule(
-            message.number, decompress_broadcast(message.schedule, Schedule)
-        )
+        self._link.handle_reschedule = functools.partial(self._propose_schedule, engine)
         self._link.send_report(
             messages.WorkerLoaded,
             partial_digest=partial_digest,
@@ -168,6 +167,11 @@ class _Worker:
             arena_bytes = engine.arena.resident_bytes if engine else self._settings.reserved_bytes
             self._link.send_message(ProgressReport(progress=progress, arena_bytes=arena_bytes))
             time.sleep(self._settings.progress_interval_seconds)
+
+    def _propose_schedule(self, engine: Engine, message: messages.Reschedule) -> None:
+        schedule = decompress_broadcast(message.schedule, Schedule)
+        build = functools.partial(ScheduleAssignment, schedule, self._plan.may_reassign)
+        engine.propose_assignment(message.number, build)
 
     def _count_progress(self) -> int:
         """Set-up has no instructions to count, so the main thread's CPU time stands for them.

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from soapstone.planner.workload import get_micro_batch_count
-from soapstone.program.node_program import Action
+from soapstone.program.actions import Action
 from soapstone.program.packing import get_prefetch_count
 from soapstone.spec.job import Job
 from soapstone.spec.step_sizes import StepSize

@@ -1,7 +1,8 @@
 """An event simulation of dependent activities that share resources with max-min fairness."""
 
 import heapq
-from collections.abc import Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -32,8 +33,15 @@ class Timeline(NamedTuple):
     ends: list[float]
 
 
+Process = Callable[[Callable[[int], None]], Iterator[int]]
+"""Makes decisions during the simulation, given a function that undoes one hold of an activity.
+
+It yields each activity whose end it waits for.
+"""
+
+
 class ActivityGraph:
-    """Activities, each of which starts `latency` after the last of its predecessors has ended."""
+    """Activities, each of which starts `latency` after its last predecessor or hold has ended."""
 
     def __init__(self, resource_count: int) -> None:
         self.resource_count = resource_count
@@ -42,6 +50,7 @@ class ActivityGraph:
         self.latencies: list[float] = []
         self.successors: list[list[int]] = []
         self.predecessor_counts: list[int] = []
+        self.processes: list[Process] = []
 
     def add_activity(
         self, load: Load, predecessors: Iterable[int] = (), latency: float = 0.0, scale: float = 1.0
@@ -61,6 +70,10 @@ class ActivityGraph:
         for predecessor in predecessors:
             self.successors[predecessor].append(activity)
             self.predecessor_counts[activity] += 1
+
+    def add_hold(self, activity: int) -> None:
+        """Make `activity` wait until one of `processes` releases it."""
+        self.predecessor_counts[activity] += 1
 
     def sum_busy_seconds(self) -> NDArray[np.float64]:
         """Return the seconds for which each resource is occupied."""
@@ -116,11 +129,23 @@ class _Simulation:
         self._speeds: dict[int, float] = {}  # Of the running activities.
         self._events: list[tuple[float, bool, int]] = []  # (time, is a start, activity)
         self._are_speeds_stale = False
+        self._now = 0.0
+        self._waiting_counts = list(graph.predecessor_counts)
+        self._ended: set[int] = set()
+        self._blocked_processes: dict[int, list[Iterator[int]]] = defaultdict(list)
+
+    def release_hold(self, activity: int) -> None:
+        self._waiting_counts[activity] -= 1
+        if not self._waiting_counts[activity]:
+            start_time = self._now + self._graph.latencies[activity]
+            heapq.heappush(self._events, (start_time, True, activity))
 
     def run(self) -> Timeline:
         graph, events, ends = self._graph, self._events, self._ends
-        waiting = list(graph.predecessor_counts)
+        waiting = self._waiting_counts
         events += sorted((graph.latencies[i], True, i) for i, n in enumerate(waiting) if not n)
+        for process in graph.processes:
+            self._resume_process(process(self.release_hold))
         now = next_solve = 0.0
         while events:
             if self._are_speeds_stale and events[0][0] > max(now, next_solve):
@@ -132,15 +157,21 @@ class _Simulation:
                 now = time
                 self._start_activity(activity, now)
             elif time == ends[activity] and activity in self._speeds:
-                now = time
+                now = self._now = time
                 self._end_activity(activity)
                 for successor in graph.successors[activity]:
-                    waiting[successor] -= 1
-                    if not waiting[successor]:
-                        heapq.heappush(events, (now + graph.latencies[successor], True, successor))
+                    self.release_hold(successor)
+                for blocked in self._blocked_processes.pop(activity, ()):
+                    self._resume_process(blocked)
         if any(waiting):
             raise ValueError(f"{sum(map(bool, waiting))} activities are in or after a wait cycle")
         return Timeline(self._starts, ends)
+
+    def _resume_process(self, process: Iterator[int]) -> None:
+        for activity in process:
+            if activity not in self._ended:
+                self._blocked_processes[activity].append(process)
+                return
 
     def _start_activity(self, activity: int, now: float) -> None:
         demands, demand = self._demands, 1.0
@@ -155,6 +186,7 @@ class _Simulation:
 
     def _end_activity(self, activity: int) -> None:
         del self._speeds[activity]
+        self._ended.add(activity)
         demands = self._demands
         for resource, share in self._graph.loads[activity].shares if self._contention else ():
             if demands[resource] > _SATURATED:

@@ -1,8 +1,9 @@
 """The simulation of one steady-state step, built from the programs that the workers run."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 from math import ceil, log2
 from random import Random
@@ -14,10 +15,16 @@ from soapstone.planner.cost import rates
 from soapstone.planner.cost.drift import get_drift_seconds
 from soapstone.planner.cost.stage_profile import ShardUse, UseKind, get_traffic_usage
 from soapstone.planner.problem import Problem
-from soapstone.planner.simulator.events import ActivityGraph, Load, Timeline, run_activities
+from soapstone.planner.simulator.events import (
+    ActivityGraph,
+    Load,
+    Timeline,
+    run_activities,
+)
 from soapstone.planner.simulator.exchange import ExchangeModel
 from soapstone.planner.workload import get_step_tokens
-from soapstone.program.node_program import ActionKind
+from soapstone.program.actions import ActionKind
+from soapstone.program.policies.stored_order import StoredOrderPolicy
 from soapstone.spec.cluster import BACKGROUND_COST_RATIO
 from soapstone.spec.plan import Phase, Task
 
@@ -275,7 +282,7 @@ class _StepBuilder:
             self._outbound[task, stage] = flow
 
     def _add_node(self, node: int) -> int:
-        """Order the node's activities as its program does, and return its last one."""
+        """Let the node's task policy order its activities, and return its last one."""
         graph, element_count = self.graph, self._assembly.owned_elements[node]
         update = self._add_owner_work("AdamW", node, rates.UPDATE_BYTES_PER_ELEMENT, [])
         if element_count:
@@ -284,19 +291,37 @@ class _StepBuilder:
             )
             self.background_spans.append(Span("store state", [node], store, store))
             graph.add_activity(Load({}, rates.COMMIT_SECONDS), [store])
-        finished = [update]
-        for kind, task, template, _ in self._assembly.node_programs[node].actions:
+        convert = self._add_owner_work("convert", node, rates.CONVERT_BYTES_PER_ELEMENT, [])
+        graph.add_hold(convert)
+        for kind, task, _ in self._assembly.node_programs[node].actions:
+            if kind == ActionKind.RUN:
+                graph.add_hold(self._tasks[task].first)
+            elif kind == ActionKind.OPEN_INBOX:
+                for flow in self._inbound[task]:
+                    graph.add_hold(flow)
+        graph.processes.append(partial(self._follow_policy, node, update, convert))
+        return convert
+
+    def _follow_policy(
+        self, node: int, update: int, convert: int, release_hold: Callable[[int], None]
+    ) -> Iterator[int]:
+        """Do what the executor of `node` does between the activities `update` and `convert`."""
+        program = self._assembly.node_programs[node]
+        # Reporting late inputs raises predictions by up to 5% (journal/task-policy.md).
+        policy = StoredOrderPolicy(program, range(program.micro_batch_count), lambda _: True)
+        yield update
+        for kind, task, slot in iter(policy.choose_action, None):
             if kind == ActionKind.RUN:
                 span = self._tasks[task]
-                graph.add_dependencies(finished, span.first)
-                finished = [span.last]
-            elif kind == ActionKind.CLOSE_OUTBOX:
-                stages = {send.peer.stage for send in template.outbox[task.phase]}
-                finished += [self._outbound[task, stage] for stage in stages]
-            else:
+                release_hold(span.first)
+                yield span.last
+            elif kind == ActionKind.OPEN_INBOX:
                 for flow in self._inbound[task]:
-                    graph.add_dependencies(finished, flow)
-        return self._add_owner_work("convert", node, rates.CONVERT_BYTES_PER_ELEMENT, finished)
+                    release_hold(flow)
+            else:
+                for send in slot.template.outbox[task.phase]:
+                    yield self._outbound[task, send.peer.stage]
+        release_hold(convert)
 
     def _add_owner_work(
         self, label: str, node: int, element_bytes: int, predecessors: list[int]

@@ -1,0 +1,1 @@
+"""Task policies: state machines without I/O that decide what each node does next."""
