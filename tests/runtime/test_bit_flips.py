@@ -240,3 +240,28 @@ def test_no_flip_changes_a_result_of_a_random_strategy(tmp_path, seed):
     except (CorruptionError, ConnectionError):  # The sender of a corrupt frame is disconnected.
         return
     assert results == run_reference(job)
+
+
+def test_the_checks_of_an_interrupted_batch_pass_only_after_a_reset(tmp_path):
+    engines = []
+
+    def interrupt_batch(phase, **_):
+        if phase == Phase.WEIGHT_GRADIENT:
+            raise InterruptedError
+
+    set_failpoint("pass.starting", interrupt_batch)
+    with pytest.raises(InterruptedError):
+        case = build_case(tmp_path, node_count=1)
+        run_engines(*case, before_step=lambda _, engine, step: engines.append(engine))
+    messages = []
+    for check in engines[0].checks:
+        try:
+            check.verify_batch()
+        except CorruptionError as error:
+            messages.append(str(error))
+        check.reset()
+        check.verify_batch()
+    assert [message.split(" of ")[0] for message in messages] == [
+        "the accumulated gradient",
+        "an activation",
+    ]

@@ -1,7 +1,5 @@
 """The checksums of several views of activation buffers, in one launch."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from soapstone.kernels import simd
@@ -10,23 +8,6 @@ from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.jit.compiler import Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.threadpool.pool import kernel
-
-
-class ViewTerm(NamedTuple):
-    """A row of the kernel's `terms`: add `sign` times a view's checksum to `checksum_index`.
-
-    The fields that end in `row_index` are indices of the kernel's `rows`.
-    """
-
-    pool: int
-    offset_bytes: int
-    stride_bytes: int
-    width_bytes: int
-    buffer_row_index: int
-    start_row_index: int
-    stop_row_index: int
-    checksum_index: int
-    sign: int
 
 
 @kernel
@@ -39,7 +20,7 @@ def add_view_checksums(
     pool_addresses: Int64Array,
     rows: Int64Array,
 ) -> None:
-    """Apply each `ViewTerm` of `terms`, for part `item` of `item_count` of its view's rows."""
+    """Apply each `view_terms.ViewTerm` of `terms` to part `item` of `item_count` of its rows."""
     for index in range(len(terms)):
         base = pool_addresses[terms[index, 0]] + terms[index, 1]
         stride_bytes, width_bytes = terms[index, 2], terms[index, 3]

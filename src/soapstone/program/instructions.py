@@ -67,6 +67,22 @@ class ParameterUse(NamedTuple):
     buffer: Buffer | None
 
 
+SENT_CHECKSUM_INDEX = 0
+"""The sum of a template that holds the checksum of the view that is being sent."""
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class Checksum:
+    """Add the checksums of views to the template's sums. Each row of `terms` is a `ViewTerm`.
+
+    It runs immediately `before` or `after` the instruction that carries it, so that no wait lies
+    between the two, and also if that instruction's kernels are skipped.
+    """
+
+    terms: NDArray[np.int64]
+    item_count: int
+
+
 @dataclass(frozen=True, slots=True)
 class Compute:
     """Run a pass of operator number `operator` on `shard`."""
@@ -78,6 +94,8 @@ class Compute:
     weights: tuple[ParameterUse, ...]
     writes: tuple[View, ...]
     accumulators: tuple[ParameterUse, ...]
+    before: Checksum | None = None
+    after: Checksum | None = None
 
     @property
     def tokens(self) -> range:
@@ -96,15 +114,22 @@ class Combine:
     sources: tuple[View, ...]
     merge_counts: NDArray[np.int64]
     reduction: Reduction
+    before: Checksum | None = None
+    after: Checksum | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class Send:
-    """Start sending a contiguous view. Data moves once the peer has posted the Receive."""
+    """Start sending a contiguous view. Data moves once the peer has posted the Receive.
+
+    Both checksums precede the transfer, which carries the sum at `SENT_CHECKSUM_INDEX`.
+    """
 
     channel: int
     view: View
     peer: Location
+    before: Checksum | None = None
+    after: Checksum | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,9 +143,13 @@ class Receive:
 
 @dataclass(frozen=True, slots=True)
 class Wait:
-    """Block until a transfer of this rank is complete."""
+    """Block until a transfer of this rank is complete.
+
+    The checksum that arrives with a view is added to the template's sum at `checksum_index`.
+    """
 
     transfer: Send | Receive
+    checksum_index: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -195,6 +224,9 @@ class Template:
 
     Transfers between stages are posted and completed outside the tasks, so that they overlap other
     tasks: `inbox` is posted before a phase starts, and `outbox` is awaited after it has ended.
+
+    `checksum_writers` has the instruction that wrote the view behind each of the template's sums.
+    The row indices of the checksums' terms refer to the budget rows `checksum_rows`.
     """
 
     phases: dict[Phase, list[Instruction]] = field(default_factory=lambda: {p: [] for p in Phase})
@@ -203,6 +235,8 @@ class Template:
     pool_bytes: dict[Pool, int] = field(default_factory=dict)
     resident_weights: dict[ParameterShard, None] = field(default_factory=dict)
     resident_accumulators: dict[ParameterShard, None] = field(default_factory=dict)
+    checksum_writers: list[Instruction | None] = field(default_factory=lambda: [None])
+    checksum_rows: list[int] = field(default_factory=list)
 
     @cached_property
     def has_local_weight_gradients(self) -> bool:

@@ -10,6 +10,7 @@ from soapstone.graph.encoding import FIXED_POINT, FLOAT32, Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard, Pass
 from soapstone.graph.tensor import Tensor
+from soapstone.program.checksums import add_checksums
 from soapstone.program.dataflow import Dataflow, PendingInstructions
 from soapstone.program.instructions import (
     Buffer,
@@ -57,9 +58,12 @@ class Lowering:
 
 
 def lower_strategy(
-    job: Job, graph: Graph, strategy: Strategy, mode: Mode = Mode.TRAINING
+    job: Job, graph: Graph, strategy: Strategy, mode: Mode = Mode.TRAINING, node: int | None = None
 ) -> Lowering:
-    """Return the templates of `strategy`. In validation they compute only the loss."""
+    """Return the templates of `strategy`. In validation they compute only the loss.
+
+    Those of `node` get their checksums, which only the worker that runs a template needs.
+    """
     templates = [[Template() for _ in range(stage.width)] for stage in strategy.stages]
     budget = TokenBudget(job, strategy.micro_batch_tokens)
     _Lowerer(graph, strategy, budget, templates).run(mode)
@@ -68,7 +72,10 @@ def lower_strategy(
             for phase, instructions in template.phases.items():
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
             lay_out_template(template)
-    return Lowering(strategy, mode, templates)
+    lowering = Lowering(strategy, mode, templates)
+    for template in () if node is None else lowering.get_templates(node).values():
+        add_checksums(template)
+    return lowering
 
 
 class _Lowerer:

@@ -82,7 +82,8 @@ class Engine:
         self._job, self.graph, owners = job, build_graph(job), plan.list_owners()
         self._node_index = node_index
         self._lowerings = {
-            mode: lower_strategy(job, self.graph, plan.strategy, mode) for mode in job.list_modes()
+            mode: lower_strategy(job, self.graph, plan.strategy, mode, node_index)
+            for mode in job.list_modes()
         }
         assignment = ScheduleAssignment(
             plan.schedule, plan.may_reassign, self._lowerings, node_index
@@ -123,8 +124,8 @@ class Engine:
             self._peers,
             monitor,
             self._all_reduce,
-            self._checks,
-            self._activation_check,
+            self.checks,
+            self._activation_check.sums,
         )
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {
@@ -285,8 +286,8 @@ class Engine:
         self.chunk_check = OwnedChunkCheck(
             self.graph, parameters.states, parameters.gradients, parameters.accumulator_check
         )
-        self._activation_check = ActivationCheck(self.graph, templates, self.arena.address)
-        self._checks = (
+        self._activation_check = ActivationCheck(self.graph, templates)
+        self.checks = (
             self.recomputation_check,
             WeightCopyCheck(templates, parameters.list_weight_copies),
             parameters.accumulator_check,
@@ -339,7 +340,7 @@ class Engine:
     def _sum_over_nodes(self, totals: StepTotals, *votes: int) -> tuple[StepTotals, list[int]]:
         """Return the sums of all nodes' `totals` and `votes`. This is the step's barrier."""
         self._parameters.wait_for_transfers()
-        for check in self._checks:
+        for check in self.checks:
             check.verify_batch()
         integers = totals.list_integers()
         sums = self._all_reduce.sum_integers([*integers, *votes])

@@ -20,9 +20,17 @@ class AccumulatorCheck(IntegrityCheck):
     """
 
     def __init__(self, parameters: Sequence[Parameter]) -> None:
-        self._kernel_sums = {parameter: np.zeros(1, np.int64) for parameter in parameters}
+        self._kernel_sums = {parameter: np.empty(1, np.int64) for parameter in parameters}
         self._other_sums: Counter[Parameter] = Counter()
         self._lock = threading.Lock()
+        self.reset()
+
+    def reset(self) -> None:
+        """Take all accumulators to be zero."""
+        with self._lock:
+            self._other_sums.clear()
+        for kernel_sum in self._kernel_sums.values():
+            kernel_sum.fill(0)
 
     def get_kernel_checksum(self, parameter: Parameter) -> NDArray[np.int64]:
         """Return the checksum that kernels update when they add to `parameter`'s accumulators."""

@@ -37,5 +37,8 @@ class IntegrityCheck:
         """
         return launches
 
+    def reset(self) -> None:
+        """Forget an unfinished batch. No launch, transfer or message of it may remain."""
+
     def verify_batch(self) -> None:
         """Check the node's part of a batch, after its transfers and before the step's barrier."""

@@ -1,0 +1,155 @@
+"""The last pass of lowering: checksums of each activation, from its write to its last read.
+
+A view's checksum is added to one of the template's sums after its write, and subtracted after its
+buffer's last read. All micro-batches share that sum, which is zero after a batch unless a bit has
+flipped. If an instruction overwrites what it reads, the subtraction precedes it. A received view
+starts with its sender's checksum.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import replace
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
+
+from soapstone.kernels.view_terms import ViewTerm
+from soapstone.program.instructions import (
+    SENT_CHECKSUM_INDEX,
+    Buffer,
+    Checksum,
+    Combine,
+    Compute,
+    Instruction,
+    Receive,
+    Send,
+    Template,
+    View,
+    Wait,
+    list_in_place_pairs,
+)
+
+_ITEM_ELEMENTS = 32768
+
+
+class _Term(NamedTuple):
+    """Add `sign` times the checksum of `view` to the template's sum number `checksum_index`."""
+
+    view: View
+    checksum_index: int
+    sign: int
+
+
+def add_checksums(template: Template) -> None:
+    """Give the instructions of `template`, whose buffers have their offsets, their checksums."""
+    emitter = _Emitter(template)
+    for instructions in template.phases.values():
+        instructions[:] = map(emitter.add_checksums, instructions)
+    template.checksum_rows = list(emitter.row_indices)
+
+
+class _Emitter:
+    """Visits the instructions of a template in execution order."""
+
+    def __init__(self, template: Template) -> None:
+        self.row_indices: dict[int, int] = {}
+        self._writers = template.checksum_writers
+        instructions = chain(*template.phases.values())
+        self._last_readers = {v.buffer: item for item in instructions for v in _list_reads(item)}
+        self._written: dict[Buffer, list[_Term]] = defaultdict(list)
+
+    def add_checksums(self, instruction: Instruction) -> Instruction:
+        before, after = self._list_read_terms(instruction)
+        written = [
+            self._add_written_view(view, instruction)
+            for view in _list_writes(instruction)
+            if view.buffer in self._last_readers
+        ]
+        if type(instruction) is Wait and written:
+            return replace(instruction, checksum_index=written[0].checksum_index)
+        if type(instruction) is Send:
+            before.append(_Term(instruction.view, SENT_CHECKSUM_INDEX, 1))
+        if isinstance(instruction, Compute | Combine | Send):
+            after = [*reversed(written), *after]
+            return replace(
+                instruction, before=self._build_checksum(before), after=self._build_checksum(after)
+            )
+        return instruction
+
+    def _list_read_terms(self, instruction: Instruction) -> tuple[list[_Term], list[_Term]]:
+        """Return the terms before and after `instruction`, for the buffers that it reads."""
+        before: list[_Term] = []
+        after: list[_Term] = []
+        overwritten = _list_overwritten_buffers(instruction)
+        for buffer in dict.fromkeys(view.buffer for view in _list_reads(instruction)):
+            additions = self._written[buffer]
+            subtractions = [term._replace(sign=-1) for term in additions]
+            is_last_read = self._last_readers[buffer] is instruction
+            if buffer in overwritten:
+                before += subtractions
+                after += [] if is_last_read else additions
+            elif is_last_read:
+                after += subtractions
+        return before, after
+
+    def _add_written_view(self, view: View, writer: Instruction) -> _Term:
+        term = _Term(view, len(self._writers), 1)
+        self._written[view.buffer].append(term)
+        self._writers.append(writer)
+        return term
+
+    def _build_checksum(self, terms: list[_Term]) -> Checksum | None:
+        if not terms:
+            return None
+        element_count = sum(term.view.region.element_count for term in terms)
+        row_count = max(term.view.region.row_count for term in terms)
+        item_count = max(1, min(row_count, element_count // _ITEM_ELEMENTS))
+        return Checksum(np.array(list(map(self._build_view_term, terms)), np.int64), item_count)
+
+    def _build_view_term(self, term: _Term) -> ViewTerm:
+        buffer, region = term.view
+        buffer_row, start_row, stop_row = (
+            self.row_indices.setdefault(row, len(self.row_indices))
+            for row in (buffer.region.row_start, region.row_start, region.row_stop)
+        )
+        get_row_bytes = buffer.encoding.get_row_bytes
+        return ViewTerm(
+            buffer.pool,
+            buffer.offset + get_row_bytes(region.column_start - buffer.region.column_start),
+            get_row_bytes(buffer.region.column_count),
+            get_row_bytes(region.column_count),
+            buffer_row,
+            start_row,
+            stop_row,
+            term.checksum_index,
+            term.sign,
+        )
+
+
+def _list_reads(instruction: Instruction) -> Sequence[View]:
+    if type(instruction) is Compute:
+        return instruction.reads
+    if type(instruction) is Combine:
+        return instruction.sources
+    return (instruction.view,) if type(instruction) is Send else ()
+
+
+def _list_writes(instruction: Instruction) -> Sequence[View]:
+    if type(instruction) is Compute:
+        return instruction.writes
+    if type(instruction) is Wait and type(instruction.transfer) is Receive:
+        return (instruction.transfer.view,)
+    return (instruction.output,) if type(instruction) is Combine else ()
+
+
+def _list_overwritten_buffers(instruction: Instruction) -> list[Buffer]:
+    """Return the buffers that `instruction` both reads and changes."""
+    buffers = [
+        read
+        for written, read in list_in_place_pairs(instruction)
+        if (written.pool, written.offset) == (read.pool, read.offset)
+    ]
+    if type(instruction) is Compute and instruction.work.modifies_first_read:
+        buffers.append(instruction.reads[0].buffer)
+    return buffers
