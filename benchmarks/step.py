@@ -99,7 +99,7 @@ def create_engine(job: Job, options: argparse.Namespace) -> Engine:
         search_seconds=0,
     )
     engine = Engine(job, plan, 0, create_mesh_factories(1)[0])
-    load_initial_weights(job, engine.graph, {n: s.weights for n, s in engine.states.items()})
+    load_initial_weights(job, engine.graph, {n: s.weights for n, s in engine.state.chunks.items()})
     engine.start(0)
     return engine
 

@@ -25,6 +25,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | Entry | Topic |
 |---|---|
 | [checksum-instructions](checksum-instructions.md) | Activation checksums as the last pass of lowering, and resetting a check |
+| [owned-state](owned-state.md) | Owned chunks that outlive an engine, within the same memory |
 | [task-policy](task-policy.md) | The interface between task policies, the executor and the simulator |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | The tiers of the search, and the repair of a plan after a loss |

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import adapt_plan, build_plan, check_fit, find_plan, plan_job
 from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
-from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.arena_layout import measure_worker_bytes
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
@@ -36,7 +36,7 @@ def check_plan(job, cluster, plan):
         owned = [chunk for chunk in graph.chunks if owners[chunk.number] == index]
         templates = program.lowering.get_templates(index)
         task_bytes = program.expand_node(index).task_bytes
-        arena_bytes = ArenaLayout(graph, templates.values(), task_bytes, owned).size_bytes
+        arena_bytes = measure_worker_bytes(graph, templates.values(), task_bytes, owned)
         assert arena_bytes < min(plan.predicted.peak_memory_bytes, node.memory_bytes)
     assert plan.predicted.peak_memory_bytes <= max(node.memory_bytes for node in cluster.nodes)
 

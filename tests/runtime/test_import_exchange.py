@@ -17,6 +17,7 @@ from soapstone.models.weights import load_initial_state
 from soapstone.planner.planning import plan_job
 from soapstone.runtime import worker
 from soapstone.runtime.engine import Engine
+from soapstone.runtime.owned_state import OwnedState
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import InitialState
 from tests.support.engines import build_cluster
@@ -75,15 +76,17 @@ def test_each_element_is_read_once(tmp_path, monkeypatch, family, config, part_c
     monkeypatch.setattr(weights_module, "BLOCK_BYTES", 2000)
 
     def load_and_check(engine):
-        checksum = load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
-        for number, state in engine.states.items():
+        checksum = load_initial_state(
+            job, engine.graph, engine.state.chunks, engine.import_exchange
+        )
+        for number, state in engine.state.chunks.items():
             for actual, (_, expected) in zip(state, parts, strict=False):
                 np.testing.assert_array_equal(actual, expected[number])
-        weights_module.verify_initial_state(engine.states, checksum)
-        for state in engine.states.values():
+        weights_module.verify_initial_state(engine.state.chunks, checksum)
+        for state in engine.state.chunks.values():
             state.weights.view(np.uint32)[-1] ^= 1
             with pytest.raises(CorruptionError, match="the initial state"):
-                weights_module.verify_initial_state(engine.states, checksum)
+                weights_module.verify_initial_state(engine.state.chunks, checksum)
             state.weights.view(np.uint32)[-1] ^= 1
 
     with ThreadPoolExecutor(len(plan.nodes)) as threads, ExitStack() as stack:
@@ -97,13 +100,13 @@ def test_a_worker_detects_a_flip_in_imported_weights_before_their_hash(tmp_path,
     job = build_tiny_job(tmp_path, config={"num_hidden_layers": 1})
     files, _ = write_random_model(job, tmp_path / "model")
     job = replace(job, model=replace(job.model, weights=files))
-    compute_digest = worker._compute_digest
+    compute_digest = OwnedState.compute_digest
 
-    def flip_and_hash(step, states):
-        states[0].weights.view(np.uint32)[0] ^= 1
-        return compute_digest(step, states)
+    def flip_and_hash(state, step):
+        next(iter(state.chunks.values())).weights.view(np.uint32)[0] ^= 1
+        return compute_digest(state, step)
 
-    monkeypatch.setattr(worker, "_compute_digest", flip_and_hash)
+    monkeypatch.setattr(OwnedState, "compute_digest", flip_and_hash)
     link = SimpleNamespace(start=SimpleNamespace(step=0, source=None), settings=None)
     with ExitStack() as stack, pytest.raises(CorruptionError, match="the initial state"):
         (engine,) = start_engines(stack, job, plan_job(job, build_cluster(1), "data"))
@@ -119,4 +122,4 @@ def test_a_lost_peer_ends_the_wait_for_its_pieces(tmp_path):
         for other in others:
             other.close()
         with pytest.raises(ConnectionError):
-            load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
+            load_initial_state(job, engine.graph, engine.state.chunks, engine.import_exchange)

@@ -9,6 +9,7 @@ from soapstone.data.schedule import SampleSchedule
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import CorruptionError
+from soapstone.spec.job import Dataset
 from soapstone.spec.mode import Mode
 from tests.support import transformers_peer as peer
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
@@ -27,7 +28,7 @@ def masked_indices(monkeypatch):
         start = length if index % 3 == 0 or index in indices else index % length
         return sample._replace(token_mask=np.arange(length) >= start)
 
-    monkeypatch.setattr(JobReader, "has_loss_masks", True)
+    monkeypatch.setattr(Dataset, "has_masks", True)
     monkeypatch.setattr(JobReader, "read_samples", lambda *a: [*map(add_mask, read_samples(*a))])
     return indices
 
@@ -82,7 +83,7 @@ def test_validation_without_targets_has_no_loss(tmp_path, masked_indices):
 def test_masks_that_the_reader_does_not_declare_fail_the_step(
     tmp_path, masked_indices, monkeypatch
 ):
-    monkeypatch.setattr(JobReader, "has_loss_masks", False)
+    monkeypatch.setattr(Dataset, "has_masks", False)
     job = build_tiny_job(tmp_path, last_step=1)
     with pytest.raises(CorruptionError, match="was divided by 256"):
         run_engines(job, plan_job(job, build_cluster(2), "data"))

@@ -47,21 +47,30 @@ def use_one_cpu():
 
 
 def run_engines(
-    job, plan, timeout_seconds=300, before_step=lambda index, engine, step: None, delivery_seed=None
+    job,
+    plan,
+    timeout_seconds=300,
+    before_step=lambda index, engine, step: None,
+    delivery_seed=None,
+    states=None,
 ):
     """Return (metrics, digest) for each step of `plan`, on which all nodes must agree.
 
-    With `delivery_seed`, a `MemoryNetwork` replaces the sockets.
+    With `delivery_seed`, a `MemoryNetwork` replaces the sockets. With `states`, each node continues
+    from its own.
     """
-    run = partial(_run_on_meshes, job, plan, timeout_seconds, before_step)
+    run = partial(_run_on_meshes, job, plan, timeout_seconds, before_step, states)
     if delivery_seed is None:
         return run(create_mesh_factories(len(plan.nodes)))
     with MemoryNetwork(len(plan.nodes), delivery_seed) as network:
         return run(network.factories)
 
 
-def _run_on_meshes(job, plan, timeout_seconds, before_step, factories):
-    engines = [Engine(job, plan, index, factory) for index, factory in enumerate(factories)]
+def _run_on_meshes(job, plan, timeout_seconds, before_step, states, factories):
+    engines = [
+        Engine(job, plan, index, factory, state=states and states[index])
+        for index, factory in enumerate(factories)
+    ]
     with ThreadPoolExecutor(len(engines)) as threads:
         try:
             futures = [
@@ -83,11 +92,13 @@ def _run_on_meshes(job, plan, timeout_seconds, before_step, factories):
 
 
 def _train(job, engine, before_step):
-    states = engine.states
-    load_initial_weights(job, engine.graph, {n: state.weights for n, state in states.items()})
-    engine.start(0)
+    states = engine.state.chunks
+    if engine.state.step is None:
+        load_initial_weights(job, engine.graph, {n: state.weights for n, state in states.items()})
+    start_step = engine.state.step or 0
+    engine.start(start_step, engine.state.gradient_exponent)
     reports = []
-    for step in range(1, job.last_step + 1):
+    for step in range(start_step + 1, job.last_step + 1):
         before_step(engine, step)
         metrics = engine.run_step(step)
         reports.append((metrics, sum(hash_chunk(n, step, state) for n, state in states.items())))

@@ -1,9 +1,10 @@
 """Everything that a worker allocates, at offsets that are fixed before the first step."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
+from soapstone.graph.encoding import FIXED_POINT, FLOAT32, Encoding
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import ParameterShard
 from soapstone.kernels.constants import get_max_packed_bytes
@@ -27,45 +28,94 @@ def get_recomputation_bytes(graph: Graph) -> int:
 
 
 class ChunkOffsets(NamedTuple):
-    """Where the arrays of an owned chunk start.
-
-    Weights and accumulator lie inside a resident shard that contains the chunk, if there is one;
-    `accumulator_shard` names it.
-    """
+    """Where the arrays of an owned chunk start."""
 
     weights: int
     first_moment: int
     second_moment: int
     gradient: int
-    accumulator: int
-    accumulator_shard: ParameterShard | None
 
 
-class ArenaLayout:
-    """Byte offsets in a worker's arena. The task memory of its programs starts at 0."""
+class SumOffset(NamedTuple):
+    """Where the sum of an owned chunk starts: inside the resident accumulator `shard`, if any."""
+
+    offset: int
+    shard: ParameterShard | None
+
+
+class _Layout:
+    """Consecutive aligned blocks, which take `size_bytes`."""
+
+    size_bytes = 0
+
+    def _reserve(self, size_bytes: int) -> int:
+        offset = self.size_bytes
+        self.size_bytes += align_size(size_bytes)
+        return offset
+
+    def _reserve_shards(
+        self, shards: Iterable[ParameterShard], encoding: Encoding
+    ) -> dict[ParameterShard, int]:
+        return {s: self._reserve(s.region.get_size_bytes(encoding)) for s in dict.fromkeys(shards)}
+
+    def _reserve_chunk(
+        self,
+        chunk: Chunk,
+        shard: ParameterShard | None,
+        offsets: dict[ParameterShard, int],
+        encoding: Encoding,
+    ) -> int:
+        """Return the offset of `chunk` inside `shard`, or without one that of a new block."""
+        if shard is None:
+            return self._reserve(chunk.region.get_size_bytes(encoding))
+        skipped_rows = chunk.region.row_start - shard.region.row_start
+        return offsets[shard] + encoding.get_size_bytes(skipped_rows, chunk.region.column_count)
+
+
+class StateLayout(_Layout):
+    """Byte offsets in the memory of the chunks `owned`.
+
+    A chunk's weights lie inside a resident shard of `templates` that contains it, if there is one,
+    so that they are stored once. That memory therefore includes those `shards`.
+    """
+
+    def __init__(self, owned: Sequence[Chunk], templates: Iterable[Template]) -> None:
+        self.owned = owned
+        resident = dict.fromkeys(s for template in templates for s in template.resident_weights)
+        containing = _find_containing_shards(owned, resident)
+        self.shards = self._reserve_shards(containing.values(), FLOAT32)
+        self.chunks = {
+            chunk.number: ChunkOffsets(
+                self._reserve_chunk(chunk, containing.get(chunk.number), self.shards, FLOAT32),
+                *(self._reserve(chunk.region.get_size_bytes(FLOAT32)) for _ in range(3)),
+            )
+            for chunk in owned
+        }
+
+
+class ArenaLayout(_Layout):
+    """Byte offsets of all that a plan needs besides `state`. The task memory starts at 0.
+
+    `resident_weights` are in order of use, and `weights` has those that `state` lacks.
+    """
 
     def __init__(
-        self, graph: Graph, templates: Iterable[Template], task_bytes: int, owned: Sequence[Chunk]
+        self, graph: Graph, templates: Collection[Template], task_bytes: int, state: StateLayout
     ) -> None:
-        self.size_bytes = align_size(task_bytes)
-        self.weights: dict[ParameterShard, int] = {}
-        self.accumulators: dict[ParameterShard, int] = {}
-        for template in templates:
-            self._reserve_shards(self.weights, template.resident_weights, 4)
-            self._reserve_shards(self.accumulators, template.resident_accumulators, 8)
-        weight_shards = _find_containing_shards(owned, self.weights)
-        accumulator_shards = _find_containing_shards(owned, self.accumulators)
-        self.chunks: dict[int, ChunkOffsets] = {}
-        for chunk in owned:
-            size, shard = 4 * chunk.region.element_count, accumulator_shards.get(chunk.number)
-            self.chunks[chunk.number] = ChunkOffsets(
-                self._place_chunk(chunk, weight_shards.get(chunk.number), self.weights, 4),
-                self._reserve(size),
-                self._reserve(size),
-                self._reserve(size),
-                self._place_chunk(chunk, shard, self.accumulators, 8),
-                shard,
-            )
+        self._reserve(task_bytes)
+        self.resident_weights = dict.fromkeys(s for t in templates for s in t.resident_weights)
+        self.weights = self._reserve_shards(
+            (shard for shard in self.resident_weights if shard not in state.shards), FLOAT32
+        )
+        self.accumulators = self._reserve_shards(
+            (shard for item in templates for shard in item.resident_accumulators), FIXED_POINT
+        )
+        containing = _find_containing_shards(state.owned, self.accumulators)
+        self.sums: dict[int, SumOffset] = {}
+        for chunk in state.owned:
+            shard = containing.get(chunk.number)
+            offset = self._reserve_chunk(chunk, shard, self.accumulators, FIXED_POINT)
+            self.sums[chunk.number] = SumOffset(offset, shard)
         self.message_bytes = max(get_max_packed_bytes(*shape) for shape in graph.chunk_shapes)
         self.send_buffers = [self._reserve(self.message_bytes) for _ in range(SEND_BUFFER_COUNT)]
         self.staging_elements = max(rows * columns for rows, columns in graph.chunk_shapes)
@@ -79,29 +129,13 @@ class ArenaLayout:
         self.recomputation_bytes = get_recomputation_bytes(graph)
         self.recomputation_buffer = self._reserve(self.recomputation_bytes)
 
-    def _reserve(self, size_bytes: int) -> int:
-        offset = self.size_bytes
-        self.size_bytes += align_size(size_bytes)
-        return offset
 
-    def _reserve_shards(
-        self, offsets: dict[ParameterShard, int], shards: Iterable[ParameterShard], item_bytes: int
-    ) -> None:
-        for shard in shards:
-            if shard not in offsets:
-                offsets[shard] = self._reserve(item_bytes * shard.region.element_count)
-
-    def _place_chunk(
-        self,
-        chunk: Chunk,
-        shard: ParameterShard | None,
-        offsets: dict[ParameterShard, int],
-        item_bytes: int,
-    ) -> int:
-        if shard is None:
-            return self._reserve(item_bytes * chunk.region.element_count)
-        skipped_rows = chunk.region.row_start - shard.region.row_start
-        return offsets[shard] + item_bytes * skipped_rows * chunk.region.column_count
+def measure_worker_bytes(
+    graph: Graph, templates: Collection[Template], task_bytes: int, owned: Sequence[Chunk]
+) -> int:
+    """Return the size of a new worker's state and arena together."""
+    state = StateLayout(owned, templates)
+    return state.size_bytes + ArenaLayout(graph, templates, task_bytes, state).size_bytes
 
 
 def _find_containing_shards(

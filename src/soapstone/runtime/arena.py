@@ -1,6 +1,7 @@
-"""The single allocation that holds all of a worker's tensors."""
+"""The allocations that hold all of a worker's tensors."""
 
 import mmap
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -13,20 +14,15 @@ from soapstone.runtime.reservation import Reservation
 
 
 class Arena:
-    """Zeroed memory that is resident before it is needed, so that no step can run out of it.
+    """Zeroed memory, which `touch_arenas` makes resident so that no step can run out of it.
 
     Bytes `task_bytes` to `max_task_bytes` are only addresses until `commit_task_memory`.
     """
 
-    def __init__(
-        self, size_bytes: int, max_task_bytes: int, task_bytes: int, reservation: Reservation | None
-    ) -> None:
+    def __init__(self, size_bytes: int, max_task_bytes: int = 0, task_bytes: int = 0) -> None:
         self._memory = allocate_huge_pages(size_bytes)
-        if reservation is not None:
-            reservation.move_pages(self._memory[max_task_bytes:], self._memory[:task_bytes])
-        _touch_pages(self._memory[max_task_bytes:])
-        self._task_bytes, self._max_task_bytes = 0, max_task_bytes
-        self.commit_task_memory(task_bytes)
+        self._task_bytes = task_bytes
+        self._max_task_bytes = max_task_bytes
 
     @property
     def resident_bytes(self) -> int:
@@ -37,6 +33,10 @@ class Arena:
     def address(self) -> int:
         """The address of the byte at offset 0."""
         return self._memory.ctypes.data
+
+    def list_resident_parts(self) -> list[NDArray[np.uint8]]:
+        """Return the memory that `resident_bytes` counts."""
+        return [self._memory[self._max_task_bytes :], self._memory[: self._task_bytes]]
 
     def commit_task_memory(self, task_bytes: int) -> None:
         """Make the first `task_bytes` resident. Those of earlier calls may be in use meanwhile."""
@@ -52,6 +52,15 @@ class Arena:
     def get_matrix(self, offset: int, region: Region, dtype: DTypeLike) -> NDArray[Any]:
         """Return the matrix for `region` that starts at `offset` bytes."""
         return self.get_array(offset, (region.row_count, region.column_count), dtype)
+
+
+def touch_arenas(arenas: Iterable[Arena], reservation: Reservation | None) -> None:
+    """Make the unused `arenas` resident, with the pages of `reservation` as far as they suffice."""
+    parts = [part for arena in arenas for part in arena.list_resident_parts()]
+    if reservation is not None:
+        reservation.move_pages(*parts)
+    for part in parts:
+        _touch_pages(part)
 
 
 def _touch_pages(memory: NDArray[np.uint8]) -> None:

@@ -1,4 +1,4 @@
-"""One node's share of training: its program, its chunks and the optimizer step."""
+"""One node's share of training: its program, its exchanges and the optimizer step."""
 
 import functools
 import time
@@ -12,14 +12,12 @@ from msgspec.structs import replace
 from soapstone.data.schedule import SampleSchedule
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import PassResults, get_block_limit
-from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.models.build import build_graph
-from soapstone.models.non_finite import PassInspector, build_update_error
-from soapstone.optimizer import adamw
+from soapstone.models.non_finite import PassInspector
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.step import run_step
 from soapstone.optimizer.totals import StepTotals, build_totals
-from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.arena_layout import ArenaLayout, StateLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.packing import get_attention_tokens
@@ -27,17 +25,17 @@ from soapstone.program.policies.policy import Assignment, AssignmentBuilder
 from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol.messages import StepWork
 from soapstone.runtime.all_reduce import AllReduce
-from soapstone.runtime.arena import Arena
+from soapstone.runtime.arena import Arena, touch_arenas
 from soapstone.runtime.assignment_switch import AssignmentSwitch, Proposal
 from soapstone.runtime.batches import Batch, BatchLoader
 from soapstone.runtime.executor import Executor, PassSettings
 from soapstone.runtime.import_exchange import ImportExchange
 from soapstone.runtime.integrity.activations import ActivationCheck
-from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
 from soapstone.runtime.integrity.recomputation import RecomputationCheck
 from soapstone.runtime.integrity.rotary_tables import RotaryTableCheck
 from soapstone.runtime.integrity.weight_copies import WeightCopyCheck
 from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.reservation import Reservation
@@ -53,8 +51,8 @@ from soapstone.transport.mesh import Mesh, MeshHandler
 class StepHooks(NamedTuple):
     """Callbacks of `Engine.run_step`, which may block.
 
-    Until `before_overwrite` returns, `gradients` stay as the last update used them, and until
-    `before_update` returns, `states` do. `after_update` runs before the validation.
+    Until `before_overwrite` returns, `state.gradients` stay as the last update used them, and until
+    `before_update` returns, `state.chunks` do. `after_update` runs before the validation.
     """
 
     before_overwrite: Callable[[], object] = lambda: None
@@ -65,10 +63,9 @@ class StepHooks(NamedTuple):
 class Engine:
     """Trains steps together with the plan's other nodes, and knows nothing of disks or commits.
 
-    Fill `states` and call `start`. Then all nodes call `run_step` for each step, for which the
-    engine is the `StepBackend`. `work` describes the last step, and `overflow_count` is the number
-    of computations of the current one that overflowed. `update` has the coefficients of the last
-    update. Whoever stores `states` or `gradients` must verify them afterwards with `chunk_check`.
+    Fill `state.chunks`, or pass the `state` of a closed engine, and call `start`. Then all nodes
+    call `run_step` for each step, for which the engine is the `StepBackend`. `work` describes the
+    last step, and `overflow_count` counts the computations of the current one that overflowed.
     """
 
     def __init__(
@@ -78,51 +75,45 @@ class Engine:
         node_index: int,
         create_mesh: Callable[[MeshHandler], Mesh],
         reservation: Reservation | None = None,
+        state: OwnedState | None = None,
     ) -> None:
-        self._job, self.graph, owners = job, build_graph(job), plan.list_owners()
+        self._job = job
         self._node_index = node_index
+        self.graph = state.graph if state else build_graph(job)
         self._lowerings = {
             mode: lower_strategy(job, self.graph, plan.strategy, mode, node_index)
             for mode in job.list_modes()
+        }
+        self._templates = {
+            mode: lowering.get_templates(node_index) for mode, lowering in self._lowerings.items()
         }
         assignment = ScheduleAssignment(
             plan.schedule, plan.may_reassign, self._lowerings, node_index
         )
         self._switch = AssignmentSwitch(assignment, len(plan.nodes))
-        max_task_bytes = max(assignment.task_bytes, plan.predicted.peak_memory_bytes)
-        self._templates = {
-            mode: lowering.get_templates(node_index) for mode, lowering in self._lowerings.items()
-        }
-        templates = self._templates[Mode.TRAINING]
-        layout = ArenaLayout(
-            self.graph,
-            templates.values(),
-            max_task_bytes,
-            [chunk for chunk in self.graph.chunks if owners[chunk.number] == node_index],
-        )
-        arena = Arena(layout.size_bytes, max_task_bytes, assignment.task_bytes, reservation)
-        self.arena, monitor = arena, Monitor()
-        self._monitor, self._peers = monitor, Peers(node_index, monitor)
-        routes = ExchangeRoutes(self._lowerings[Mode.TRAINING])
+        owners = plan.list_owners()
+        layout = self._allocate_memory(owners, plan.predicted.peak_memory_bytes, reservation, state)
+        self._monitor = Monitor()
+        self._peers = Peers(node_index, self._monitor)
         self._parameters = Parameters(
-            self.graph,
+            self.state,
             owners,
-            routes,
-            arena,
+            ExchangeRoutes(self._lowerings[Mode.TRAINING]),
+            self.arena,
             layout,
             self._peers,
-            monitor,
+            self._monitor,
             plan.has_limited_uplinks,
         )
-        self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))
+        self._all_reduce = AllReduce(self._peers, self._monitor, len(plan.nodes))
         self._create_checks(layout)
         self._executor = Executor(
             job.seed,
             self._templates,
-            arena,
+            self.arena,
             self._parameters,
             self._peers,
-            monitor,
+            self._monitor,
             self._all_reduce,
             self.checks,
             self._activation_check.sums,
@@ -135,15 +126,20 @@ class Engine:
         self._sample_schedule = SampleSchedule(job)
         self._reader = ThreadPoolExecutor(1, "sample-reader")
         self._batches: dict[int, Future[Batch | None]] = {}
-        self.states = self._parameters.states
-        self.gradients = self._parameters.gradients
-        self.import_exchange = ImportExchange(self._peers, monitor, self.graph, owners, self.states)
-        self._meter, self.work = WorkMeter(job, templates, len(plan.nodes)), StepWork()
+        self.import_exchange = ImportExchange(
+            self._peers, self._monitor, self.graph, owners, self.state.chunks
+        )
+        self._meter = WorkMeter(job, self._templates[Mode.TRAINING], len(plan.nodes))
+        self.work = StepWork()
         self._step_end_time: float | None = None
         self._hooks = StepHooks()
-        self._gradient_exponent = 0
         self.overflow_count = 0
         self._peers.connect(create_mesh)
+
+    @property
+    def resident_bytes(self) -> int:
+        """The memory of the state and the arena that has been touched."""
+        return self.state.memory.resident_bytes + self.arena.resident_bytes
 
     @property
     def assignment(self) -> Assignment:
@@ -179,19 +175,17 @@ class Engine:
         return proposal
 
     def start(self, step: int, gradient_exponent: int = 0) -> None:
-        """Declare that `states` hold the update of `step`, which left `gradient_exponent`."""
-        self._gradient_exponent = gradient_exponent
+        """Declare that `state` holds the update of `step`, which left `gradient_exponent`."""
         self._reach_failpoint("engine.loaded", step)
-        self.chunk_check.record_states()
+        self.state.confirm_step(step, gradient_exponent)
         self._reach_failpoint("engine.started", step)
-        self._parameters.exchange.publish_chunks(step, len(self.graph.chunks))
+        self._publish_chunks(step, len(self.graph.chunks))
         self._prepare_step_after(step)
 
     def run_step(self, step: int, hooks: StepHooks | None = None) -> StepMetrics:
-        """Apply `step` to `states`, and return its metrics."""
+        """Apply `step` to `state`, and return its metrics."""
         self._hooks = hooks or StepHooks()
-        metrics = run_step(self._job, self, step, self._gradient_exponent)
-        self._gradient_exponent = metrics.next_gradient_exponent
+        metrics = run_step(self._job, self, step, self.state.gradient_exponent)
         self.overflow_count = 0
         return metrics
 
@@ -200,7 +194,7 @@ class Engine:
         return self._get_batch(step) is not None
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
-        """Leave the mean gradient of `step` in the owners' `gradients`. Only reads `states`."""
+        """Leave the mean gradient of `step` in the owners' `state.gradients`. No chunk changes."""
         start_time = self._step_end_time or time.monotonic()
         batch = self._get_batch(step)
         assert batch is not None
@@ -215,9 +209,11 @@ class Engine:
         self._hooks.before_overwrite()
         # The backward pass completes the last chunks first.
         collector = self._parameters.collector
-        numbers = list(reversed(self.gradients))
+        numbers = list(reversed(self.state.chunks))
         sums = ((n, collector.wait_for_chunk(step, n, batch.coverage)) for n in numbers)
-        square_sums = self.chunk_check.convert_gradients(sums, target_tokens, scale)
+        square_sums = self.state.check.convert_gradients(
+            sums, target_tokens, scale, self._parameters.accumulator_check
+        )
         collector.check_step_end()
         proposal = self._switch.get_ready_proposal()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
@@ -241,7 +237,7 @@ class Engine:
         return totals
 
     def apply_update(self, metrics: StepMetrics) -> None:
-        """Run AdamW on `states`, and publish each chunk's weights as soon as it is updated."""
+        """Run AdamW on `state`, and publish each chunk's weights as soon as it is updated."""
         if metrics.is_skipped:
             # After this barrier, no node still fetches the previous step's weights.
             self._sum_over_nodes(build_totals(self.graph, PassResults()))
@@ -252,10 +248,8 @@ class Engine:
         self._batches.pop(metrics.step, None)
         self._prepare_step_after(metrics.step)
         self._executor.completed_fraction = 0.0
-        if metrics.is_skipped:
-            self._parameters.exchange.publish_chunks(metrics.step, len(self.graph.chunks))
-        else:
-            self._update_states(metrics)
+        publish = functools.partial(self._publish_chunks, metrics.step)
+        self.state.apply_update(self._job, metrics, publish)
         self._reach_failpoint("engine.after_update", metrics.step)
         self._hooks.after_update(metrics)
 
@@ -276,6 +270,25 @@ class Engine:
         self._parameters.close()
         self._reader.shutdown(wait=False)
 
+    def _allocate_memory(
+        self,
+        owners: list[int],
+        peak_bytes: int,
+        reservation: Reservation | None,
+        state: OwnedState | None,
+    ) -> ArenaLayout:
+        """Set `state` and `arena`. Later assignments may have `peak_bytes` of task memory."""
+        templates = self._templates[Mode.TRAINING].values()
+        owned = [chunk for chunk in self.graph.chunks if owners[chunk.number] == self._node_index]
+        self.state = state or OwnedState(self.graph, StateLayout(owned, templates))
+        if self.state.layout.owned != owned:
+            raise ValueError(f"the plan gives node {self._node_index} other chunks than its state")
+        max_task_bytes = max(self.assignment.task_bytes, peak_bytes)
+        layout = ArenaLayout(self.graph, templates, max_task_bytes, self.state.layout)
+        self.arena = Arena(layout.size_bytes, max_task_bytes, self.assignment.task_bytes)
+        touch_arenas([self.arena] if state else [self.state.memory, self.arena], reservation)
+        return layout
+
     def _create_checks(self, layout: ArenaLayout) -> None:
         parameters = self._parameters
         templates = [item for stages in self._templates.values() for item in stages.values()]
@@ -283,9 +296,6 @@ class Engine:
             layout.recomputation_buffer, (layout.recomputation_bytes,), np.uint8
         )
         self.recomputation_check = RecomputationCheck(self.graph, scratch_memory)
-        self.chunk_check = OwnedChunkCheck(
-            self.graph, parameters.states, parameters.gradients, parameters.accumulator_check
-        )
         self._activation_check = ActivationCheck(self.graph, templates)
         self.checks = (
             self.recomputation_check,
@@ -297,29 +307,16 @@ class Engine:
 
     def _verify_weights(self, totals: StepTotals) -> None:
         """Verify the owned weights behind `totals` that take effect before AdamW next does so."""
-        self.chunk_check.verify_weights()
+        self.state.check.verify_weights()
         if totals.has_overflow:
             self._all_reduce.sum_integers([])  # No node acts on an overflow from a flipped bit.
 
     def _reach_failpoint(self, name: str, step: int) -> None:
         reach_failpoint(name, memory=self._parameters.memory, step=step, node=self._node_index)
 
-    def _update_states(self, metrics: StepMetrics) -> None:
-        # Each computation of the update has its own coefficients, which checks those too.
-        self.chunk_check.compute_expected_update(adamw.build_update(self._job, metrics))
-        self.update = adamw.build_update(self._job, metrics)
-        stream = LaunchStream()
-        publish_chunks = self._parameters.exchange.publish_chunks
-        for number in self.states:
-            with stream.capture_launches():
-                self.chunk_check.update_chunk(number, self.update)
-            stream.add_callback(functools.partial(publish_chunks, metrics.step, number))
-            self._monitor.progress_count += 1
-        has_non_finite_value = stream.pop_result()
-        self.chunk_check.finish_update(self.update)
-        if has_non_finite_value:
-            number = next(number for number, state in self.states.items() if not state.is_finite())
-            raise build_update_error(self._job, metrics, self.graph.chunks[number].parameter)
+    def _publish_chunks(self, step: int, last_chunk: int) -> None:
+        self._parameters.exchange.publish_chunks(step, last_chunk)
+        self._monitor.progress_count += 1
 
     def _run_batch(self, step: int, scale: StepScale, batch: Batch, mode: Mode) -> PassResults:
         is_training = mode is Mode.TRAINING

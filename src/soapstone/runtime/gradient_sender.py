@@ -60,7 +60,7 @@ class GradientSender:
         self._check = check
         self._peers, self._monitor, self._ownership = peers, monitor, ownership
         self._routes, self._collector = routes, collector
-        self._free_buffers: SimpleQueue[NDArray[np.uint8]] = SimpleQueue()
+        self._free_buffers: SimpleQueue[NDArray[np.uint8] | None] = SimpleQueue()
         for buffer in buffers:
             self._free_buffers.put(buffer)
         self._flush_ids = count()
@@ -121,7 +121,8 @@ class GradientSender:
         self._monitor.wait_until(lambda: not self._pieces)
 
     def close(self) -> None:
-        """End the packing thread."""
+        """End the packing thread, also if it waits for a buffer that a closed mesh never frees."""
+        self._free_buffers.put(None)
         self._packer.close()
 
     def _add_relayed_piece(self, offer: GradientOffer, chunk: int, payload: Payload) -> None:
@@ -163,7 +164,8 @@ class GradientSender:
         message = GradientData(credit.slot, self._routes.is_packed, compute_integer_checksum(piece))
         self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), message.checksum)
         if message.is_packed:
-            buffer = self._free_buffers.get()
+            if (buffer := self._free_buffers.get()) is None:
+                raise ConnectionError("the gradient sender is closed")
             packed = buffer[: pack_integers(buffer, piece)]
             reach_failpoint("gradient.sending", arrays=[packed])
             self._peers.send(peer, message, [packed.data], partial(self._free_buffers.put, buffer))

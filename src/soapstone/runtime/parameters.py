@@ -1,4 +1,4 @@
-"""A worker's owned chunks and the weights and accumulators that its passes use."""
+"""The weights and accumulators that a worker's passes use."""
 
 import threading
 from collections import defaultdict
@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
 from soapstone.optimizer.state import ChunkState
 from soapstone.program.arena_layout import ArenaLayout
@@ -19,6 +18,7 @@ from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumul
 from soapstone.runtime.gradient_sender import GradientSender
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.weight_exchange import (
@@ -31,7 +31,7 @@ from soapstone.runtime.weight_exchange import (
 
 
 class Parameters:
-    """Binds parameter uses to arena memory and to the exchanges with the owners.
+    """Binds parameter uses to memory and to the exchanges with the owners.
 
     Resident weights are fetched once for each step, and resident accumulators are flushed once.
     Others live in the task's scratch memory, which starts at offset 0. `memory` lists the
@@ -40,7 +40,7 @@ class Parameters:
 
     def __init__(
         self,
-        graph: Graph,
+        state: OwnedState,
         owners: list[int],
         routes: ExchangeRoutes,
         arena: Arena,
@@ -49,23 +49,19 @@ class Parameters:
         monitor: Monitor,
         has_limited_uplinks: bool,
     ) -> None:
-        self._arena, self._layout, self._step = arena, layout, 0
+        graph = state.graph
+        self._state = state
+        self._arena = arena
+        self._layout = layout
+        self._step = 0
         self.locks: dict[ParameterShard | None, threading.Lock] = defaultdict(threading.Lock)
         self.locks.update({shard: threading.Lock() for shard in layout.accumulators})
-        self.states: dict[int, ChunkState] = {}
-        self.gradients: dict[int, Matrix] = {}
         weights, sums = {}, {}
-        for number, offsets in layout.chunks.items():
+        for number, (offset, shard) in layout.sums.items():
             _, parameter, region = graph.chunks[number]
-            *state, self.gradients[number] = (
-                arena.get_array(offset, (region.element_count,), np.float32)
-                for offset in offsets[:4]
-            )
-            self.states[number] = ChunkState(*state)
-            weights[number] = arena.get_matrix(offsets.weights, region, np.float32)
-            matrix = arena.get_matrix(offsets.accumulator, region, np.int64)
-            lock = self.locks[offsets.accumulator_shard]
-            sums[number] = OwnedAccumulator(matrix, graph.term_counts[parameter], lock)
+            weights[number] = state.chunks[number].weights.reshape(region.row_count, -1)
+            matrix = arena.get_matrix(offset, region, np.int64)
+            sums[number] = OwnedAccumulator(matrix, graph.term_counts[parameter], self.locks[shard])
         send_buffers, receive_buffers = (
             [arena.get_array(offset, (layout.message_bytes,), np.uint8) for offset in offsets]
             for offsets in (layout.send_buffers, layout.receive_buffers)
@@ -86,13 +82,15 @@ class Parameters:
             matrix = self.get_accumulator(ParameterUse(shard, None))
             self.sender.route_shard(shard, matrix, self.locks[shard])
         self.memory: dict[str, list[NDArray[Any]]] = {
-            name: [getattr(state, name) for state in self.states.values()]
+            name: [getattr(chunk, name) for chunk in state.chunks.values()]
             for name in ChunkState._fields
         }
         self.memory |= {
-            "mean_gradient": list(self.gradients.values()),
+            "mean_gradient": list(state.gradients.values()),
             "owned_accumulator": [owned.matrix for owned in sums.values()],
-            "resident_weights": [self.get_weights(ParameterUse(s, None)) for s in layout.weights],
+            "resident_weights": [
+                self.get_weights(ParameterUse(s, None)) for s in layout.resident_weights
+            ],
             "resident_accumulator": [
                 self.get_accumulator(ParameterUse(shard, None)) for shard in layout.accumulators
             ],
@@ -105,7 +103,7 @@ class Parameters:
     def fetch_resident_weights(self, step: int) -> None:
         """Switch to the weights of `step`, and start fetching the resident ones in order of use."""
         self._step = step
-        for shard in self._layout.weights:
+        for shard in self._layout.resident_weights:
             self.gather_weights(ParameterUse(shard, None))
 
     def gather_weights(self, use: ParameterUse) -> None:
@@ -116,6 +114,8 @@ class Parameters:
 
     def get_weights(self, use: ParameterUse) -> Matrix:
         """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""
+        if not use.buffer and (offset := self._state.layout.shards.get(use.shard)) is not None:
+            return self._state.memory.get_matrix(offset, use.shard.region, np.float32)
         offset = use.buffer.offset if use.buffer else self._layout.weights[use.shard]
         return self._arena.get_matrix(offset, use.shard.region, np.float32)
 

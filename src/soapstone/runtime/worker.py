@@ -6,20 +6,20 @@ import os
 import socket
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
 from soapstone.data.files import get_read_count
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state, verify_initial_state
-from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
 from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
 from soapstone.runtime.engine import Engine, StepHooks
+from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
 from soapstone.spec.errors import CorruptionError
@@ -57,11 +57,6 @@ def run_worker(agent_socket: socket.socket) -> None:
     except Exception as error:
         worker.report_failure(error)
     link.wait_until_killed()
-
-
-def _compute_digest(step: int, states: Mapping[int, ChunkState]) -> str:
-    with ThreadPoolExecutor(pool.get_thread_count(), "digest") as threads:
-        return format_digest(sum(threads.map(lambda n: hash_chunk(n, step, states[n]), states)))
 
 
 class _PeerRecorder:
@@ -110,25 +105,25 @@ class _Worker:
         own_name = self._plan.nodes[start.node_index]
         writer = self._writer = StateWriter(
             start.job_id,
-            engine.states,
+            engine.state.chunks,
             start.holders,
             settings.secret,
             settings.peer_timeout_seconds,
             start.source.key if start.source else None,
             functools.partial(
-                engine.chunk_check.verify_chunks,
+                engine.state.check.verify_chunks,
                 includes_gradients=self._plan.snapshot_interval > 1,
             ),
             replaying_holder=min(start.holders, key=lambda name: name == own_name, default=None),
         )
         chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
-        sizes = {number: len(state.weights) for number, state in engine.states.items()}
+        sizes = {number: len(state.weights) for number, state in engine.state.chunks.items()}
         self._snapshots = SnapshotSchedule(
             job, start.step + 1, self._plan.snapshot_interval, sizes, chains
         )
         engine.start(start.step, start.gradient_exponent)
         # The engine's checksums are those of the loaded state only if that is unchanged after them.
-        if _compute_digest(start.step, engine.states) != partial_digest:
+        if engine.state.compute_digest(start.step) != partial_digest:
             raise CorruptionError(f"the state of step {start.step} changed while it was loaded")
         self._link.handle_reschedule = functools.partial(self._propose_schedule, engine)
         self._link.send_report(
@@ -164,7 +159,7 @@ class _Worker:
                 work_seconds=work_seconds,
                 overflow_count=engine.overflow_count if engine else 0,
             )
-            arena_bytes = engine.arena.resident_bytes if engine else self._settings.reserved_bytes
+            arena_bytes = engine.resident_bytes if engine else self._settings.reserved_bytes
             self._link.send_message(ProgressReport(progress=progress, arena_bytes=arena_bytes))
             time.sleep(self._settings.progress_interval_seconds)
 
@@ -209,17 +204,19 @@ class _Worker:
         """Fill the owned chunks, and return their partial digest."""
         start, settings = self._start, self._settings
         if start.source is None:
-            checksum = load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
-            digest = _compute_digest(start.step, engine.states)
+            checksum = load_initial_state(
+                job, engine.graph, engine.state.chunks, engine.import_exchange
+            )
+            digest = engine.state.compute_digest(start.step)
             if job.initial_state is None and not job.model.weights:
                 # Drawn weights have no known digest, so a second draw must reproduce this one.
-                load_initial_state(job, engine.graph, engine.states)
+                load_initial_state(job, engine.graph, engine.state.chunks)
             else:
-                verify_initial_state(engine.states, checksum)
+                verify_initial_state(engine.state.chunks, checksum)
             return digest
         self._reader = StateReader(start.source, settings.secret, settings.peer_timeout_seconds)
         with self._reader as reader:
-            reader.read_states(engine.states)
+            reader.read_states(engine.state.chunks)
             return reader.compute_digest()
 
     def _count_moved_bytes(self) -> int:
@@ -236,7 +233,7 @@ class _Worker:
             write_state = functools.partial(
                 writer.write_state,
                 StateKey(self._step, self._start.generation),
-                self._get_logged_gradients(engine, metrics),
+                self._get_logged_gradients(engine.state, metrics),
                 self._snapshots.groups,
             )
             self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
@@ -251,14 +248,14 @@ class _Worker:
             final_metrics.cancel()  # Has an effect only if validation failed.
 
     def _get_logged_gradients(
-        self, engine: Engine, metrics: StepMetrics
+        self, state: OwnedState, metrics: StepMetrics
     ) -> dict[int, AppliedGradient]:
         if metrics.is_skipped:  # It has no gradient, so it is stored as snapshots.
             return {}
-        chunks = engine.graph.chunks
+        chunks = state.graph.chunks
         return {
             number: AppliedGradient(
-                engine.gradients[number], engine.update.get_coefficients(chunks[number])
+                state.gradients[number], state.update.get_coefficients(chunks[number])
             )
             for number in self._snapshots.list_logged_chunks(metrics.step)
         }

@@ -17,7 +17,7 @@ from soapstone.planner.memory.in_flight import (
 )
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_micro_batch_count
-from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.arena_layout import measure_worker_bytes
 from soapstone.program.instructions import Compute, Pool, Template
 from soapstone.program.lowering import Lowering
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
@@ -62,7 +62,7 @@ class MemoryBudget:
             program_bytes += _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
-        sizes = {key: ArenaLayout(problem.graph, key, 0, []).size_bytes for key in set(keys)}
+        sizes = {key: measure_worker_bytes(problem.graph, key, 0, []) for key in set(keys)}
         self._total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
         self._reserves = (self._total_bytes * RESERVED_FRACTIONS[0]).astype(int)
         self._frame_bytes = [
@@ -115,7 +115,7 @@ class MemoryBudget:
             owned[owner].append(chunk)
         max_chunk_count = max(map(len, owned.values()))
         return [
-            ArenaLayout(graph, templates.values(), int(task_bytes[node]), owned[node]).size_bytes
+            measure_worker_bytes(graph, templates.values(), int(task_bytes[node]), owned[node])
             + self._fixed_bytes[node]
             + self._estimate_chunk_bytes(len(owned[node]), max_chunk_count)
             for node, templates in enumerate(self._templates)

@@ -19,6 +19,7 @@ from soapstone.optimizer import adamw
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
+from soapstone.runtime.integrity.check import IntegrityCheck
 from soapstone.runtime.integrity.cores import diagnose_mismatch
 from soapstone.spec.errors import CorruptionError
 
@@ -26,7 +27,7 @@ _ARRAY_NAMES = ("weights", "first moment", "second moment", "mean gradient")
 _STATE_ARRAY_COUNT = len(ChunkState._fields)
 
 
-class OwnedChunkCheck:
+class OwnedChunkCheck(IntegrityCheck):
     """Keeps the checksum that each array had in the registers of the kernel that wrote it.
 
     Every reader is followed by a comparison with it: AdamW's own reads, which come after those of
@@ -41,16 +42,19 @@ class OwnedChunkCheck:
         graph: Graph,
         states: Mapping[int, ChunkState],
         gradients: Mapping[int, NDArray[np.float32]],
-        accumulator_check: AccumulatorCheck,
     ) -> None:
         self._chunks = graph.chunks
-        self._accumulator_check = accumulator_check
         self._arrays = {number: (*state, gradients[number]) for number, state in states.items()}
         self._numbers = list(states)
         self._rows = {number: row for row, number in enumerate(states)}
         self._square_sums: dict[int, int] = {}
         self._checksums = np.zeros((len(states), len(_ARRAY_NAMES)), np.int64)
         self._update_checksums = np.zeros((2, len(states), UPDATE_CHECKSUM_COUNT), np.int64)
+
+    def reset(self) -> None:
+        """Forget the gradients and the update of an unfinished step."""
+        self._square_sums.clear()
+        self._update_checksums.fill(0)
 
     def record_states(self) -> None:
         """Take the present weights and moments to be right."""
@@ -69,7 +73,11 @@ class OwnedChunkCheck:
                     raise self._build_error(number, column)
 
     def convert_gradients(
-        self, sums: Iterable[tuple[int, NDArray[np.int64]]], target_tokens: int, scale: StepScale
+        self,
+        sums: Iterable[tuple[int, NDArray[np.int64]]],
+        target_tokens: int,
+        scale: StepScale,
+        accumulator_check: AccumulatorCheck,
     ) -> list[int]:
         """Run `adamw.convert_gradients` on the (number, accumulator) `sums` of all owned chunks.
 
@@ -96,7 +104,7 @@ class OwnedChunkCheck:
                 self._square_sums[number] = next(square_sums)
                 self._checksums[self._rows[number], -1] = checksums[self._rows[number], 1]
         for number, integer_sum in zip(self._numbers, checksums[:, 0].tolist(), strict=True):
-            self._accumulator_check.subtract_checksum(self._chunks[number].parameter, integer_sum)
+            accumulator_check.subtract_checksum(self._chunks[number].parameter, integer_sum)
         return [self._square_sums[number] for number in numbers]
 
     def _refine_gradient(
@@ -147,7 +155,7 @@ class OwnedChunkCheck:
             number = self._numbers[row]
             raise self._diagnose_update(number, update.get_coefficients(self._chunks[number]))
         self._checksums[:, :_STATE_ARRAY_COUNT] = written_checksums
-        self._update_checksums.fill(0)
+        self.reset()
 
     def _diagnose_update(self, number: int, coefficients: Coefficients) -> Exception:
         def compute_results() -> list[NDArray[np.int64]]:

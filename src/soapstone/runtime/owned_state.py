@@ -1,0 +1,90 @@
+"""The chunks that a worker owns, which outlive its engine."""
+
+import functools
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.operator import Matrix
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
+from soapstone.kernels.threadpool.pool import get_thread_count
+from soapstone.models.non_finite import build_update_error
+from soapstone.optimizer import adamw
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.program.arena_layout import StateLayout
+from soapstone.runtime.arena import Arena
+from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
+from soapstone.spec.job import Job
+from soapstone.spec.metrics import StepMetrics
+
+
+class OwnedState:
+    """The weights, moments and mean gradients of some chunks of `graph`, in memory of their own.
+
+    It refers to no schedule, peer or task memory, so an engine for any plan that gives the node the
+    same chunks can continue from it. `chunks` and `gradients` are by chunk number, and whoever
+    stores them must verify them afterwards with `check`. `step` is None until they are filled.
+    `update` has the coefficients of the last update.
+    """
+
+    update: adamw.Update
+
+    def __init__(self, graph: Graph, layout: StateLayout) -> None:
+        self.graph = graph
+        self.layout = layout
+        self.memory = Arena(layout.size_bytes)
+        self.chunks: dict[int, ChunkState] = {}
+        self.gradients: dict[int, Matrix] = {}
+        for number, offsets in layout.chunks.items():
+            shape = (graph.chunks[number].region.element_count,)
+            *arrays, gradient = (self.memory.get_array(o, shape, np.float32) for o in offsets)
+            self.chunks[number] = ChunkState(*arrays)
+            self.gradients[number] = gradient
+        self.check = OwnedChunkCheck(graph, self.chunks, self.gradients)
+        self.step: int | None = None
+        self.gradient_exponent = 0
+
+    def confirm_step(self, step: int, gradient_exponent: int) -> None:
+        """Declare that `chunks` hold the update of `step`, which left `gradient_exponent`.
+
+        A state that has had a step keeps its checksums, so no change since then goes unnoticed.
+        """
+        if self.step is None:
+            self.check.record_states()
+        elif self.step != step:
+            raise ValueError(f"the owned chunks are at step {self.step}, not at step={step}")
+        self.check.reset()
+        self.step = step
+        self.gradient_exponent = gradient_exponent
+
+    def apply_update(self, job: Job, metrics: StepMetrics, publish: Callable[[int], None]) -> None:
+        """Advance to `metrics.step`. Call `publish(number)` once the chunks up to it have."""
+        if metrics.is_skipped:
+            publish(len(self.graph.chunks))
+        else:
+            self._run_adamw(job, metrics, publish)
+        self.step = metrics.step
+        self.gradient_exponent = metrics.next_gradient_exponent
+
+    def compute_digest(self, step: int) -> str:
+        """Return the partial digest of `chunks` as the state after `step`."""
+        with ThreadPoolExecutor(get_thread_count(), "digest") as threads:
+            hashes = threads.map(lambda n: hash_chunk(n, step, self.chunks[n]), self.chunks)
+            return format_digest(sum(hashes))
+
+    def _run_adamw(self, job: Job, metrics: StepMetrics, publish: Callable[[int], None]) -> None:
+        # Each computation of the update has its own coefficients, which checks those too.
+        self.check.compute_expected_update(adamw.build_update(job, metrics))
+        self.update = adamw.build_update(job, metrics)
+        stream = LaunchStream()
+        for number in self.chunks:
+            with stream.capture_launches():
+                self.check.update_chunk(number, self.update)
+            stream.add_callback(functools.partial(publish, number))
+        has_non_finite_value = stream.pop_result()
+        self.check.finish_update(self.update)
+        if has_non_finite_value:
+            number = next(number for number, state in self.chunks.items() if not state.is_finite())
+            raise build_update_error(job, metrics, self.graph.chunks[number].parameter)
