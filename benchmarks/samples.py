@@ -83,7 +83,14 @@ def time_checks(arguments: argparse.Namespace) -> None:
                     generator.integers(0, 32000, FILE_BYTES // 2, np.uint16).tofile(file)
         start_time = time.perf_counter()
         dataset = freeze_dataset(
-            list(map(str, paths)), "uint16", 2048, "concatenate", None, 32000, arguments.full_hash
+            list(map(str, paths)),
+            "uint16",
+            2048,
+            "concatenate",
+            None,
+            32000,
+            arguments.full_hash,
+            checks_content=False,
         )
         seconds = time.perf_counter() - start_time
         print(f"submission: {seconds:.2f} s, {len(msgspec.json.encode(dataset))} bytes of JSON")

@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import Address, HistoryRow
@@ -34,7 +35,8 @@ from soapstone.protocol.updates import UpdateConflictError as UpdateConflictErro
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
-from soapstone.spec.job import Ancestor, Job
+from soapstone.spec.input_files import list_corpus_files
+from soapstone.spec.job import Ancestor, InputFile, Job
 from soapstone.spec.plan import Plan, StrategyName
 from soapstone.transport.address import is_loopback
 
@@ -206,6 +208,19 @@ class Client:
         if is_stored:
             self._upload_lost_attachments(job)
         return status.job_id
+
+    def check_job(self, specification: api.Specification) -> list[InputFile]:
+        """Return those token files of a new job that the cluster has hashes of, with the hashes.
+
+        It raises InputError if the job may not run on the cluster. No job is created.
+        """
+        files = list_corpus_files(specification.job)
+        results = self._call("POST", "/admission", list[api.KnownHashes | None], specification)
+        return [
+            replace(file, content_hash=known.content_hash, blocks=known.blocks)
+            for file, known in zip(files, results, strict=True)
+            if known is not None
+        ]
 
     def find_submission(self, idempotency_key: str) -> api.JobStatus | None:
         """Return the status of the job that this account has submitted with the key, if any."""

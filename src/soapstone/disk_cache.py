@@ -25,8 +25,8 @@ def read_cache_file(path: Path) -> bytes | None:
     return payload if hashlib.sha256(payload).digest() == content[:_CHECKSUM_BYTES] else None
 
 
-def write_cache_file(path: Path, payload: bytes) -> None:
-    """Store `payload` at `path` by an atomic rename, unless the cache is unwritable."""
+def write_cache_file(path: Path, payload: bytes) -> bool:
+    """Store `payload` at `path` by an atomic rename. Return whether the cache is writable."""
     temporary_path = path.with_name(f"{uuid.uuid4().hex}.tmp")
     with suppress(OSError):
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -35,3 +35,5 @@ def write_cache_file(path: Path, payload: bytes) -> None:
             temporary_path.replace(path)
         finally:
             temporary_path.unlink(missing_ok=True)
+        return True
+    return False

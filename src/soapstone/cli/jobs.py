@@ -16,7 +16,7 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors, warn_user
-from soapstone.spec.job import Job
+from soapstone.spec.job import InputFile, Job
 
 
 def run_submit(
@@ -52,6 +52,13 @@ def run_submit(
             f"the result of `soapstone export {resume_from} --full-state --output DIR`"
         )
     planning = options.build_planning(strategy, search_seed, plan_path)
+    arguments = {"JOB": job_path, "--plan": plan_path}
+
+    def check_job(job: Job) -> list[InputFile]:
+        if output is not None:
+            _check_output(output, job, arguments)
+        return create_client(address, ca_file).check_job(Specification(job, planning))
+
     with contextlib.ExitStack() as stack:
         origin_options = OriginOptions(
             resume_from, step, address, ca_file, starts_new_epoch, continues_epoch
@@ -63,7 +70,7 @@ def run_submit(
                 job = replace(job, origin_digest=submitted.origin_digest)
             else:
                 source = origin_stack.enter_context(origin_options.open_origin(is_submission=True))
-                job = origin_options.resolve_new_job(job_path, overrides or (), source)
+                job = origin_options.resolve_new_job(job_path, overrides or (), source, check_job)
                 if isinstance(source, Backup):
                     job = replace(job, initial_state=source.state)
                 elif source is not None:
@@ -72,7 +79,6 @@ def run_submit(
             if resume_from is not None and job.initial_state is None:
                 origin = Origin(resume_from, job.start_step, starts_new_epoch)
             client = create_client(address, ca_file)
-            arguments = {"JOB": job_path, "--plan": plan_path}
             directory = stack.enter_context(_open_output(output, job, arguments))
             if directory is not None and idempotency_key is None:
                 _record_job(directory, job)
@@ -209,18 +215,22 @@ def _open_output(
     if output is None:
         yield None
         return
+    with _check_output(output, job, arguments) as directory:
+        previous = directory.read_job()
+        if directory.has_steps() and (previous is None or list_changes(previous, job)):
+            changes = f": {format_changes(list_changes(previous, job))}" if previous else ""
+            raise InputError(f"--output {output} holds the steps of another job{changes}")
+        yield directory
+
+
+def _check_output(output: Path, job: Job, arguments: dict[str, Path | None]) -> OutputDirectory:
     from soapstone.outputs.protection import check_output_directory
 
     directory = OutputDirectory(output)
     if directory.state_path.exists():
         raise InputError(f"--output {output} holds the state of a cluster; choose another one")
     check_output_directory(directory, job, arguments)
-    with directory:
-        previous = directory.read_job()
-        if directory.has_steps() and (previous is None or list_changes(previous, job)):
-            changes = f": {format_changes(list_changes(previous, job))}" if previous else ""
-            raise InputError(f"--output {output} holds the steps of another job{changes}")
-        yield directory
+    return directory
 
 
 def _record_job(directory: OutputDirectory, job: Job) -> None:

@@ -20,7 +20,7 @@ from soapstone.data.locations import get_parent_url
 from soapstone.data.roots import is_url, list_backups
 from soapstone.jobs.backup import Backup, read_backup, read_manifest
 from soapstone.jobs.continuation import starts_within_epoch
-from soapstone.jobs.resolve import resolve_job
+from soapstone.jobs.resolve import JobCheck, resolve_job
 from soapstone.models.export_layout import MANIFEST_NAME
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
@@ -78,7 +78,11 @@ class OriginOptions:
             raise InputError("--new-epoch and --continue-epoch exclude each other")
 
     def resolve_new_job(
-        self, path: Path, overrides: Sequence[str], origin: Backup | PinnedStep | None
+        self,
+        path: Path,
+        overrides: Sequence[str],
+        origin: Backup | PinnedStep | None,
+        check_job: JobCheck | None = None,
     ) -> Job:
         """Return the job of the file `path` that starts from the result of `open_origin`."""
         return resolve_job(
@@ -87,6 +91,7 @@ class OriginOptions:
             origin=None if origin is None else (origin.job, origin.step),
             starts_new_epoch=self.starts_new_epoch,
             continues_epoch=self.continues_epoch,
+            check_job=check_job,
         )
 
     @contextlib.contextmanager

@@ -145,10 +145,11 @@ class Training:
                 origin_options.check_verdict(replace(job, initial_state=origin.state))
             else:
                 origin = origin_stack.enter_context(origin_options.open_origin())
-                job = origin_options.resolve_new_job(self.job_path, overrides, origin)
+                job = origin_options.resolve_new_job(
+                    self.job_path, overrides, origin, self._check_new_job
+                )
                 origin_options.check_new_job(job, origin)
-            self._check_output(job)
-            self._check_fit(job)
+            self._check_new_job(job)
             self._lock_directory(stack)
             print(describe_source_usage(job), end="", flush=True)
             if origin is None:
@@ -200,6 +201,10 @@ class Training:
 
     def _get_shares(self, job: Job) -> MachineShares:
         return self.divide_machine(self.planning.count_required_nodes(job.resources.min_nodes))
+
+    def _check_new_job(self, job: Job) -> None:
+        self._check_output(job)
+        self._check_fit(job)
 
     def _check_output(self, job: Job) -> None:
         arguments = {"JOB": self.job_path, "--plan": self.plan_path}

@@ -15,6 +15,7 @@ from soapstone.controller.archive.requests import ArchiveRequest, RestoredJobs
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.backup_reader import BackupReader
 from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.corpus_hashes import CorpusHashes
 from soapstone.controller.entry_reader import EntryReader
 from soapstone.controller.environment import (
     HistoryRequest,
@@ -133,6 +134,7 @@ class ActiveController:
         self.listing = JobListing(self.coordinator)
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
+        self.corpus_hashes = CorpusHashes(self.coordinator, options.data_roots)
         self._registry_sequence = registry.sequence
         self._maintenance = MetadataMaintenance(
             self.coordinator,
@@ -169,6 +171,8 @@ class ActiveController:
         self._start_task(self.block_mirror.synchronize_forever())
         self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
+        if not self.options.awaits_client:  # `train` hashes the files of its job itself.
+            self._start_task(self.corpus_hashes.upgrade_jobs_forever())
         for loop in self._maintenance.list_loops():
             self._start_task(loop)
         try:

@@ -1,14 +1,16 @@
-"""Checksums of a file's blocks, with which a reader verifies a range without reading the rest."""
+"""Checksums of a file's blocks, with which a reader verifies a range without reading the rest.
 
-from collections.abc import Iterator
-from typing import NamedTuple
+A block's checksum is the sum of those of its leaves, modulo 2 ** 32. So one list of leaf checksums
+gives the blocks of any size, and a block's checksum verifies that list. See journal/hash-cache.md.
+"""
 
+import msgspec
 import numpy as np
 import xxhash
 
 from soapstone.data.files import BLOCK_BYTES, read_range
 from soapstone.spec.errors import DataChangedError
-from soapstone.spec.job import BlockChecksums, InputFile
+from soapstone.spec.job import LEAF_BYTES, BlockChecksums, InputFile
 
 SMALL_BLOCK_BYTES = 1 << 18
 """Files with blocks of this size are small enough for a node to hash them whole."""
@@ -22,7 +24,7 @@ _MAX_BLOCK_COUNT = 1 << 19
 _PAGE_BYTES = 4096
 
 CHECKSUM_BYTES = 4
-"""A checksum is this many leading bytes of the block's hash."""
+_CHECKSUM_DTYPE = np.dtype("<u4")
 
 
 def choose_block_bytes(total_bytes: int) -> int:
@@ -32,28 +34,45 @@ def choose_block_bytes(total_bytes: int) -> int:
     return max(_MIN_LARGE_BLOCK_BYTES, 1 << ((total_bytes - 1) // _MAX_BLOCK_COUNT).bit_length())
 
 
-class FileHashes(NamedTuple):
+class FileHashes(msgspec.Struct, frozen=True, array_like=True):
     """The result of reading a whole file. `zero_bytes` are in pages that have only zeros."""
 
     content_hash: str
-    blocks: BlockChecksums | None
     zero_bytes: int
+    leaf_checksums: bytes
+
+    def build_blocks(self, block_bytes: int) -> BlockChecksums:
+        """Return the checksums for `block_bytes`, a multiple of `LEAF_BYTES`."""
+        return BlockChecksums(block_bytes, _sum_leaves(self.leaf_checksums, block_bytes), True)
 
 
-def hash_file(url: str, size_bytes: int, block_bytes: int | None = None) -> FileHashes:
-    """Return the hash of every byte and, with `block_bytes`, the checksums. It reads once."""
+def hash_file(url: str, size_bytes: int) -> FileHashes:
+    """Return the hashes of the file `url`, which it reads once."""
     digest = xxhash.xxh3_64()
-    checksums: list[bytes] = []
+    checksums = []
     zero_bytes = 0
-    read_bytes = max(BLOCK_BYTES, block_bytes or 0)
-    for start in range(0, size_bytes, read_bytes):
-        content = read_range(url, start, min(start + read_bytes, size_bytes))
+    for start in range(0, size_bytes, BLOCK_BYTES):
+        content = read_range(url, start, min(start + BLOCK_BYTES, size_bytes))
         digest.update(content)
-        if block_bytes:
-            checksums += compute_checksums(content, block_bytes)
-            zero_bytes += _count_zero_bytes(content)
-    blocks = BlockChecksums(block_bytes, b"".join(checksums)) if block_bytes else None
-    return FileHashes(digest.hexdigest(), blocks, zero_bytes)
+        checksums.append(_compute_leaf_checksums(content, start))
+        zero_bytes += _count_zero_bytes(content)
+    return FileHashes(digest.hexdigest(), zero_bytes, b"".join(checksums))
+
+
+def _compute_leaf_checksums(content: bytes, offset: int) -> bytes:
+    """Each leaf's offset in the file is its seed, so that a sum changes if leaves are swapped."""
+    view = memoryview(content)
+    hashes = [
+        xxhash.xxh3_64_intdigest(view[start : start + LEAF_BYTES], offset + start)
+        for start in range(0, len(view), LEAF_BYTES)
+    ]
+    return np.array(hashes, np.uint64).astype(_CHECKSUM_DTYPE).tobytes()
+
+
+def _sum_leaves(leaf_checksums: bytes, block_bytes: int) -> bytes:
+    leaves = np.frombuffer(leaf_checksums, _CHECKSUM_DTYPE)
+    starts = np.arange(0, len(leaves), block_bytes // LEAF_BYTES)
+    return np.add.reduceat(leaves, starts, dtype=_CHECKSUM_DTYPE).tobytes()
 
 
 def _count_zero_bytes(content: bytes) -> int:
@@ -70,7 +89,9 @@ def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, s
     indices = range(start // block_bytes, -(-stop // block_bytes))
     offset = indices.start * block_bytes
     content = read_range(frozen.url, offset, min(indices.stop * block_bytes, frozen.size_bytes))
-    for index, checksum in zip(indices, compute_checksums(content, block_bytes), strict=True):
+    checksums = _compute_checksums(content, offset, blocks)
+    for index, position in zip(indices, range(0, len(checksums), CHECKSUM_BYTES), strict=True):
+        checksum = checksums[position : position + CHECKSUM_BYTES]
         if not blocks.checksums.startswith(checksum, index * CHECKSUM_BYTES):
             raise DataChangedError(
                 f"the content of {frozen.url} has changed since submission, in the "
@@ -79,8 +100,12 @@ def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, s
     return content[start - offset : stop - offset]
 
 
-def compute_checksums(content: bytes, block_bytes: int) -> Iterator[bytes]:
-    """Yield the checksum of each `block_bytes` of `content`."""
+def _compute_checksums(content: bytes, offset: int, blocks: BlockChecksums) -> bytes:
+    """Return the checksums of `content`, which starts at `offset`, in the format of `blocks`."""
+    if blocks.has_leaves:
+        return _sum_leaves(_compute_leaf_checksums(content, offset), blocks.block_bytes)
     view = memoryview(content)
-    for start in range(0, len(view), block_bytes):
-        yield xxhash.xxh3_64_digest(view[start : start + block_bytes])[:CHECKSUM_BYTES]
+    return b"".join(
+        xxhash.xxh3_64_digest(view[start : start + blocks.block_bytes])[:CHECKSUM_BYTES]
+        for start in range(0, len(view), blocks.block_bytes)
+    )

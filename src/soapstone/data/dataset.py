@@ -2,33 +2,32 @@
 
 import time
 from collections.abc import Sequence
-from contextlib import AbstractContextManager, nullcontext
-from functools import partial
 from itertools import islice
 from statistics import fmean
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from soapstone.data.block_checksums import choose_block_bytes
 from soapstone.data.documents import DocumentSummary, summarize_documents
+from soapstone.data.file_cache import MIN_CACHED_CORPUS_BYTES, CacheEntry
 from soapstone.data.files import (
     BLOCK_BYTES,
-    is_http_url,
-    read_range,
     read_status,
     refuse_unreadable_files,
 )
-from soapstone.data.fingerprints import Check, choose_check, freeze_file, get_check_time
-from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
-from soapstone.data.masks import freeze_mask
+from soapstone.data.fingerprints import (
+    Check,
+    choose_check,
+    get_check_time,
+    get_content_hash,
+)
+from soapstone.data.formats import TOKEN_DTYPES
+from soapstone.data.freezing import NO_KNOWN_FILES, CorpusFreezer, KnownFiles, SourceFiles
 from soapstone.data.parallel import map_files
 from soapstone.data.selection import format_urls
 from soapstone.data.token_source import TokenSource
-from soapstone.spec.errors import InputError, prefix_errors, warn_user
-from soapstone.spec.job import Dataset, DatasetPart, Packing, TokenFile
-from soapstone.spec.units import format_bytes
+from soapstone.spec.errors import InputError, warn_user
+from soapstone.spec.job import Dataset, DatasetPart, InputFile, Packing, TokenFile
 
 FULL_SCAN_BYTES = 1 << 28
 """A corpus up to this size has every byte fingerprinted, and every id checked, at submission."""
@@ -36,26 +35,10 @@ FULL_SCAN_BYTES = 1 << 28
 MAX_EOS_SCAN_BYTES = 1 << 35
 """Above this size, document packing needs indexes: finding one sample would read over 4 MiB."""
 
-_MIN_ANNOUNCED_BYTES = 1 << 37
-_PROBE_BYTES = 4096
 _MIN_SEGMENT_TOKENS = 1 << 18
 _LARGE_SEGMENT_TOKENS = 1 << 24
 _USUAL_SEGMENT_COUNT = 1 << 13
 _MAX_SEGMENT_COUNT = 1 << 16
-
-
-class SourceFiles(NamedTuple):
-    """The files of one source, and how to read them. `data.paths` has an empty `name`."""
-
-    name: str
-    urls: Sequence[str]
-    dtype: str | None
-    packing: Packing
-    eos_token_id: int | None
-
-    def name_errors(self) -> AbstractContextManager[None]:
-        """Return a context that starts the message of any InputError with the source's name."""
-        return prefix_errors(f"source {self.name!r}") if self.name else nullcontext()
 
 
 def freeze_dataset(
@@ -68,15 +51,23 @@ def freeze_dataset(
     full_hash: bool = False,
     checks_content: bool = True,
     uses_masks: bool = True,
+    known_files: KnownFiles | None = NO_KNOWN_FILES,
 ) -> Dataset:
     """Return the dataset of the files at `urls`, which are absolute paths or URLs.
 
     With `full_hash`, every byte is hashed whatever the size of the corpus. With `checks_content`,
     files that are known not to hold tokens are refused. `uses_masks` finds their loss masks.
+    `known_files` need not be hashed again.
     """
     sources = [SourceFiles("", urls, dtype, packing, eos_token_id)]
     dataset = freeze_sources(
-        sources, sequence_length, vocabulary_size, full_hash, checks_content, uses_masks
+        sources,
+        sequence_length,
+        vocabulary_size,
+        full_hash,
+        checks_content,
+        uses_masks,
+        known_files,
     )
     return dataset.apply_layout(dataset.parts[0])
 
@@ -88,6 +79,7 @@ def freeze_sources(
     full_hash: bool = False,
     checks_content: bool = True,
     uses_masks: bool = True,
+    known_files: KnownFiles | None = NO_KNOWN_FILES,
 ) -> Dataset:
     """Return the dataset with one part for each of `sources`, as `freeze_dataset` checks them.
 
@@ -103,25 +95,8 @@ def freeze_sources(
         total_bytes = sum(status.size_bytes for status in map_files(read_status, urls, urls, 0))
         is_small = total_bytes <= FULL_SCAN_BYTES
         check = Check.FULL if is_small else choose_check(total_bytes, full_hash)
-        if check is Check.VERSION_OR_HASH and total_bytes >= _MIN_ANNOUNCED_BYTES:
-            warn_user(
-                f"reading {format_bytes(total_bytes)} of token files once, to record the checksums "
-                "that nodes verify their copies with; this can take a long time"
-            )
-        freeze_part = partial(freeze_file, check=check, block_bytes=choose_block_bytes(total_bytes))
-        describe = partial(
-            freeze_token_file, freeze_file=freeze_part, checks_content=checks_content
-        )
-
-        def freeze_source_file(source: SourceFiles) -> TokenFile:
-            with source.name_errors():
-                token_file = describe(source.urls[0], source.dtype)
-                _check_tokens(token_file, vocabulary_size, check)
-                mask = freeze_mask(token_file, freeze_part) if uses_masks else None
-            return replace(token_file, mask=mask)
-
-        read_bytes = total_bytes if check is Check.VERSION_OR_HASH else 0
-        files = map_files(freeze_source_file, file_sources, urls, read_bytes)
+        freezer = CorpusFreezer(total_bytes, check, vocabulary_size, checks_content, uses_masks)
+        files = freezer.freeze_files(file_sources, known_files)
         if is_small:
             _check_targets(files, vocabulary_size)
         checked_at_ns = get_check_time((file.file for file in files), start_time_ns)
@@ -213,35 +188,11 @@ def _build_part(
     )
 
 
-def _check_tokens(token_file: TokenFile, vocabulary_size: int, check: Check) -> None:
-    """Check all ids of `token_file` (`Check.FULL`), or the first ones."""
-    url = token_file.file.url
-    _check_dtype(token_file, vocabulary_size)
-    if is_http_url(url) and (size_bytes := token_file.file.size_bytes):
-        read_range(url, size_bytes - 1, size_bytes)  # It fails if the server ignores ranges.
-    source = TokenSource(token_file, vocabulary_size)
-    if check is Check.FULL:
-        for _ in source.scan_tokens(0, token_file.token_count):
-            pass
-    else:
-        stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
-        source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)
-
-
 def _check_targets(files: list[TokenFile], vocabulary_size: int) -> None:
     """Refuse `files` if their masks exclude every token."""
     masks = (TokenSource(file, vocabulary_size).read_mask(0, file.token_count) for file in files)
     if all(file.mask for file in files) and not any(mask.any() for mask in masks):
         raise InputError(f"the loss masks of {format_urls([f.file.url for f in files])} are all 0")
-
-
-def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:
-    if np.iinfo(token_file.dtype).max < vocabulary_size - 1:
-        raise InputError(
-            f"{token_file.file.url}: dtype = {token_file.dtype!r} is too small for "
-            f"vocab_size = {vocabulary_size}; the file was written for another tokenizer, or "
-            "data.dtype is wrong"
-        )
 
 
 def _summarize_files(
@@ -265,15 +216,31 @@ def _summarize_files(
         )
     segment_tokens = _choose_segment_tokens(sum(file.token_count for file in files))
 
+    uses_cache = sum(file.file.size_bytes for file in files) >= MIN_CACHED_CORPUS_BYTES
+
     def summarize_file(item: tuple[SourceFiles, TokenFile]) -> DocumentSummary:
-        tokens = TokenSource(item[1], vocabulary_size)
-        return summarize_documents(tokens, sequence_length, item[0].eos_token_id, segment_tokens)
+        source, file = item
+        settings = sequence_length, source.eos_token_id, segment_tokens
+        states = [_get_content_state(part) for part in (file.file, file.index) if part]
+        key = *settings, file.dtype, vocabulary_size
+        entry = CacheEntry(file.file.url, DocumentSummary, key, states if uses_cache else [None])
+        if (summary := entry.read_value()) is None:
+            summary = summarize_documents(TokenSource(file, vocabulary_size), *settings)
+            entry.write_value(summary)
+        return summary
 
     # After freeing a block of this size, glibc keeps smaller ones instead of unmapping them.
     # Otherwise page faults take three quarters of the scan.
     np.empty(2 * BLOCK_BYTES, np.uint8)
     read_bytes = sum((file.index or file.file).size_bytes for file in files)
     return map_files(summarize_file, items, [file.file.url for file in files], read_bytes)
+
+
+def _get_content_state(file: InputFile) -> object:
+    """Return what changes with the content of `file`, whatever `full_hash` is, or else None."""
+    if file.version is None:
+        return get_content_hash(file)
+    return file.fingerprint, file.size_bytes, file.version, file.stamp
 
 
 def _choose_segment_tokens(token_count: int) -> int:

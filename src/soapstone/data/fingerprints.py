@@ -1,6 +1,6 @@
 """Record what identifies an input file at submission, and detect later changes to it."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import Enum, auto
 
 import xxhash
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.data.block_checksums import (
     SMALL_BLOCK_BYTES,
+    FileHashes,
     choose_block_bytes,
     hash_file,
     read_verified_range,
@@ -51,26 +52,35 @@ def choose_check(total_bytes: int, full_hash: bool = False) -> Check:
     return Check.VERSION_OR_HASH if full_hash or total_bytes <= MAX_HASHED_BYTES else Check.VERSION
 
 
-def freeze_file(url: str, check: Check, block_bytes: int | None = None) -> "FrozenFile":
+def freeze_file(
+    url: str,
+    check: Check,
+    block_bytes: int | None = None,
+    read_hashes: Callable[[str, FileStatus], FileHashes] | None = None,
+) -> "FrozenFile":
     """Record what `check` compares, and return a reader that need not verify it again.
 
-    A check that reads every byte also records the checksums of blocks of `block_bytes`, which by
-    default depends on the file's size.
+    A check of every byte reads the file, or else calls `read_hashes`. It also records the
+    checksums of blocks of `block_bytes`, which by default depends on the file's size.
     """
     with refuse_unreadable_files():
         status = read_status(url)
         size = status.size_bytes
-        content_hash = blocks = None
-        zero_bytes = 0
-        if check is not Check.VERSION:
-            block_bytes = block_bytes or choose_block_bytes(size)
-            content_hash, blocks, zero_bytes = hash_file(url, size, block_bytes)
+        if check is Check.VERSION:
+            return FrozenFile(_probe_file(url, status), status)
+        hashes = read_hashes(url, status) if read_hashes else hash_file(url, size)
+        blocks = hashes.build_blocks(block_bytes or choose_block_bytes(size))
         if check is Check.FULL:
-            frozen = InputFile(url, size, f"full:{content_hash}", blocks=blocks)
-            return FrozenFile(frozen, status, zero_bytes=zero_bytes)
-        fingerprint = compute_fingerprint(url, size, is_full=False)
-    frozen = InputFile(url, size, fingerprint, status.version, content_hash, status.stamp, blocks)
-    return FrozenFile(frozen, status, zero_bytes=zero_bytes)
+            frozen = InputFile(url, size, f"full:{hashes.content_hash}", blocks=blocks)
+        else:
+            frozen = _probe_file(url, status)
+            frozen = replace(frozen, content_hash=hashes.content_hash, blocks=blocks)
+    return FrozenFile(frozen, status, zero_bytes=hashes.zero_bytes)
+
+
+def _probe_file(url: str, status: FileStatus) -> InputFile:
+    fingerprint = compute_fingerprint(url, status.size_bytes, is_full=False)
+    return InputFile(url, status.size_bytes, fingerprint, status.version, stamp=status.stamp)
 
 
 def has_full_fingerprint(frozen: InputFile) -> bool:
@@ -243,7 +253,7 @@ def _check_content(frozen: InputFile, status: FileStatus, compares_hash: bool) -
     url, size = frozen.url, frozen.size_bytes
     _check_size(frozen, status)
     if compute_fingerprint(url, size, has_full_fingerprint(frozen)) != frozen.fingerprint or (
-        compares_hash and hash_file(url, size)[0] != frozen.content_hash
+        compares_hash and hash_file(url, size).content_hash != frozen.content_hash
     ):
         raise DataChangedError(f"the content of {url} has changed since submission")
 
@@ -251,7 +261,7 @@ def _check_content(frozen: InputFile, status: FileStatus, compares_hash: bool) -
 def compute_fingerprint(url: str, size: int, is_full: bool) -> str:
     """Return the fingerprint of every byte if `is_full`, and otherwise that of the probes."""
     if is_full or size <= _PROBE_COUNT * _PROBE_BYTES:
-        return f"{'full' if is_full else 'sampled'}:{hash_file(url, size)[0]}"
+        return f"{'full' if is_full else 'sampled'}:{hash_file(url, size).content_hash}"
     starts = [(size - _PROBE_BYTES) * probe // (_PROBE_COUNT - 1) for probe in range(_PROBE_COUNT)]
     probes = read_ranges(url, [(start, start + _PROBE_BYTES) for start in starts])
     return "sampled:" + xxhash.xxh3_64_hexdigest(b"".join(probes))

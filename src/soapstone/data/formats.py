@@ -9,9 +9,9 @@ from collections.abc import Callable
 import numpy as np
 
 from soapstone.data.content_types import describe_non_token_file
-from soapstone.data.files import list_existing_files, read_range, remove_query
+from soapstone.data.files import list_existing_files, read_range, read_status, remove_query
 from soapstone.data.fingerprints import FrozenFile
-from soapstone.data.indexes import DatatroveIndex, MegatronIndex, get_megatron_index_url
+from soapstone.data.indexes import MegatronIndex, get_megatron_index_url, open_index
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 
@@ -33,15 +33,10 @@ def freeze_token_file(
     """
     reader = freeze_file(url)
     file = reader.frozen
-    megatron_url, datatrove_url = get_megatron_index_url(url), url + ".index"
-    if remove_query(url) == url and list_existing_files([megatron_url], url):
-        index_file = freeze_file(megatron_url)
-        index = MegatronIndex(index_file)
-        token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file.frozen)
-    elif url.endswith(".ds") and list_existing_files([datatrove_url], url):
-        token_file = _describe_datatrove(file, freeze_file(datatrove_url), dtype)
-    else:
+    if (index_url := find_index_url(url)) is None:
         token_file = _describe_unindexed(file, dtype, checks_content)
+    else:
+        token_file = _describe_indexed(file, freeze_file(index_url).frozen, dtype)
     token_bytes = np.dtype(token_file.dtype).itemsize
     expected_bytes = token_file.header_bytes + token_file.token_count * token_bytes
     if file.size_bytes != expected_bytes:
@@ -59,10 +54,21 @@ def freeze_token_file(
     return token_file
 
 
-def _describe_datatrove(file: InputFile, index_file: FrozenFile, dtype: str | None) -> TokenFile:
-    token_count = DatatroveIndex(index_file).token_count
-    dtype = dtype or ("uint32" if file.size_bytes > 2 * token_count else "uint16")
-    return TokenFile(file, dtype, 0, token_count, index_file.frozen)
+def find_index_url(url: str) -> str | None:
+    """Return the URL of the document index of the token file `url`, if it has one."""
+    candidates = [get_megatron_index_url(url)] if remove_query(url) == url else []
+    candidates += [f"{url}.index"] if url.endswith(".ds") else []
+    return next((item for item in candidates if list_existing_files([item], url)), None)
+
+
+def _describe_indexed(file: InputFile, index_file: InputFile, dtype: str | None) -> TokenFile:
+    # Like a header, these few bytes are read without their blocks.
+    unverified = InputFile(index_file.url, index_file.size_bytes, index_file.fingerprint)
+    index = open_index(FrozenFile(unverified, read_status(index_file.url)))
+    if isinstance(index, MegatronIndex):
+        dtype = index.dtype
+    dtype = dtype or ("uint32" if file.size_bytes > 2 * index.token_count else "uint16")
+    return TokenFile(file, dtype, 0, index.token_count, index_file)
 
 
 def _describe_unindexed(file: InputFile, dtype: str | None, checks_content: bool) -> TokenFile:

@@ -2,12 +2,10 @@
 
 import io
 import math
-from collections.abc import Callable
 
 import numpy as np
 
 from soapstone.data.files import list_existing_files, read_range, remove_query
-from soapstone.data.fingerprints import FrozenFile
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 
@@ -18,18 +16,21 @@ _OLMO_NAME_PARTS = {"input_ids": "label_mask", "token_ids": "labels_mask"}
 _PROBE_BYTES = 4096
 
 
-def freeze_mask(tokens: TokenFile, freeze_file: Callable[[str], FrozenFile]) -> InputFile | None:
-    """Return the mask beside `tokens`, if there is one. Its last bytes are those of the tokens."""
-    url = tokens.file.url
+def find_mask_url(url: str) -> str | None:
+    """Return the URL of the mask beside the token file `url`, if there is one."""
     directory, _, name = url.rpartition("/")
     candidates = [url + MASK_SUFFIX] + [
         f"{directory}/{name.replace(part, mask_part)}"
         for part, mask_part in _OLMO_NAME_PARTS.items()
         if part in name
     ]
-    if remove_query(url) != url or not (found_urls := list_existing_files(candidates, url)):
-        return None
-    mask = freeze_file(found_urls[0]).frozen
+    found_urls = list_existing_files(candidates, url) if remove_query(url) == url else []
+    return next(iter(found_urls), None)
+
+
+def check_mask(mask: InputFile, tokens: TokenFile) -> None:
+    """Raise InputError unless the last bytes of `mask` are a flag for each of `tokens`."""
+    url = tokens.file.url
     head = read_range(mask.url, 0, min(mask.size_bytes, _PROBE_BYTES))
     header_bytes = mask.size_bytes - tokens.token_count
     if not _is_header(head[: max(header_bytes, 0)], header_bytes, tokens.token_count):
@@ -39,7 +40,6 @@ def freeze_mask(tokens: TokenFile, freeze_file: Callable[[str], FrozenFile]) -> 
         )
     if head[header_bytes:].strip(b"\0\1"):
         raise InputError(f"the loss mask {mask.url} has other bytes than 0 and 1")
-    return mask
 
 
 def _is_header(content: bytes, header_bytes: int, token_count: int) -> bool:

@@ -8,6 +8,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from soapstone.atomic_files import hold_lock_file, is_same_file, open_lock_file, sync_path, try_lock
+from soapstone.data.file_cache import CACHE_DIRECTORY_NAME, cache_hashes
 from soapstone.data.indexes import get_megatron_index_url
 from soapstone.data.masks import MASK_SUFFIX
 from soapstone.data.roots import is_url
@@ -45,7 +46,9 @@ def check_output_directory(output: Path, input_urls: Sequence[str]) -> None:
     """The directory is replaced as a whole, so it may hold only the shards of an earlier run."""
     if output.exists() and not output.is_dir():
         raise InputError(f"output {output} is a file, but its name ends with a slash")
-    paths = sorted(output.iterdir()) if output.exists() else []
+    paths = (
+        sorted(set(output.iterdir()) - {output / CACHE_DIRECTORY_NAME}) if output.exists() else []
+    )
     others = [path.name for path in paths if not _SHARD_NAME.fullmatch(path.name)]
     if others or output.is_mount() or output == Path.cwd():
         problem = f"holds {others[0]}" if others else "cannot be renamed"
@@ -101,6 +104,12 @@ def publish_output(shard_directory: Path, output: Path, is_directory: bool) -> N
         reach_failpoint("tokenize.publishing", output=output)
         source.replace(output)
         sync_path(output.parent)
+
+
+def hash_output(output: Path) -> None:
+    """Cache the hashes of the published `output`, so that no submission has to read it."""
+    paths = [output, Path(get_megatron_index_url(str(output))), _get_mask_path(output)]
+    cache_hashes([str(p) for p in (output.iterdir() if output.is_dir() else paths) if p.is_file()])
 
 
 def _get_mask_path(token_path: Path) -> Path:

@@ -23,6 +23,7 @@ from soapstone.data.token_output import (
     CHECKPOINT_NAME,
     check_output_directory,
     check_output_file,
+    hash_output,
     open_staging,
     publish_output,
 )
@@ -141,6 +142,7 @@ def tokenize_files(
             raise InputError(f"{', '.join(patterns)}: there is no text to tokenize")
         sync_path(shard_directory)
         publish_output(shard_directory, output, is_directory)
+        hash_output(output)
     return TokenizeResult(
         str(output),
         encoder.dtype,

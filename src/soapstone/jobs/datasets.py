@@ -6,7 +6,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from soapstone.data.dataset import SourceFiles, freeze_dataset, freeze_sources
+from soapstone.data.dataset import freeze_dataset, freeze_sources
+from soapstone.data.freezing import KnownFiles, SourceFiles
 from soapstone.data.locations import join_path
 from soapstone.data.roots import is_url
 from soapstone.data.selection import Selection
@@ -18,7 +19,11 @@ from soapstone.spec.settings import format_setting
 
 
 def resolve_datasets(
-    directory: Path, table: DataTable, vocabulary_size: int, previous: Job | None
+    directory: Path,
+    table: DataTable,
+    vocabulary_size: int,
+    previous: Job | None,
+    known_files: KnownFiles | None,
 ) -> tuple[Dataset, Dataset | None]:
     """Return the training and validation data of `table`, whose paths are relative to `directory`.
 
@@ -34,9 +39,13 @@ def resolve_datasets(
         table = replace(table, loss_masks=False)  # A started job keeps its files.
     is_new = previous is None
     if table.sources:
-        data, validation = _freeze_sources(table, tables, selections, vocabulary_size, is_new)
+        data, validation = _freeze_sources(
+            table, tables, selections, vocabulary_size, is_new, known_files
+        )
     else:
-        data, validation = _freeze_paths(table, selections["data"], vocabulary_size, is_new)
+        data, validation = _freeze_paths(
+            table, selections["data"], vocabulary_size, is_new, known_files
+        )
     is_unrecorded = previous is not None and previous.data.patterns_hash is None
     return replace(
         data, patterns_hash=None if is_unrecorded else hash_patterns(patterns)
@@ -44,7 +53,11 @@ def resolve_datasets(
 
 
 def _freeze_paths(
-    table: DataTable, selection: Selection, vocabulary_size: int, checks_content: bool
+    table: DataTable,
+    selection: Selection,
+    vocabulary_size: int,
+    checks_content: bool,
+    known_files: KnownFiles | None,
 ) -> tuple[Dataset, Dataset | None]:
     def freeze_urls(key: str, paths: list[str], urls: list[str]) -> Dataset:
         with prefix_errors(format_setting(key, paths)):
@@ -57,7 +70,8 @@ def _freeze_paths(
                 vocabulary_size,
                 table.full_hash,
                 checks_content,
-                uses_masks=table.loss_masks,
+                table.loss_masks,
+                known_files,
             )
 
     data = freeze_urls("data.paths", table.paths, selection.training)
@@ -72,6 +86,7 @@ def _freeze_sources(
     selections: dict[str, Selection],
     vocabulary_size: int,
     checks_content: bool,
+    known_files: KnownFiles | None,
 ) -> tuple[Dataset, Dataset | None]:
     def freeze_urls(urls: list[list[str]]) -> Dataset:
         files = [
@@ -92,7 +107,8 @@ def _freeze_sources(
                 vocabulary_size,
                 table.full_hash,
                 checks_content,
-                uses_masks=table.loss_masks,
+                table.loss_masks,
+                known_files,
             )
 
     data = freeze_urls([selection.training for selection in selections.values()])

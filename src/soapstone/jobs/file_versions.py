@@ -1,17 +1,20 @@
-"""Compare and renew the versions of a job's input files, when the job resumes."""
+"""Compare and renew what a stored job has recorded about its input files."""
 
 import time
 
 from msgspec.structs import replace
 
-from soapstone.data.block_checksums import hash_file
+from soapstone.data.block_checksums import choose_block_bytes, hash_file
 from soapstone.data.files import FileStatus, refuse_unreadable_files
 from soapstone.data.fingerprints import (
+    FrozenFile,
     accept_version,
     describe_unconfirmed_change,
     get_check_time,
+    get_content_hash,
     has_full_fingerprint,
 )
+from soapstone.data.parallel import map_files
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, InputFile, Job
 
@@ -50,7 +53,8 @@ def _check_same_content(key: str, old: InputFile, new: InputFile, remedy: str) -
     with refuse_unreadable_files():
         is_same = old.fingerprint == new.fingerprint and (
             old.content_hash is None
-            or old.content_hash == (new.content_hash or hash_file(new.url, new.size_bytes)[0])
+            or old.content_hash
+            == (new.content_hash or hash_file(new.url, new.size_bytes).content_hash)
         )
     if not is_same:
         raise InputError(f"{key}: the content of {new.url} has changed since submission. {remedy}")
@@ -77,3 +81,23 @@ def _accept_dataset_versions(dataset: Dataset) -> Dataset:
     files = tuple(item.map_files(accept_version) for item in dataset.files)
     checked_at_ns = get_check_time((item.file for item in files), start_time_ns)
     return replace(dataset, files=files, checked_at_ns=checked_at_ns)
+
+
+def add_hashes(dataset: Dataset) -> Dataset:
+    """Return `dataset` with the hashes that it lacks. Raise InputError if a file has changed."""
+    total_bytes = sum(item.file.size_bytes for item in dataset.files)
+
+    def hash_part(file: InputFile) -> InputFile:
+        if get_content_hash(file):
+            return file
+        reader = FrozenFile(file, checked_at_ns=dataset.checked_at_ns)
+        reader.read(0, 0)
+        hashes = hash_file(file.url, file.size_bytes)
+        reader.read(0, 0)
+        blocks = hashes.build_blocks(choose_block_bytes(total_bytes))
+        return replace(file, content_hash=hashes.content_hash, blocks=blocks)
+
+    urls = [item.file.url for item in dataset.files]
+    with refuse_unreadable_files():
+        files = map_files(lambda item: item.map_files(hash_part), dataset.files, urls, total_bytes)
+    return replace(dataset, files=tuple(files))

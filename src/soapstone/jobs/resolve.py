@@ -1,12 +1,17 @@
 """Turns a job file into a `Job`: resolves paths, freezes files and fills in every default."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+import warnings
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from soapstone.data.fingerprints import get_content_hash
+from soapstone.data.freezing import KnownFiles, LongReadError
 from soapstone.data.locations import locate_file
+from soapstone.data.sources import get_mixture, list_token_files
 from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.jobs.continuation import continue_order
 from soapstone.jobs.datasets import resolve_datasets
@@ -24,10 +29,13 @@ from soapstone.jobs.model_sources import resolve_model
 from soapstone.jobs.phases import apply_phases
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size
-from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode
-from soapstone.spec.job import Dataset, Invocation, Job, Model
+from soapstone.spec.errors import InputError, InputWarning, prefix_errors, refuse_invalid_unicode
+from soapstone.spec.job import Dataset, InputFile, Invocation, Job, Model
 from soapstone.spec.job_file import JobFile, convert_job_file, normalize_skip_steps
 from soapstone.spec.settings import get_override_key, read_table
+
+JobCheck = Callable[[Job], Sequence[InputFile] | None]
+"""Raises if a job cannot run. It may return token files of the job, with hashes that it knows."""
 
 
 @refuse_invalid_unicode()
@@ -41,6 +49,7 @@ def resolve_job(
     reads_tokenizer: bool = True,
     starts_new_epoch: bool = False,
     continues_epoch: bool = False,
+    check_job: JobCheck | None = None,
 ) -> Job:
     """Return the job that the file `path` describes, after the `key=value` `overrides`.
 
@@ -52,7 +61,22 @@ def resolve_job(
     With `accepts_timestamps`, input files may have other versions than those of `previous`.
     With `starts_new_epoch`, the job does not finish the epoch that `origin` is in.
     `continues_epoch` states that files which replace those of `origin` have only new tokens.
+    Before it hashes a large corpus, it resolves a new job without hashes, and calls `check_job`.
     """
+
+    def check_unhashed_job() -> dict[str, InputFile]:
+        with warnings.catch_warnings(action="ignore", category=InputWarning):
+            unhashed = resolve_job(
+                path,
+                [*overrides, "data.full_hash=false"],
+                origin=origin,
+                reads_tokenizer=reads_tokenizer,
+                starts_new_epoch=starts_new_epoch,
+                continues_epoch=continues_epoch,
+            )
+        files = check_job(unhashed) if check_job else None
+        return {file.url: file for file in _remove_unproven_copies(files or (), origin)}
+
     table = read_table(path)
     invocation = build_invocation(table, overrides, previous, origin)
     invocation = replace(invocation, starts_new_epoch=starts_new_epoch)
@@ -66,8 +90,11 @@ def resolve_job(
             model = resolve_model(
                 path.absolute().parent, file, pinned_model, reads_tokenizer, previous is not None
             )
-        job = _build_job(path, file, model, pinned, previous, reads_data)
-    job = replace(job, invocation=invocation)
+    build_job = partial(_build_job, path, file, model, pinned, previous, reads_data)
+    job = None
+    with suppress(LongReadError), _mention_kept_overrides(invocation):
+        job = build_job(None if previous is None else {})
+    job = replace(job or build_job(check_unhashed_job()), invocation=invocation)
     with prefix_errors(path):
         if previous is not None:
             check_same_files(previous, job, accepts_timestamps)
@@ -81,6 +108,25 @@ def resolve_job(
     warn_of_ineffective_keys(job)
     warn_of_replaced_settings(file)
     return job
+
+
+def _remove_unproven_copies(
+    files: Sequence[InputFile], origin: tuple[Job, int] | None
+) -> list[InputFile]:
+    """Return `files` without those whose hash, which may be wrong, would match one of `origin`.
+
+    Reads verify only block checksums, and a false match would continue the order on other tokens.
+    """
+    if origin is None:
+        return list(files)
+    sources = get_mixture(origin[0]).sources
+    old_files = list_token_files(origin[0].data, [f for item in sources for f in item.files])
+    parts = [part for item in old_files for part in item.list_files()]
+    hashes = set(map(get_content_hash, parts))
+    blocks = {(part.content_hash, part.blocks) for part in parts}
+    return [
+        f for f in files if f.content_hash not in hashes or (f.content_hash, f.blocks) in blocks
+    ]
 
 
 @contextmanager
@@ -102,6 +148,7 @@ def _build_job(
     pinned: Job | None,
     previous: Job | None,
     reads_data: bool,
+    known_files: KnownFiles | None,
 ) -> Job:
     """Return the job from step 0, with a length of one step."""
     directory = path.absolute().parent
@@ -118,7 +165,9 @@ def _build_job(
     validation = data if file.data.has_validation else None
     if reads_data:
         with prefix_errors(path):
-            data, validation = resolve_datasets(directory, file.data, vocabulary_size, previous)
+            data, validation = resolve_datasets(
+                directory, file.data, vocabulary_size, previous, known_files
+            )
     backup_url = file.checkpoint.backup_url and locate_file(file.checkpoint.backup_url, directory)
     return Job(
         name=file.name or path.stem,

@@ -18,7 +18,7 @@ from soapstone.protocol.speed import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Cluster, Node
-from soapstone.spec.job import Ancestor, InitialState, Job
+from soapstone.spec.job import Ancestor, BlockChecksums, InitialState, Job
 from soapstone.spec.plan import Plan, StrategyName
 
 API_PREFIX = "/api/v1"
@@ -61,6 +61,13 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     specification: Specification
     idempotency_key: str
     origin: Origin | None = None
+
+
+class KnownHashes(msgspec.Struct, frozen=True):
+    """What an earlier submission has stated about a file with the same location and status."""
+
+    content_hash: str
+    blocks: BlockChecksums
 
 
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):

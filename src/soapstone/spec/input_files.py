@@ -25,3 +25,8 @@ def iterate_input_files(job: Job) -> Iterator[tuple[str, InputFile]]:
     if (state := job.initial_state) is not None:
         files = (*state.weights, *state.first_moment, *state.second_moment)
         yield from (("--resume-from", file) for file in files)
+
+
+def list_corpus_files(job: Job) -> list[InputFile]:
+    """Return the token files and indexes that `job` trains and validates on."""
+    return [file for data in (job.data, job.validation) if data for file in data.list_input_files()]

@@ -18,6 +18,9 @@ from soapstone.spec.settings import (
 
 MAX_SNAPSHOT_INTERVAL = 32
 
+LEAF_BYTES = 1 << 14
+"""The smallest part of a file that has a checksum. Stored jobs depend on this value."""
+
 MAX_LISTED_STEPS = 32
 """With this many `keep_steps` and all periodic checkpoints, a job still has pins for exports."""
 
@@ -49,10 +52,18 @@ class FileStamp(msgspec.Struct, frozen=True, array_like=True):
 
 
 class BlockChecksums(msgspec.Struct, frozen=True, array_like=True):
-    """The concatenated checksums of each `block_bytes` of a file."""
+    """The concatenated checksums of each `block_bytes` of a file.
+
+    Each is the sum of those of its leaves if `has_leaves`, and otherwise a hash of the whole block.
+    """
 
     block_bytes: Annotated[int, msgspec.Meta(ge=1, le=2**30)]
     checksums: bytes
+    has_leaves: bool = False
+
+    def __post_init__(self) -> None:
+        if self.has_leaves and self.block_bytes % LEAF_BYTES:
+            raise ValueError(f"block_bytes = {self.block_bytes} is no multiple of {LEAF_BYTES}")
 
 
 class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -96,6 +107,10 @@ class TokenFile(msgspec.Struct, frozen=True):
     index: InputFile | None = None
     segments: tuple[Segment, ...] = ()
     mask: InputFile | None = None
+
+    def list_files(self) -> list[InputFile]:
+        """Return the tokens, followed by the index and the mask if there are any."""
+        return [part for part in (self.file, self.index, self.mask) if part]
 
     def map_files(self, convert: Callable[[InputFile], InputFile]) -> "TokenFile":
         """Return this description with `convert` applied to the tokens, the index and the mask."""
@@ -166,7 +181,7 @@ class Dataset(msgspec.Struct, frozen=True):
 
     def list_input_files(self) -> list[InputFile]:
         """Return each token file, followed by its index and its mask if it has them."""
-        return [part for item in self.files for part in (item.file, item.index, item.mask) if part]
+        return [part for item in self.files for part in item.list_files()]
 
     @property
     def has_masks(self) -> bool:

@@ -13,6 +13,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import UnknownJobError
 from soapstone.controller.dashboard import routes as dashboard
 from soapstone.controller.election import Controller
+from soapstone.controller.http.admission_routes import ADMISSION_ROUTES
 from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
@@ -36,7 +37,7 @@ logger = logging.getLogger(__name__)
 RESPONSE_TIMEOUT_SECONDS = 2.5
 # Large bodies reach their handler at this rate, so that other requests run between them.
 LARGE_REQUEST_BYTES_PER_SECOND = 50e6
-JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification", "/attachments/{block_id}")
+JOB_PATHS = ("/jobs", "/admission", "/jobs/{job_id}/specification", "/attachments/{block_id}")
 # This route describes the process, and `doctor` needs it when the metadata store has no majority.
 UNVERIFIED_PATH = "/metadata"
 _CONTROLLER_KEY = web.AppKey("controller", Controller)
@@ -66,6 +67,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
     for method, path, handler in (
         *ROUTES,
+        *ADMISSION_ROUTES,
         *BACKUP_ROUTES,
         *LISTING_ROUTES,
         *METADATA_ROUTES,

@@ -51,7 +51,7 @@ def _find_protected_job(active: ActiveController, request: web.Request) -> str |
     user = authenticate_user(active, request)
     route = request.path.removeprefix(api.API_PREFIX)
     is_open = request.method == "GET" or (request.method, route) == ("POST", "/jobs")
-    is_open |= route == "/verdict"  # It only reads, but needs a body.
+    is_open |= route in ("/verdict", "/admission")  # They only read, but need a body.
     is_open |= route.startswith("/attachments/")  # Storing a job's files is part of submitting it.
     if is_open or accounts.is_operator(active.coordinator.queue.registry, user):
         return None

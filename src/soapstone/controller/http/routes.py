@@ -70,6 +70,12 @@ async def read_body(request: web.Request, body_type: type[T]) -> T:
     return await _decode_body(request, partial(msgspec.json.decode, type=body_type))
 
 
+async def read_specification(request: web.Request) -> api.Specification:
+    """Like `read_body`, with the limits and the shared file lists of a job."""
+    await _decode_body(request, check_config_sizes)
+    return await _decode_body(request, partial(decode_specification, format_name="json"))
+
+
 async def _decode_body(request: web.Request, decode: Callable[[bytes], T]) -> T:
     try:
         return decode(await request.read())
@@ -177,6 +183,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
         await confirm_job(active, job_id)
         raise
     active.coordinator.membership.may_start_workers = True
+    active.corpus_hashes.record_submission(submission.specification.job)
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
         parent = active.coordinator.jobs[submission.origin.job_id]
         await active.confirm_command(parent.writer, subject=f"the submission of job {job_id}")
@@ -193,8 +200,7 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
-    await _decode_body(request, check_config_sizes)
-    specification = await _decode_body(request, partial(decode_specification, format_name="json"))
+    specification = await read_specification(request)
     machine = await find_served_job(active, request)
     job_id, sizing = machine.record.job_id, None
     refusal: Exception | None = None

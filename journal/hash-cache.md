@@ -1,0 +1,52 @@
+# Hashing a corpus once
+
+## Problem
+
+Every submission, resume and retry hashed the whole corpus: 18 to 44 minutes for 2 TB, by extrapolation. A misspelled validation
+path, or a job too large for the cluster, was reported after that.
+
+## Where the result lives
+
+| Option | Verdict |
+|---|---|
+| The user's cache directory | Kept as the fallback. Alone, 40 users hash 40 times. |
+| Extended attributes | Not built: a 200 MB file has 48 KiB of checksums, above the usual limit of ext4, and NFS often has none. |
+| `.soapstone/` beside the file | Chosen. All users and machines find it, and whoever can write it could replace the tokens too. Sticky directories are the exception, and get none. |
+| One entry for a whole corpus | Not built: one added shard would discard it. |
+| The cluster | Chosen for read-only and remote corpora. The controller already holds each job's checksums, so it only looks them up. It stores nothing new, and forgets ended jobs at a restart. |
+
+A file has up to three kinds of entry: its hashes, its description for one `dtype` and vocabulary, and its documents for one sequence length.
+Hashes alone were not enough. Headers and probes take about 32 KiB of each file, and document packing reads every index, or every token.
+
+## Why a wrong entry gives no wrong answer
+
+An outdated entry describes the old content consistently, and every read is verified against it. So the job is the one on the old
+content, or it stops. A corrupt entry fails its SHA-256.
+
+Hashes from the cluster are any user's claim. Wrong block checksums stop a job, but nothing verifies the hash of a whole large file, and a resume
+matches files by it. So a claim that an unfamiliar file has the hash of one of the source's files is ignored, and the file is read. Claims are never
+cached, or a later resume would trust them. Descriptions and documents are never taken from the cluster, because reads do not prove them.
+That leaves two costs for a read-only corpus: other users probe each file at every submission, and scan for documents once each.
+
+## Checksums that add up
+
+A block's checksum was a hash of the block, and the block size depends on the size of the whole corpus. So adding files could have
+invalidated every entry. Now each leaf of 16 KiB is hashed with its offset as the seed, and a block's checksum is the sum of its
+leaves' modulo 2^32. One list of leaves gives every block size, and the job is no larger.
+
+This also prepares small verified reads. The leaves are the last bytes of the hash entry, 4 for each. A node can read a block's 1 KiB of them, check their sum
+against the job, and then read only the one or two leaves of a sample: about 24 KiB instead of 4 MiB. Without the entry it reads the block, as all
+nodes do today. A Merkle tree would do the same with one more hash for each level, and CRCs would need a combining step in Python.
+
+## Cheap checks first
+
+Ordering every check by hand would have spread over the resolver, three commands and the controller. Instead, the freezer stops if more than 2 GiB have no
+cached hashes. The job is then resolved with `full_hash = false`, and passes every check of the command and the controller, before the real pass. A cached corpus pays
+nothing for this. The weights of `init_from` are still hashed first, and document packing scans in the first pass.
+
+## Old jobs
+
+Jobs of the first two releases had no hashes above 2 GiB, so a node's differing copy went unnoticed. Hashing in the metadata migration
+would have kept the cluster down for the whole read. Each node hashing its copy would read 2 TB on 480 nodes. So the active controller does it
+in a child process while the job runs, and applies the result as an ordinary update. The fingerprint ignores hashes, so digests stay.
+Steps before that update are as unverified as they were. `gradient_version` 1 marks these jobs; a later job without hashes has asked for that.

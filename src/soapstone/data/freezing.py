@@ -1,0 +1,167 @@
+"""Describe, check and hash the token files of a corpus, without reading what is already known."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from soapstone.data.block_checksums import choose_block_bytes
+from soapstone.data.file_cache import (
+    MIN_CACHED_CORPUS_BYTES,
+    CacheEntry,
+    find_hashes,
+    get_state,
+    read_hashes,
+)
+from soapstone.data.files import FileStatus, is_http_url, read_range, read_status
+from soapstone.data.fingerprints import MAX_HASHED_BYTES, Check, FrozenFile, freeze_file
+from soapstone.data.formats import find_index_url, freeze_token_file
+from soapstone.data.masks import check_mask, find_mask_url
+from soapstone.data.parallel import map_files
+from soapstone.data.token_source import TokenSource
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
+from soapstone.spec.job import InputFile, Packing, TokenFile
+from soapstone.spec.units import format_bytes
+
+_MIN_ANNOUNCED_BYTES = 1 << 37
+_PROBE_BYTES = 4096
+
+KnownFiles = Mapping[str, InputFile]
+"""Files that others have hashed, by URL. With None instead, a long read raises `LongReadError`."""
+
+NO_KNOWN_FILES: KnownFiles = {}
+
+
+class LongReadError(Exception):
+    """Much of the corpus has no cached hashes, so the caller should make its other checks first."""
+
+
+class SourceFiles(NamedTuple):
+    """The files of one source, and how to read them. `data.paths` has an empty `name`."""
+
+    name: str
+    urls: Sequence[str]
+    dtype: str | None
+    packing: Packing
+    eos_token_id: int | None
+
+    def name_errors(self) -> AbstractContextManager[None]:
+        """Return a context that starts the message of any InputError with the source's name."""
+        return prefix_errors(f"source {self.name!r}") if self.name else nullcontext()
+
+
+class _PendingFile(NamedTuple):
+    """A file without a cached description. `unhashed_bytes` is 0 if its hashes are cached."""
+
+    source: SourceFiles
+    mask_url: str | None
+    entry: CacheEntry[TokenFile]
+    unhashed_bytes: int
+
+
+class CorpusFreezer:
+    """Freezes the files of a corpus of `total_bytes`. See `freeze_token_file` for the checks."""
+
+    def __init__(
+        self,
+        total_bytes: int,
+        check: Check,
+        vocabulary_size: int,
+        checks_content: bool,
+        uses_masks: bool,
+    ) -> None:
+        self._check = check
+        self._block_bytes = choose_block_bytes(total_bytes)
+        self._vocabulary_size = vocabulary_size
+        self._checks_content = checks_content
+        self._uses_masks = uses_masks
+        self._uses_cache = total_bytes >= MIN_CACHED_CORPUS_BYTES and check is not Check.VERSION
+        self._known_files: KnownFiles = {}
+
+    def freeze_files(
+        self, sources: Sequence[SourceFiles], known_files: KnownFiles | None
+    ) -> list[TokenFile]:
+        """Return the file of each of `sources`, which have one URL each."""
+        urls = [source.urls[0] for source in sources]
+        results = map_files(self._find_description, sources, urls, 0)
+        pending = [item for item in results if isinstance(item, _PendingFile)]
+        if known_files is None and sum(item.unhashed_bytes for item in pending) > MAX_HASHED_BYTES:
+            raise LongReadError
+        self._known_files = {
+            url: file
+            for url, file in (known_files or {}).items()
+            if file.blocks and file.blocks.block_bytes == self._block_bytes
+        }
+        read_bytes = sum(p.unhashed_bytes for p in pending if p.entry.url not in self._known_files)
+        if read_bytes >= _MIN_ANNOUNCED_BYTES:
+            warn_user(
+                f"reading {format_bytes(read_bytes)} of token files once, to record the checksums "
+                "that nodes verify their copies with; this can take a long time"
+            )
+        urls = [item.entry.url for item in pending]
+        files = iter(map_files(self._describe_file, pending, urls, read_bytes))
+        return [item if isinstance(item, TokenFile) else next(files) for item in results]
+
+    def _find_description(self, source: SourceFiles) -> TokenFile | _PendingFile:
+        (url,) = source.urls
+        settings = source.dtype, self._check.name, self._block_bytes, self._vocabulary_size
+        with source.name_errors():
+            mask_url = find_mask_url(url) if self._uses_masks else None
+            if not self._uses_cache:
+                return _PendingFile(source, mask_url, CacheEntry(url, TokenFile, (), [None]), 0)
+            urls = [item for item in (url, find_index_url(url), mask_url) if item]
+            statuses = list(map(read_status, urls))
+        entry = CacheEntry(
+            url, TokenFile, (*settings, bool(mask_url)), list(map(get_state, statuses))
+        )
+        if (file := entry.read_value()) is not None:
+            return file.map_files(lambda part: replace(part, url=urls.pop(0)))
+        unhashed_bytes = 0 if find_hashes(url, statuses[0]) else statuses[0].size_bytes
+        return _PendingFile(source, mask_url, entry, unhashed_bytes)
+
+    def _describe_file(self, item: _PendingFile) -> TokenFile:
+        url = item.entry.url
+        with item.source.name_errors():
+            file = freeze_token_file(
+                url, item.source.dtype, self._freeze_part, self._checks_content
+            )
+            self._check_tokens(file)
+            if item.mask_url is not None:
+                mask = self._freeze_part(item.mask_url).frozen
+                check_mask(mask, file)
+                file = replace(file, mask=mask)
+        # Another user's hashes are not trusted enough to be cached. URLs may have credentials.
+        if self._checks_content and not any(f.url in self._known_files for f in file.list_files()):
+            item.entry.write_value(file.map_files(lambda part: replace(part, url="")))
+        return file
+
+    def _freeze_part(self, url: str) -> FrozenFile:
+        if (known := self._known_files.get(url)) is not None:
+            status = read_status(url)
+            if get_state(status) == get_state(
+                FileStatus(known.size_bytes, known.version, known.stamp)
+            ):
+                return FrozenFile(known, status)
+        reader = read_hashes if self._uses_cache else None
+        return freeze_file(url, self._check, self._block_bytes, reader)
+
+    def _check_tokens(self, token_file: TokenFile) -> None:
+        """Check all ids of `token_file` (`Check.FULL`), or the first ones."""
+        url = token_file.file.url
+        if np.iinfo(token_file.dtype).max < self._vocabulary_size - 1:
+            raise InputError(
+                f"{url}: dtype = {token_file.dtype!r} is too small for vocab_size = "
+                f"{self._vocabulary_size}; the file was written for another tokenizer, or "
+                "data.dtype is wrong"
+            )
+        if is_http_url(url) and (size_bytes := token_file.file.size_bytes):
+            read_range(url, size_bytes - 1, size_bytes)  # It fails if the server ignores ranges.
+        source = TokenSource(token_file, self._vocabulary_size)
+        if self._check is Check.FULL:
+            for _ in source.scan_tokens(0, token_file.token_count):
+                pass
+        else:
+            stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
+            source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)
