@@ -13,7 +13,7 @@ NODE_OPTIONS = ("--nodes", 1, "--cores-per-node", 1)
 def test_small_files_outlive_their_source(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     base = write_constant_model(resolve_job(write_job_file(tmp_path)), tmp_path / "base")
-    files = {"generation_config.json": {"eos_token_id": [0, 9]}}
+    files = {"generation_config.json": {"eos_token_id": [2, 9]}}
     write_tokenizer(base, files=files, tokenizer_class="PreTrainedTokenizerFast")
     expected = read_relative_tree(base)
     del expected["model.safetensors"]

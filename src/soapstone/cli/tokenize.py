@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 import typer
 
 from soapstone.cli import options
+from soapstone.cli.paths import refuse_url
 
 
 def run_tokenize(
@@ -61,6 +62,7 @@ def run_tokenize(
     from soapstone.data.tokenize import tokenize_files
     from soapstone.outputs.protection import check_output_path
 
+    refuse_url(Path(output))
     check_output_path("--output", Path(output))
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not sys.stderr.isatty()) as progress:
