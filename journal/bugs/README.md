@@ -172,7 +172,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A job kept returning to a node that reached none of its peers](job-returns-to-isolated-node.md)
 - [The order of returning holders decided whether a pin survived](join-order-loses-later-pin.md)
 - [A joining node's share of a disk counted as the disk's free space](join-reports-share-as-free-space.md)
-- [`keep_latest` required disk for steps that a job never keeps (open)](keep-latest-plans-unused-disk.md)
+- [`keep_latest` required disk for steps that a job never keeps](keep-latest-plans-unused-disk.md)
 - [Adding a stored step to `keep_steps` did not keep it](keep-steps-ignores-stored-step.md)
 - [A job's kept steps blocked its export](kept-steps-block-export.md)
 - [`keep_every` filled the disk](kept-steps-fill-disk.md)

@@ -1,4 +1,4 @@
-# `keep_latest` required disk for steps that a job never keeps (open)
+# `keep_latest` required disk for steps that a job never keeps
 
 - **Found by:** a model developer, from a lead of an independent model tester, core.
 - **Symptom:** A job of 100 steps with `keep_latest = 64`, which keeps none, was refused as needing 34.6 GiB of disk. It fits in 2
@@ -7,4 +7,6 @@
 - **Failed attempt:** Taking the smaller number. An independent model tester, storage, then raised `keep_every` and `keep_latest` of a
   running job. The steps of the earlier interval were not counted, so the update was accepted, and filled both disks. That is worse than a
   refusal with an easy remedy, so we undid it. A fix needs the job's stored steps as an input of the planner.
-- **Test:** `test_keep_latest_needs_no_disk_for_steps_that_are_never_kept` in `tests/planner/test_planning.py`, expected to fail.
+- **Fix:** When an update changes `keep_every`, the controller counts the kept steps that the new interval does not explain, and stores that
+  number in the job before admission. The planner and the quotas cap `keep_latest` by it plus the periodic steps.
+- **Test:** `tests/planner/test_planning.py`, and `tests/controller/test_status.py`.

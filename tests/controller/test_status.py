@@ -3,14 +3,18 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from soapstone.controller import commands
 from soapstone.controller.job.throughput import (
     MAX_WINDOW_STEPS,
     StepTotals,
     ThroughputWindow,
     estimate_remaining_seconds,
 )
-from soapstone.spec.job import Resources
+from soapstone.protocol.api import Specification
+from soapstone.spec.checkpoint_steps import count_required_checkpoints
+from soapstone.spec.job import Checkpoint, Resources
 from tests.jobs.test_sources import PLAIN_DATA, resolve_recipe
 from tests.simulation.training import build_job
 from tests.simulation.world import World
@@ -43,6 +47,34 @@ def test_the_status_averages_recent_steps():
     status = world.get_status(job_id)
     assert status.tokens_per_second == pytest.approx(5)
     assert status.remaining_seconds == pytest.approx(2 * (1000 - status.step))
+
+
+def test_an_ended_job_has_the_rate_of_all_its_steps():
+    world = World(seed=1, node_count=2)
+    job_id = world.submit_job(build_job(70))
+    world.wait_for_status(job_id, "running", min_step=5)
+    world.run_command(commands.pause_job, job_id)
+    world.run_command(commands.resume_job, job_id)
+    status = world.wait_for_status(job_id, "finished")
+    rows = world.metadata.read_history(job_id, 0, 200)
+    expected = sum(row.metrics.input_tokens for row in rows) / sum(r.step_seconds for r in rows)
+    assert status.tokens_per_second == pytest.approx(expected)
+    assert expected != pytest.approx(rows[-1].metrics.input_tokens / rows[-1].step_seconds)
+
+
+def test_the_kept_steps_of_an_earlier_interval_need_disk():
+    def update_job(**changes):
+        specification = Specification(replace(job, **changes))
+        world.run_command(commands.update_job, job_id, specification)
+        return count_required_checkpoints(world.coordinator.jobs[job_id].job)
+
+    world = World(seed=1, node_count=2)
+    job = build_job(1000, checkpoint=Checkpoint(keep_every=10, keep_latest=3))
+    job_id = world.submit_job(job)
+    world.wait_for_status(job_id, "running", min_step=45)
+    checkpoint = Checkpoint(keep_every=400, keep_latest=64)
+    assert update_job(checkpoint=checkpoint) == 3 + 2
+    assert update_job(checkpoint=checkpoint, name="renamed") == 3 + 2
 
 
 def test_the_time_limit_caps_the_remaining_time():

@@ -124,15 +124,16 @@ def test_kept_checkpoints_count_against_the_disk():
     job, cluster = describe_job(), describe_cluster(2, disk_bytes=GIB)
     check_fit(job, cluster)
     with pytest.raises(InputError, match="of disk"):
-        check_fit(replace(job, checkpoint=Checkpoint(keep_latest=5)), cluster)
+        check_fit(replace(job, checkpoint=Checkpoint(keep_every=10, keep_latest=5)), cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a known issue: all of it is planned")
 @pytest.mark.parametrize("interval", [None, 100])
 def test_keep_latest_needs_no_disk_for_steps_that_are_never_kept(interval):
     job = describe_job(checkpoint=Checkpoint(keep_every=interval, keep_latest=64))
     cluster = describe_cluster(2, disk_bytes=GIB)
     check_plan(job, cluster, plan_job(job, cluster, "fsdp"))
+    with pytest.raises(InputError, match="disk"):
+        plan_job(replace(job, irregular_kept_count=64), cluster, "fsdp")
 
 
 def test_a_small_disk_owns_only_what_it_holds():

@@ -27,6 +27,7 @@ from soapstone.protocol.specification_blobs import compress_specification
 from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.attachments import check_attachments
+from soapstone.spec.checkpoint_steps import get_kept_interval
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.input_files import find_edited_file
@@ -152,6 +153,17 @@ def _check_quotas(
     admission.check_limits(job, sizing, user, limits, others, archived_bytes, machine)
 
 
+def count_irregular_steps(
+    machine: JobMachine, specification: api.Specification
+) -> api.Specification:
+    """Return the update `specification` with its `irregular_kept_count`."""
+    count = machine.job.irregular_kept_count
+    if (interval := get_kept_interval(specification.job)) != get_kept_interval(machine.job):
+        pins = (pin for pin in machine.record.pins if pin.name.startswith(retention.KEPT_PREFIX))
+        count = sum(pin.stored.step % interval != 0 for pin in pins)
+    return replace(specification, job=replace(specification.job, irregular_kept_count=count))
+
+
 def update_job(
     machine: JobMachine, specification: api.Specification, sizing: Sizing | None = None
 ) -> None:
@@ -161,6 +173,7 @@ def update_job(
     old ones. A failed job that gains a skipped step runs again.
     """
     check_specification(specification)
+    specification = count_irregular_steps(machine, specification)
     if compute_job_fingerprint(specification.job) != machine.job_hash:
         raise InputError(
             f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "

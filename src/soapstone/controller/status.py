@@ -10,7 +10,7 @@ from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Quarantine
 
 if TYPE_CHECKING:
@@ -38,6 +38,10 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     row = record.latest.checkpoint.row if record.latest else None
     run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
     recent = StepTotals(1, row.step_seconds, row.metrics.target_tokens) if row else StepTotals()
+    if record.state in FINAL_STATES and record.trained_seconds:
+        recent = StepTotals(
+            record.step - record.start_step, record.trained_seconds, record.trained_tokens
+        )
     backup_pin = find_backup_pin(record.pins)
     inherited = record.inherited_suspicion
     suspect_bounds = (*(record.suspect_steps or ()), *(inherited.steps if inherited else ()))

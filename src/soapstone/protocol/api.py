@@ -86,6 +86,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
     `is_held` is true while a user has paused the job. A running job needs `remaining_seconds`
     more, within its time limit. That and `tokens_per_second` are averages over recent steps.
+    An ended job's rate is that of all its steps.
 
     `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.

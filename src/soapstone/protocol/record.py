@@ -196,6 +196,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     plan_id: str | None = None
     recovery_count: int = 0
     used_seconds: float = 0.0
+    # The sums over all committed steps that were not skipped.
+    trained_tokens: int = 0
+    trained_seconds: float = 0.0
     peak_memory_bytes: int = 0
     missing_backups: MissingBackups = MissingBackups()
     account_id: int | None = None

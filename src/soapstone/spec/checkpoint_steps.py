@@ -22,7 +22,9 @@ def count_required_checkpoints(job: Job) -> int:
     """Return how many earlier steps the job keeps even while disk is short."""
     if job.checkpoint.keep_latest is None and job.checkpoint.keep_every is not None:
         return min(1, _count_periodic_steps(job)) + count_listed_steps(job)
-    return (job.checkpoint.keep_latest or 0) + count_listed_steps(job)
+    return min(job.checkpoint.keep_latest or 0, _count_periodic_steps(job)) + count_listed_steps(
+        job
+    )
 
 
 def count_possible_checkpoints(job: Job) -> int:
@@ -35,7 +37,8 @@ def count_possible_checkpoints(job: Job) -> int:
 
 def _count_periodic_steps(job: Job) -> int:
     interval = get_kept_interval(job)
-    return max(0, (job.last_step - 1) // interval - job.start_step // interval)
+    due_count = max(0, (job.last_step - 1) // interval - job.start_step // interval)
+    return due_count + job.irregular_kept_count
 
 
 def get_backup_interval(job: Job) -> int:

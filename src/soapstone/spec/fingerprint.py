@@ -22,7 +22,15 @@ from soapstone.spec.job import (
 )
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
-    Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps", "invocation"},
+    Job: {
+        "name",
+        "origin_digest",
+        "checkpoint",
+        "resources",
+        "skip_steps",
+        "invocation",
+        "irregular_kept_count",
+    },
     Model: {
         "tokenizer",
         "attachments",

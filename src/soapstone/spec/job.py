@@ -456,6 +456,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     validate_every: int | None = None
     validation_samples: int | None = None
     checkpoint: Checkpoint = Checkpoint()
+    # The kept steps of an earlier `keep_every`. The controller counts them at each change of it.
+    irregular_kept_count: NonNegativeInt = 0
     resources: Resources = Resources()
     invocation: Invocation = Invocation()
 

@@ -27,8 +27,8 @@ Text = Annotated[str, msgspec.Meta(min_length=1)]
 
 MAX_SETTINGS_BYTES = 32 << 20
 
-_MIN_SIMILARITY = 0.8
-_SIBLING_BONUS = 0.15
+_MIN_SIMILARITY = 0.65
+_MIN_DISTANT_SIMILARITY = 0.9
 
 # The parser's time and memory grow with the square of the number of a key's parts.
 _KEY_PART = r"""[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
@@ -216,16 +216,17 @@ class _Converter:
             raise self._build_error(key, value, str(error)) from None
 
     def _find_nearest_key(self, name: str, prefix: str, names: list[str]) -> str | None:
-        """Return a similar key or None: one of the same table, unless another is much nearer."""
+        """Return a similar key of the same table or below it, or the only very similar one."""
 
         def get_similarity(candidate: str) -> float:
-            leaf = candidate.rpartition(".")[2]
-            ratio = difflib.SequenceMatcher(None, name.lower(), leaf).ratio()
-            is_near = candidate in siblings or bool(prefix and candidate.startswith(prefix))
-            return ratio + (_SIBLING_BONUS if is_near else 0)
+            return difflib.SequenceMatcher(None, name.lower(), candidate.rpartition(".")[2]).ratio()
 
-        siblings = [prefix + sibling for sibling in names]
-        nearest = max([*siblings, *_list_keys(self._schema, "")], key=get_similarity)
+        keys = list(_list_keys(self._schema, ""))
+        local_keys = [prefix + sibling for sibling in names]
+        local_keys += [key for key in keys if prefix and key.startswith(prefix)]
+        near_keys = [key for key in keys if get_similarity(key) >= _MIN_DISTANT_SIMILARITY]
+        candidates = [*local_keys, *(near_keys if len(near_keys) == 1 else ())]
+        nearest = max(candidates, key=get_similarity)
         return nearest if get_similarity(nearest) >= _MIN_SIMILARITY else None
 
     def _build_error(self, key: str, value: object, reason: str) -> InputError:

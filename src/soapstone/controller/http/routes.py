@@ -202,6 +202,7 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     specification = await read_specification(request)
     machine = await find_served_job(active, request)
+    specification = commands.count_irregular_steps(machine, specification)
     job_id, sizing = machine.record.job_id, None
     refusal: Exception | None = None
     if check_request(active, request, machine.record) and specification != machine.specification:

@@ -179,5 +179,11 @@ def commit_step(
     )
     writer.update(latest=latest, pins=pins, deferred_pins=deferred, used_seconds=used_seconds)
     adopt_deferred_pins(writer)
-    writer.append_row(latest.checkpoint.row)
+    row = latest.checkpoint.row
+    if not row.metrics.is_skipped:
+        writer.update(
+            trained_tokens=writer.desired.trained_tokens + row.metrics.input_tokens,
+            trained_seconds=writer.desired.trained_seconds + row.step_seconds,
+        )
+    writer.append_row(row)
     schedule_backup(writer, job, has_disk, written_keys)
