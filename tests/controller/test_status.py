@@ -12,6 +12,7 @@ from soapstone.controller.job.throughput import (
     ThroughputWindow,
     estimate_remaining_seconds,
 )
+from soapstone.controller.metadata.layout import Metadata
 from soapstone.protocol.api import Specification
 from soapstone.spec.checkpoint_steps import count_required_checkpoints
 from soapstone.spec.job import Checkpoint, Resources
@@ -56,7 +57,7 @@ def test_an_ended_job_has_the_rate_of_all_its_steps():
     world.run_command(commands.pause_job, job_id)
     world.run_command(commands.resume_job, job_id)
     status = world.wait_for_status(job_id, "finished")
-    rows = world.metadata.read_history(job_id, 0, 200)
+    rows = Metadata(world.store).read_history(job_id, 0, 200)
     expected = sum(row.metrics.input_tokens for row in rows) / sum(r.step_seconds for r in rows)
     assert status.tokens_per_second == pytest.approx(expected)
     assert expected != pytest.approx(rows[-1].metrics.input_tokens / rows[-1].step_seconds)
