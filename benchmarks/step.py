@@ -48,7 +48,7 @@ class Profile:
             start = time.perf_counter()
             execute(executor, *arguments)
             executor._stream.finish_launches()
-            self._record_instruction(arguments[2], time.perf_counter() - start)
+            self._record_instruction(arguments[1], time.perf_counter() - start)
 
         Executor._execute = execute_timed
 
@@ -99,7 +99,7 @@ def create_engine(job: Job, options: argparse.Namespace) -> Engine:
         search_seconds=0,
     )
     engine = Engine(job, plan, 0, create_mesh_factories(1)[0])
-    load_initial_weights(job, engine.graph, {n: s.weights for n, s in engine.states.items()})
+    load_initial_weights(job, engine.graph, {n: s.weights for n, s in engine.state.chunks.items()})
     engine.start(0)
     return engine
 
@@ -128,7 +128,7 @@ def report_steps(engine: Engine, options: argparse.Namespace) -> None:
 
 def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     """Add the options of `create_job` and `create_engine`."""
-    parser.add_argument("model", type=Path, help="a Llama config.json")
+    parser.add_argument("model", type=Path, help="a config.json")
     parser.add_argument("--layers", type=int, help="override the model's layer count")
     parser.add_argument("--sequence-length", type=int, default=512)
     parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")

@@ -24,6 +24,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 
 | Entry | Topic |
 |---|---|
+| [checksum-instructions](checksum-instructions.md) | Activation checksums as the last pass of lowering, and resetting a check |
+| [owned-state](owned-state.md) | Owned chunks that outlive an engine, within the same memory |
+| [task-policy](task-policy.md) | The interface between task policies, the executor and the simulator |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | The tiers of the search, and the repair of a plan after a loss |
 | [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |
@@ -73,6 +76,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 |---|---|
 | [token-files](token-files.md) | Reading token files in place: fingerprints, documents and sample order |
 | [token-file-checks](token-file-checks.md) | Edits that keep the modification time, and globs that match more than tokens |
+| [hash-cache](hash-cache.md) | Hashing a corpus once for all users, checksums that add up, and hashes for old jobs |
 | [resume-rules](resume-rules.md) | Matching files by hash instead of guessing; kept settings; updates of single keys |
 | [sample-schedule](sample-schedule.md) | A sample order that survives new seeds and files, and weighted interleaving |
 | [named-sources](named-sources.md) | Sources and phases in the job file: their files, resumes and plans |

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import adapt_plan, build_plan, check_fit, find_plan, plan_job
 from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
-from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.arena_layout import measure_worker_bytes
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
@@ -34,8 +34,9 @@ def check_plan(job, cluster, plan):
     assert len(owners) == len(graph.chunks)
     for index, node in enumerate(cluster.nodes):
         owned = [chunk for chunk in graph.chunks if owners[chunk.number] == index]
-        templates, task_bytes = program.get_templates(index), program.expand_node(index).task_bytes
-        arena_bytes = ArenaLayout(graph, templates.values(), task_bytes, owned).size_bytes
+        templates = program.lowering.get_templates(index)
+        task_bytes = program.expand_node(index).task_bytes
+        arena_bytes = measure_worker_bytes(graph, templates.values(), task_bytes, owned)
         assert arena_bytes < min(plan.predicted.peak_memory_bytes, node.memory_bytes)
     assert plan.predicted.peak_memory_bytes <= max(node.memory_bytes for node in cluster.nodes)
 
@@ -123,15 +124,16 @@ def test_kept_checkpoints_count_against_the_disk():
     job, cluster = describe_job(), describe_cluster(2, disk_bytes=GIB)
     check_fit(job, cluster)
     with pytest.raises(InputError, match="of disk"):
-        check_fit(replace(job, checkpoint=Checkpoint(keep_latest=5)), cluster)
+        check_fit(replace(job, checkpoint=Checkpoint(keep_every=10, keep_latest=5)), cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a known issue: all of it is planned")
 @pytest.mark.parametrize("interval", [None, 100])
 def test_keep_latest_needs_no_disk_for_steps_that_are_never_kept(interval):
     job = describe_job(checkpoint=Checkpoint(keep_every=interval, keep_latest=64))
     cluster = describe_cluster(2, disk_bytes=GIB)
     check_plan(job, cluster, plan_job(job, cluster, "fsdp"))
+    with pytest.raises(InputError, match="disk"):
+        plan_job(replace(job, irregular_kept_count=64), cluster, "fsdp")
 
 
 def test_a_small_disk_owns_only_what_it_holds():

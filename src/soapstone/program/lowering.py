@@ -3,12 +3,14 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import accumulate
 
 from soapstone.graph.encoding import FIXED_POINT, FLOAT32, Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard, Pass
 from soapstone.graph.tensor import Tensor
+from soapstone.program.checksums import add_checksums
 from soapstone.program.dataflow import Dataflow, PendingInstructions
 from soapstone.program.instructions import (
     Buffer,
@@ -40,11 +42,28 @@ class Lowering:
     mode: Mode
     templates: list[list[Template]]
 
+    @cached_property
+    def roles(self) -> dict[int, dict[int, tuple[int, int]]]:
+        """The (replica, rank) of each node, in each stage that it is a member of."""
+        roles: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
+        for stage, options in enumerate(self.strategy.stages):
+            for replica, nodes in enumerate(options.replicas):
+                for rank, node in enumerate(nodes):
+                    roles[node][stage] = (replica, rank)
+        return roles
+
+    def get_templates(self, node: int) -> dict[int, Template]:
+        """Return the template of `node` in each stage that it is a member of."""
+        return {stage: self.templates[stage][rank] for stage, (_, rank) in self.roles[node].items()}
+
 
 def lower_strategy(
-    job: Job, graph: Graph, strategy: Strategy, mode: Mode = Mode.TRAINING
+    job: Job, graph: Graph, strategy: Strategy, mode: Mode = Mode.TRAINING, node: int | None = None
 ) -> Lowering:
-    """Return the templates of `strategy`. In validation they compute only the loss."""
+    """Return the templates of `strategy`. In validation they compute only the loss.
+
+    Those of `node` get their checksums, which only the worker that runs a template needs.
+    """
     templates = [[Template() for _ in range(stage.width)] for stage in strategy.stages]
     budget = TokenBudget(job, strategy.micro_batch_tokens)
     _Lowerer(graph, strategy, budget, templates).run(mode)
@@ -53,7 +72,10 @@ def lower_strategy(
             for phase, instructions in template.phases.items():
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
             lay_out_template(template)
-    return Lowering(strategy, mode, templates)
+    lowering = Lowering(strategy, mode, templates)
+    for template in () if node is None else lowering.get_templates(node).values():
+        add_checksums(template)
+    return lowering
 
 
 class _Lowerer:
@@ -108,7 +130,7 @@ class _Lowerer:
 
     def _list_forward_writes(self, operator: int) -> set[Tensor]:
         rounds = self._select_rounds(operator, [Phase.FORWARD])
-        return {access.tensor for shards in rounds for access in shards[0][1].writes}
+        return {write.tensor for shards in rounds for _, work in shards for write in work.writes}
 
     def _emit_recomputation(self, stage: int, rounds: list[_Round], phase: Phase) -> None:
         """Repeat the forward passes of the unsaved tensors that `rounds` read."""

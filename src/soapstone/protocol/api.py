@@ -18,7 +18,7 @@ from soapstone.protocol.speed import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Cluster, Node
-from soapstone.spec.job import Ancestor, InitialState, Job
+from soapstone.spec.job import Ancestor, BlockChecksums, InitialState, Job
 from soapstone.spec.plan import Plan, StrategyName
 
 API_PREFIX = "/api/v1"
@@ -63,6 +63,13 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     origin: Origin | None = None
 
 
+class KnownHashes(msgspec.Struct, frozen=True):
+    """What an earlier submission has stated about a file with the same location and status."""
+
+    content_hash: str
+    blocks: BlockChecksums
+
+
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A job as of a linearizable read. `step` is committed and never decreases.
 
@@ -79,6 +86,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
     `is_held` is true while a user has paused the job. A running job needs `remaining_seconds`
     more, within its time limit. That and `tokens_per_second` are averages over recent steps.
+    An ended job's rate is that of all its steps.
 
     `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.

@@ -184,6 +184,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     recovery_count: int = 0
     # The time of the steps committed since the submission or the last resume.
     used_seconds: float = 0.0
+    # The sums over all committed steps that were not skipped.
+    trained_tokens: int = 0
+    trained_seconds: float = 0.0
     peak_memory_bytes: int = 0
 
     # The first step that a recomputation has proved wrong, or `get_origin_step` if an ancestor is.

@@ -14,6 +14,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import UnknownJobError
 from soapstone.controller.dashboard import routes as dashboard
 from soapstone.controller.election import Controller
+from soapstone.controller.http.admission_routes import ADMISSION_ROUTES
 from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
@@ -38,7 +39,7 @@ RESPONSE_TIMEOUT_SECONDS = 2.5
 TIMEOUT_MESSAGE = "waiting for the metadata store, the planner or the nodes"
 # Large bodies reach their handler at this rate, so that other requests run between them.
 LARGE_REQUEST_BYTES_PER_SECOND = 50e6
-JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification", "/attachments/{block_id}")
+JOB_PATHS = ("/jobs", "/admission", "/jobs/{job_id}/specification", "/attachments/{block_id}")
 _CONTROLLER_KEY = web.AppKey("controller", Controller)
 
 
@@ -67,6 +68,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
     for method, path, handler in (
         *ROUTES,
+        *ADMISSION_ROUTES,
         *BACKUP_ROUTES,
         *LISTING_ROUTES,
         *QUEUE_ROUTES,

@@ -20,7 +20,7 @@ from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.spec.errors import InputError
 
 # These only read, although they need a body.
-READING_PATHS = ("/verdict", "/attachments/missing")
+READING_PATHS = ("/admission", "/verdict", "/attachments/missing")
 
 
 async def check_availability(controller: Controller, request: web.Request, path: str) -> None:

@@ -160,5 +160,11 @@ def commit_step(
         pins = retention.keep_listed_step(pins, latest)
     used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds
     writer.update(latest=latest, pins=pins, used_seconds=used_seconds)
-    writer.append_row(latest.checkpoint.row)
+    row = latest.checkpoint.row
+    if not row.metrics.is_skipped:
+        writer.update(
+            trained_tokens=writer.desired.trained_tokens + row.metrics.input_tokens,
+            trained_seconds=writer.desired.trained_seconds + row.step_seconds,
+        )
+    writer.append_row(row)
     schedule_backup(writer, job, has_disk, written_keys)
