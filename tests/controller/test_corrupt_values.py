@@ -14,7 +14,7 @@ from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.blobs import read_blobs
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.history import pack_block, read_rows
-from soapstone.controller.metadata.layout import Metadata, get_archived_key
+from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
 from soapstone.controller.metadata.threads import CallKind, classify_write
@@ -116,14 +116,6 @@ def test_a_specification_that_returns_from_a_node_is_stored(store):
     assert classify_write(write) is not CallKind.BATCH
     jobs.metadata.write_record(jobs.term, write)
     assert jobs.read_specification(record) == jobs.blob
-
-
-def test_a_deleted_job_whose_archived_record_is_corrupt_stays_deleted(store):
-    jobs = SharingJobs(store)
-    jobs.delete_job(jobs.add_job("job"))
-    corrupt_values(store, get_archived_key("job"))
-    ((record, _),) = jobs.archive.execute_request(RestoreJobs(["job"])).jobs
-    assert record.is_deleted
 
 
 def test_no_block_is_deleted_while_a_list_of_used_blocks_is_corrupt(store):

@@ -194,10 +194,26 @@ def test_a_corrupt_value_returns_from_a_witness(cluster, prefix):
     assert is_accepted(cluster, token)
 
 
-@pytest.mark.parametrize("prefix", ["archive/jobs/", "archive/index/", "blobs/"])
-def test_a_corrupt_archived_job_returns_from_a_witness(cluster, monkeypatch, prefix):
+@pytest.fixture
+def archives_at_once(monkeypatch):
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
     monkeypatch.setattr(archiver, "MIN_IDLE_SECONDS", 0.5)
+
+
+def test_a_deleted_job_whose_archived_record_is_corrupt_stays_deleted(cluster, archives_at_once):
+    job_id = cluster.client.submit_job(WAITING_JOB, idempotency_key="key")
+    cluster.client.cancel_job(job_id)
+    cluster.client.delete_job(job_id)
+    wait_until(lambda: cluster.controller.store.read_prefixes(["archive/jobs/"]))
+    cluster.stop_controller()
+    corrupt_values(cluster, "archive/jobs/")
+    cluster.start_controller()
+    with pytest.raises(InputError, match="was deleted"):
+        cluster.client.submit_job(WAITING_JOB, idempotency_key="key")
+
+
+@pytest.mark.parametrize("prefix", ["archive/jobs/", "archive/index/", "blobs/"])
+def test_a_corrupt_archived_job_returns_from_a_witness(cluster, archives_at_once, prefix):
     job_id = cluster.client.submit_job(WAITING_JOB)
     cluster.client.cancel_job(job_id)
     wait_until(lambda: cluster.controller.store.read_prefixes(["archive/jobs/"]))

@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation import test_backup_visibility as visibility
 from tests.simulation.test_copy_placement import STATE_BYTES
 from tests.simulation.test_full_disk_recovery import LimitedDisk
 from tests.simulation.test_scenarios import get_latest_key, hold_job, start_job
@@ -37,22 +36,3 @@ def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(state_cou
     for name in ("node0", "node1"):
         world.agents.pop(name).kill()
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of the two digests is unknown")
-@pytest.mark.parametrize("fault", ["unreadable_manifest", "lost_row"])
-def test_a_step_stays_missing_if_its_differing_digest_cannot_be_compared(fault):
-    world, url = World(seed=1, node_count=3), "s3://backups"
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
-    visibility.finish_job(world, job_id)
-    world.backups[f"{url}/{job_id}/step-20"] = "digest of a lost history"
-    backups = world.coordinator.jobs[job_id].backups
-    handle_answer, handle_history = backups.handle_copy_finished, backups.digests.handle_history
-    if fault == "lost_row":
-        backups.digests.handle_history = lambda request, _: handle_history(request, [])
-    else:
-        backups.handle_copy_finished = lambda item: handle_answer(replace(item, step_digests=()))
-    visibility.update_checkpoint(world, job_id, backup_url=None, backup_every=None)
-    visibility.update_checkpoint(world, job_id, backup_url=url, backup_every=5)
-    world.queue.run_for(10)
-    assert 20 in world.get_status(job_id).missing_backup_steps

@@ -9,9 +9,6 @@ from soapstone.protocol.archive import ArchiveEntry, parse_submission_time
 from soapstone.protocol.record import DeletedSteps
 from soapstone.protocol.registry import Registry, Verdict
 
-# Stands for the summary of a tombstone whose record is corrupt.
-_UNKNOWN_STEPS = DeletedSteps(1, 2**62, inf, None)
-
 
 def suspect_deleted_jobs(
     registry: Registry, verdicts: Mapping[str, Verdict], tombstones: Iterable[ArchiveEntry]
@@ -23,7 +20,7 @@ def suspect_deleted_jobs(
     times = (item.unchecked_since for _, item in quarantines)
     min_time = min((time for time in times if time is not None), default=inf)
     for entry in tombstones:
-        steps = entry.deleted_steps or _UNKNOWN_STEPS
+        steps = entry.deleted_steps or DeletedSteps(1, 2**62, inf, None)  # A blob was corrupt.
         is_possible = steps.committed_at >= min_time or entry.job_id in listed_ids
         bounds = list(_iterate_bounds(entry, steps, registry)) if is_possible else []
         if bounds or entry.wrong_step or entry.suspect_steps:

@@ -33,7 +33,7 @@ def check_skip_steps(old: Job, new: Job, committed_step: int) -> None:
 
 
 def restore_skip_steps(job: Job, checkpoint: Checkpoint) -> Job:
-    """Return `job` with the skipped steps of `checkpoint`, which restored metadata may lack."""
+    """Return `job` with the skipped steps of `checkpoint`, which a sealed job may have adopted."""
     last_step = checkpoint.key.step
     if build_ranges(list_skipped_steps(job, last_step)) == checkpoint.skip_steps:
         return job

@@ -83,23 +83,3 @@ def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
         HolderGroup(holders, tuple(counts), counts.total())
         for holders, counts in chunk_counts.items()
     )
-
-
-def build_deleted_record(source: ArchiveEntry, submitted_at: float) -> JobRecord:
-    """Return a record for the deleted job of `source`, whose own record is corrupt."""
-    user, _, account_id = source.owner.partition("#")
-    return JobRecord(
-        job_id=source.job_id,
-        name="",
-        submitted_at=submitted_at,
-        start_step=0,
-        last_step=0,
-        specification_id="",
-        user=user,
-        account_id=int(account_id) if account_id else None,
-        state="cancelled",
-        is_deleted=True,
-        wrong_step=source.wrong_step,
-        suspect_steps=source.suspect_steps,
-        deleted_steps=source.deleted_steps,
-    )

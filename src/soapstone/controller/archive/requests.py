@@ -33,14 +33,10 @@ class RestoreJobs(msgspec.Struct, frozen=True):
 
 
 class RestoredJobs(msgspec.Struct, frozen=True):
-    """Answers `RestoreJobs` with each job's record and blobs, and the `totals` without them.
-
-    The jobs `corrupt_ids` have left the archive without their record or their specification.
-    """
+    """Answers `RestoreJobs` with each job's record and blobs, and the `totals` without them."""
 
     jobs: list[tuple[JobRecord, BlobTable]]
     totals: ArchiveTotals
-    corrupt_ids: list[str] = []
 
 
 ArchiveRequest = ReadIndex | ArchiveJobs | RestoreJobs

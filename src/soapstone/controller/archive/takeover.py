@@ -23,7 +23,7 @@ def add_stored_jobs(
 ) -> None:
     """Add `jobs` and the archive that `totals` sums up, before any node joins.
 
-    Metadata of version 1 has no archive. Its ended jobs are archived here, by `store_jobs`.
+    If more than `MAX_SURPLUS_JOBS` ended jobs are outside the archive, `store_jobs` moves them.
     """
     coordinator.archive.set_stored_totals(totals)
     surplus_ids = find_surplus_jobs(record for record, _ in jobs)

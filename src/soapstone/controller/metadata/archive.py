@@ -17,7 +17,7 @@ from typing import NamedTuple
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from soapstone.controller.archive.entries import build_deleted_record, build_tombstone
+from soapstone.controller.archive.entries import build_tombstone
 from soapstone.controller.archive.requests import (
     ArchiveJobs,
     ArchiveRequest,
@@ -39,7 +39,6 @@ from soapstone.protocol.archive import (
     ArchiveEntry,
     ArchiveTotals,
     format_sort_key,
-    parse_submission_time,
 )
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.record import JobRecord
@@ -124,13 +123,7 @@ class ArchiveStore:
 
     def _plan_restore(self, job_ids: list[str]) -> RestoredJobs:
         records = self._read_records(job_ids)
-        orphans = self._find_orphaned_entries(job_ids)
-        records += [
-            build_deleted_record(entry, parse_submission_time(entry.sort_key))
-            for entry in orphans
-            if entry.state is None
-        ]
-        if not (records or orphans):
+        if not records:
             return RestoredJobs([], self.totals)
         keys = list(map(get_entry_key, records))
         entries = dict(self._store.read_prefixes(keys))
@@ -142,20 +135,8 @@ class ArchiveStore:
             value = entries.get(key)
             entry = decompress_value(value, ArchiveEntry) if value else build_tombstone(record)
             moves.append(_build_outward_move(entry, record))
-        lost = [entry for entry in orphans if entry.state is not None]
-        for entry in lost:
-            keys = [get_archived_key(entry.job_id), _get_index_key(entry.sort_key)]
-            moves.append(_Move(entry, {}, tuple(keys)))
         self._plan_moves(moves, -1)
-        corrupt_ids = [r.job_id for r, blobs in jobs if r.specification_id in blobs.list_lost_ids()]
-        return RestoredJobs(jobs, self.totals, corrupt_ids + [entry.job_id for entry in lost])
-
-    def _find_orphaned_entries(self, job_ids: list[str]) -> list[ArchiveEntry]:
-        """Return the entries of those of `job_ids` whose records are corrupt."""
-        corrupt_keys = self._store.list_corrupt_keys(ARCHIVED_PREFIX)
-        corrupt_ids = {job_id for job_id in job_ids if get_archived_key(job_id) in corrupt_keys}
-        entries = self._iterate_entries() if corrupt_ids else ()
-        return [entry for entry in entries if entry.job_id in corrupt_ids]
+        return RestoredJobs(jobs, self.totals)
 
     def _plan_moves(self, moves: Iterable[_Move], factor: int) -> None:
         """Queue the transactions for `moves`, whose entries count `factor` times in the totals."""

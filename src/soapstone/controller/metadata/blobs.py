@@ -107,7 +107,7 @@ def _read_tables(store: MetadataStore, jobs: list[tuple[str, set[str]]]) -> list
 
     def assemble_blob(job_id: str, blob_id: str) -> bytes | Segments:
         prefix = get_blob_prefix(job_id, blob_id)
-        if prefix in blobs:  # Beside a shared one, it was restored from a node.
+        if prefix in blobs:
             return blobs[prefix]
         if value := shared_values.get(prefix + SHARED_PART):
             shared = decompress_value(value, SharedSpecification)

@@ -8,8 +8,7 @@
 ==========================  ========================================================
 
 A block sorts where its rows did, and one transaction replaces them by it. Every range read
-therefore contains each row. A job that has returned from the nodes may have some twice.
-Then the first applies, which was written later, and may replace that of a lost history.
+therefore contains each row. A step may have two entries, of which the first applies.
 See journal/history-blocks.md.
 """
 
@@ -94,7 +93,7 @@ def pack_block(
 def _build_replacement(
     conditions: dict[str, bytes | None], entries: list[tuple[str, bytes]], puts: dict[str, bytes]
 ) -> Transaction:
-    """Delete only the `entries` that were read: the absent rows may return from a store."""
+    """Delete only the `entries` that were read: a sealed job may yet adopt a row."""
     deleted_keys = tuple(key for key, _ in entries if key not in puts)
     return Transaction(conditions, puts, deleted_keys=deleted_keys)
 

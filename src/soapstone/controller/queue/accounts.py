@@ -68,7 +68,7 @@ def remove_account(coordinator: Coordinator, name: str) -> None:
                     "`verify` or `rebuild`"
                 )
             raise InputError(f"job {job_id} of user {name} has not ended; cancel it first")
-    if is_valid_name(name):  # A restored registry may lack an account that an absent node has.
+    if name in coordinator.queue.registry.accounts:
         _store_account(coordinator, name, None)
         _forget_user(coordinator, name)
 
