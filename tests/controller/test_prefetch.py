@@ -6,6 +6,7 @@ from contextlib import closing
 from soapstone.controller import prefetch
 from soapstone.controller.election import Controller
 from soapstone.controller.job import specification
+from soapstone.controller.log.stored_log import StoredLog
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
@@ -26,6 +27,8 @@ class RecordingStore(SqliteStore):
 
 def test_a_standby_takes_over_with_the_specifications_that_it_has_followed(tmp_path, monkeypatch):
     monkeypatch.setattr(prefetch, "MIN_INTERVAL_SECONDS", 0.01)
+    # The store has no log yet, and only such a takeover reads its first keys.
+    monkeypatch.setattr(StoredLog, "has_entries", lambda _: True)
     options = ControllerOptions(
         directory=tmp_path,
         secret=SECRET,

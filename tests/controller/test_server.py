@@ -142,9 +142,7 @@ def test_an_incompatible_node_is_refused_and_a_silent_one_is_disconnected(tmp_pa
         reply = await channel.receive()
         with pytest.raises(ConnectionError):
             while True:
-                assert isinstance(
-                    await channel.receive(), messages.StoreRegistry | messages.SetGrants
-                )
+                assert isinstance(await channel.receive(), messages.SetGrants)
         channel.close()
         return reply
 

@@ -226,9 +226,13 @@ class Controller:
 
 async def _run_until_failure(*coroutines: Coroutine[Any, Any, None]) -> None:
     """Run `coroutines` until one raises an exception. Then cancel the others, and raise it."""
+    # A `TaskGroup` would drop a cancellation that coincides with an exception.
+    tasks = list(map(asyncio.create_task, coroutines))
     try:
-        async with asyncio.TaskGroup() as task_group:
-            for coroutine in coroutines:
-                task_group.create_task(coroutine)
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in done:
+            task.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

@@ -23,7 +23,7 @@ from tests.support.etcd import EtcdCluster, call_until_available, flip_database_
 
 pytestmark = pytest.mark.process
 
-KEY = "jobs/record-key"
+KEY = "keys/record-key"
 
 
 @contextlib.contextmanager

@@ -78,7 +78,6 @@ def test_a_registry_with_every_account_reservation_and_quarantine_is_written(met
     registry = Registry(
         accounts={name: Account(generator.randbytes(32).hex()) for name in names},
         account_ids=versions,
-        account_versions=versions,
         reservations={
             name: Reservation(users=tuple(generator.sample(names, 50)), node_count=1)
             for name in names[:100]
