@@ -2,7 +2,7 @@
 
 Each event calls the method `handle_EVENT` of `History`. Numbers name nodes or steps. `(a|b)` gives
 one history for each alternative. Job commands apply to the last submitted or selected job, and
-wait for their acknowledgement unless `unacknowledged` precedes them.
+wait for their acknowledgement unless `attempt` or `unacknowledged` precedes them.
 
 The world's checker and the client check every step of a history. At its end all faults are
 repaired, and every job must finish with the reference's digests, its kept steps and its backups.
@@ -27,6 +27,7 @@ from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR, hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Reservation
+from soapstone.protocol.witness import Append
 from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import replica
 from tests.simulation.client import PIN_PREFIX, Client
@@ -73,7 +74,9 @@ class History:
         self._snapshots = {}
         self._saved_disks = {}
         self._export = ()
+        self._held_requests = []
         self._expects_acknowledgement = True
+        self._answer_seconds = 60
         self._uncommitted_name = None
 
     def run(self, text):
@@ -158,6 +161,28 @@ class History:
         for agent in self._list_agents(nodes):
             agent.witness.is_hung = True
 
+    def handle_lose_append(self, node):
+        (agent,) = self._list_agents([node])
+        append_indices = itertools.count()
+        agent.witness.may_handle = lambda _, item: type(item) is not Append or next(append_indices)
+
+    def handle_hold_requests(self):
+        """Delay all of the controller's requests to witnesses, and its successors' appends."""
+        controller = self.world.controllers[-1]
+
+        def may_handle(session, request):
+            is_held = session.controller is controller or isinstance(request, Append)
+            self._held_requests += [(session, request)] if is_held else []
+            return not is_held
+
+        for agent in self.world.agents.values():
+            agent.witness.may_handle = may_handle
+
+    def handle_release_requests(self):
+        for session, request in self._held_requests:
+            session.agent.witness.may_handle = lambda session, request: True
+            session.agent.witness.handle_request(session, request)
+
     def handle_fail_disks(self, *nodes):
         for agent in self._list_agents(nodes):
             agent.store.disk.is_failing = True
@@ -190,9 +215,17 @@ class History:
         self._snapshots[name] = dict(self.world.store.entries)
 
     def handle_restore(self, *words):
-        """Restore a snapshot. If it is `unmarked`, only the witnesses can show that."""
-        name = next((word for word in words if word not in ("marked", "unmarked")), "first")
-        self.world.restore_metadata(self._snapshots[name], is_marked="unmarked" not in words)
+        """Restore a snapshot. Only witnesses show an `unmarked` one, or one under a `live` term."""
+        name = next((word for word in words if word in self._snapshots), "first")
+        is_marked = "unmarked" not in words and "live" not in words
+        self.world.restore_metadata(self._snapshots[name], is_marked, is_live="live" in words)
+
+    def handle_take_over(self):
+        self.world.start_controller()
+        self.handle_wait(0.3)
+
+    def handle_stop_clock(self):
+        self.world.has_log_clock = False
 
     def handle_lose_metadata(self):
         self.world.restore_metadata({}, is_marked=True)
@@ -351,10 +384,15 @@ class History:
 
     # Expectations
 
+    def handle_attempt(self, name, *words, seconds=10, is_acknowledged=None, **options):
+        """Send a command, and wait up to `seconds` for an acknowledgement that may not come."""
+        defaults = self._expects_acknowledgement, self._answer_seconds
+        self._expects_acknowledgement, self._answer_seconds = is_acknowledged, seconds
+        getattr(self, f"handle_{name}")(*words, **options)
+        self._expects_acknowledgement, self._answer_seconds = defaults
+
     def handle_unacknowledged(self, *words, **options):
-        self._expects_acknowledgement = False
-        getattr(self, f"handle_{words[0]}")(*words[1:], **options)
-        self._expects_acknowledgement = True
+        self.handle_attempt(*words, is_acknowledged=False, **options)
 
     def handle_refused(self, *nodes):
         """No controller serves for a long time, and the last one asks for `nodes`."""
@@ -451,11 +489,11 @@ class History:
 
     def _wait_for_answer(self, command):
         """The next event follows the acknowledgement at once."""
-        deadline = self.world.queue.now + (60 if self._expects_acknowledgement else 10)
+        deadline = self.world.queue.now + self._answer_seconds
         while not command.is_acknowledged and self.world.queue.now < deadline:
             self.world.queue.run_next_event()
             self.client.collect_acknowledgements()
-        is_expected = command.is_acknowledged == self._expects_acknowledgement
+        is_expected = self._expects_acknowledgement in (None, command.is_acknowledged)
         require(is_expected, f"the command has is_acknowledged = {command.is_acknowledged}")
 
 

@@ -75,12 +75,8 @@ def _finish_jobs(world, client, may_lose_chunks):
         needs_more_nodes = (machine.job.resources.min_nodes or 1) > len(world.agents)
         if is_stopped or record.wrong_step or needs_more_nodes:
             continue
-        if may_lose_chunks and record.origin and not record.latest:
-            origin = world.checker.records[record.origin.job_id].find_checkpoint(record.origin.step)
-            if not (
-                origin and world.checker.count_copies(record.origin.job_id, origin.checkpoint.key)
-            ):
-                continue
+        if may_lose_chunks and not record.latest and _is_origin_lost(world.checker, record.origin):
+            continue
         is_finished = False
         command = commands.resume_job
         if may_lose_chunks and record.latest:
@@ -89,6 +85,11 @@ def _finish_jobs(world, client, may_lose_chunks):
         with contextlib.suppress(InputError):
             client.send_job_command(wait_for_service(world), job_id, partial(command, machine))
     return is_finished
+
+
+def _is_origin_lost(checker, origin):
+    stored = origin and checker.records[origin.job_id].find_checkpoint(origin.step)
+    return origin and not (stored and checker.count_copies(origin.job_id, stored.checkpoint.key))
 
 
 def _check_job(world, job_id, may_lose_chunks):

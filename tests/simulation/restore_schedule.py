@@ -12,8 +12,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from soapstone.controller import commands, quarantine, recomputation_commands
+from soapstone.controller.archive import archiver
 from soapstone.controller.job.ancestry import extend_ancestors
-from soapstone.controller.log.stored_log import HEAD_KEY
+from soapstone.controller.log import stored_log
+from soapstone.controller.log.stored_log import HEAD_KEY, JOURNAL_LENGTH
 from soapstone.controller.queue import accounts
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.status import is_served
@@ -21,8 +23,10 @@ from soapstone.protocol import api
 from soapstone.protocol.identity import get_timeline, hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account
+from soapstone.protocol.witness import MAX_PAGE_BYTES
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.job import Checkpoint, Resources
+from soapstone.storage import replica
 from tests.simulation.client import PIN_PREFIX, Client
 from tests.simulation.events import require
 from tests.simulation.outcome import TIMEOUT_SECONDS, check_outcome, wait_for_service
@@ -37,6 +41,23 @@ MAX_RESTORE_COUNT = 3
 MAX_JOB_COUNT = 4
 MAX_NODE_COUNT = 9
 LAST_STEP = 24
+
+
+def run_schedule(seed, monkeypatch):
+    """Return the counts of events. Small limits make a schedule archive jobs and copy in pages."""
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", seed % 3)
+    for module in (stored_log, replica):
+        monkeypatch.setattr(module, "MAX_PAGE_BYTES", 4000 if seed % 4 else MAX_PAGE_BYTES)
+    monkeypatch.setattr(stored_log, "JOURNAL_LENGTH", 8 if seed % 11 < 5 else JOURNAL_LENGTH)
+    schedule = RestoreSchedule(seed)
+    try:
+        schedule.run()
+    except Exception as error:
+        error.add_note(f"run_schedule({seed}, monkeypatch) repeats this failure")
+        raise
+    finally:
+        schedule.world.close()
+    return schedule.counts
 
 
 class RestoreSchedule(ProcessFaults):
@@ -81,7 +102,7 @@ class RestoreSchedule(ProcessFaults):
         self._recover_service()
         check_outcome(world, self.client, self._may_lose_chunks)
         self._check_exports()
-        world.close()
+        self.counts["verdicts"] = sum(bool(r.wrong_step) for r in world.checker.records.values())
 
     def save_snapshots(self):
         if not self.world.store.corrupt_keys:
@@ -231,16 +252,13 @@ class RestoreSchedule(ProcessFaults):
         return self._is_restore_marked or not self._is_restoring
 
     def _allow_damage(self):
-        self._count_damage()
-        is_allowed = self._may_retire() and not (
-            self.world.store.corrupt_keys and self._damage_count
-        )
-        self._damage_count += is_allowed
-        return is_allowed
-
-    def _count_damage(self):
+        """Return whether another replica may be lost, and count it if so."""
         if not self._is_restoring and self.world.checker.log.is_intact():
             self._damage_count = 0
+        if not self._may_retire() or (self.world.store.corrupt_keys and self._damage_count):
+            return False
+        self._damage_count += 1
+        return True
 
     def _repeat_actions(self, names, mean_seconds):
         def run_action():

@@ -13,7 +13,6 @@ from soapstone.protocol import api, messages
 from soapstone.protocol.storage_notes import describe_lost_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_scenarios import (
     corrupt_chunk,
     finish_job,
@@ -224,6 +223,8 @@ def test_lost_steps_are_named_while_a_new_store_is_being_fenced(world):
     expected = describe_lost_steps(world.get_status(job_id))
     world.restart_node("node0", is_wiped=True)
     world.agents["node0"].store.fence = lambda _: messages.Heartbeat()
-    retire_absent_nodes(world)
-    world.run_until(lambda: world.coordinator.jobs[job_id].replicas.survey.unanswered)
+    world.run_until(lambda: "node0" in world.coordinator.membership.members)
+    survey = world.coordinator.jobs[job_id].replicas.survey
+    survey.fence(["node0"])
+    assert survey.unanswered
     assert describe_lost_steps(world.get_status(job_id)) == expected

@@ -299,7 +299,7 @@ class VerifyingSchedule(Schedule):
 @pytest.mark.parametrize("snapshot_interval", [1, 4])
 def test_verifications_under_random_faults_break_no_promise(snapshot_interval):
     verified_count = 0
-    for seed in range(100):
+    for seed in range(120):
         schedule = VerifyingSchedule(seed, snapshot_interval)
         schedule.run()
         records = schedule.world.checker.records.values()

@@ -40,10 +40,14 @@ class ReplicaFile:
 
 
 class WitnessService:
-    """Lives as long as its agent. While `is_hung`, it keeps its sessions and answers nothing."""
+    """Lives as long as its agent. While `is_hung`, it keeps its sessions and answers nothing.
+
+    `may_handle(session, request)` can drop a request, or keep it for a later `handle_request`.
+    """
 
     def __init__(self, agent):
         self.is_hung = False
+        self.may_handle = lambda session, request: True
         self._agent = agent
         self._disk = agent.store.disk
         self._network = agent.world.network
@@ -80,8 +84,10 @@ class WitnessService:
             timeout_seconds = request.timeout_seconds
         deadline = math.inf if self.is_hung else self._agent.queue.now + timeout_seconds
         self._deadlines[controller] = deadline
-        if self.is_hung:
-            return
+        if not self.is_hung and self.may_handle(session, request):
+            self.handle_request(session, request)
+
+    def handle_request(self, session, request):
         if self._get_status().error and not isinstance(request, ReadPage):
             self._send(session, self._get_status())
             return
