@@ -12,6 +12,7 @@ path, or a job too large for the cluster, was reported after that.
 | The user's cache directory | Kept as the fallback. Alone, 40 users hash 40 times. |
 | Extended attributes | Not built: a 200 MB file has 48 KiB of checksums, above the usual limit of ext4, and NFS often has none. |
 | `.soapstone/` beside the file | Chosen. All users and machines find it, and whoever can write it could replace the tokens too. Sticky directories are the exception, and get none. |
+| URLs without their query as keys | Dropped. It would survive a new signature, but `get?id=1` and `get?id=2` can share a size and a date. The cluster's lookup also compares probes, so it can ignore the query. |
 | One entry for a whole corpus | Not built: one added shard would discard it. |
 | The cluster | Chosen for read-only and remote corpora. The controller already holds each job's checksums, so it only looks them up. It stores nothing new, and forgets ended jobs at a restart. |
 

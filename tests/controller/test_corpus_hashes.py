@@ -49,7 +49,7 @@ def test_a_differing_copy_is_detected_after_the_upgrade(tmp_path, unhashed_job):
         wait_until(lambda: client.get_job(job_id).validation.files[0].file.content_hash)
         job = client.get_job(job_id)
         assert client.get_status(job_id).state == "paused"
-        assert client.submit_job(stored, idempotency_key="key") == job_id
+        assert client.submit_job(job, idempotency_key="key") == job_id
         assert client.get_job(new_id) == unhashed_job
     assert compute_job_fingerprint(job) == compute_job_fingerprint(stored)
     with pytest.raises(DataChangedError):

@@ -4,17 +4,22 @@ import os
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.client import Client
+from soapstone.data import dataset, fingerprints
 from soapstone.data.fingerprints import MAX_HASHED_BYTES
 from soapstone.jobs.resolve import resolve_job
+from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import InputError
+from tests.end_to_end.test_shared_cluster import start_cluster
 from tests.support.commands import (
     BackgroundCommand,
     get_refusal,
     read_json,
     read_steps,
     run_command,
+    wait_until,
     write_job_file,
 )
 from tests.support.token_files import extend_file
@@ -92,3 +97,19 @@ def test_resume_accepts_timestamps_on_a_cluster(tmp_path):
         assert "--accept-timestamps" in status.reason
         run_command("resume", job_id, "--accept-timestamps", environment=environment)
         command.wait_until(lambda: client.get_status(job_id).step > status.step)
+
+
+def test_an_old_job_gains_hashes_while_it_trains_to_the_same_digests(tmp_path, monkeypatch):
+    monkeypatch.setattr(dataset, "FULL_SCAN_BYTES", 0)
+    monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 0)
+    with start_cluster(tmp_path) as cluster:
+        client = cluster.operator
+        job = resolve_job(tmp_path / "data/job.toml", ["steps=1000000", "data.full_hash=false"])
+        job_id = client.submit_job(replace(job, gradient_version=1))
+        wait_until(lambda: client.get_job(job_id).data.files[0].file.blocks)
+        step = client.get_status(job_id).step + 2
+        wait_until(lambda: client.get_status(job_id).step >= step)
+        client.cancel_job(job_id)
+        rows = client.get_history(job_id)[:step]
+    trainer = ReferenceTrainer(replace(job, gradient_version=1), 1)
+    assert [row.digest for row in rows] == [trainer.run_step(n + 1)[1] for n in range(step)]

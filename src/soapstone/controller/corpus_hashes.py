@@ -48,7 +48,7 @@ class CorpusHashes:
 
     async def find_hashes(self, job: Job) -> list[KnownHashes | None]:
         """Return the latest known hashes of each of `list_corpus_files(job)`."""
-        jobs = [machine.job for machine in self._coordinator.jobs.values()]
+        jobs = self._collect_unfinished_jobs().values()
         lists = [*(d.files for item in jobs for d in _list_datasets(item)), *self._recent_files]
         return await compute_for_job(job, _find_hashes, job, {id(n): n for n in lists}.values())
 
@@ -57,33 +57,42 @@ class CorpusHashes:
         retry_times: dict[str, float] = {}
         while True:
             await asyncio.sleep(POLL_SECONDS)
-            for job_id, machine in list(self._coordinator.jobs.items()):
+            for job_id, job in self._collect_unfinished_jobs().items():
                 now = self._coordinator.environment.get_time()
-                is_due = (
-                    machine.record.state not in FINAL_STATES and retry_times.get(job_id, 0) <= now
-                )
-                if is_due and machine.job.gradient_version == 1:
+                is_old = job.gradient_version == 1
+                if is_old and retry_times.get(job_id, 0) <= now and _list_unhashed_datasets(job):
                     try:
-                        await self._upgrade_job(job_id, machine.job)
-                    except InputError as error:
+                        await self._upgrade_job(job_id, job)
+                    except (InputError, OSError) as error:
                         logger.warning("job %s has no hashes of its token files: %s", job_id, error)
                         retry_times[job_id] = now + RETRY_SECONDS
 
+    def _collect_unfinished_jobs(self) -> dict[str, Job]:
+        jobs = {}
+        for job_id, machine in list(self._coordinator.jobs.items()):
+            if machine.record.state not in FINAL_STATES:
+                with machine.isolate_errors():
+                    jobs[job_id] = machine.job
+        return jobs
+
     async def _upgrade_job(self, job_id: str, job: Job) -> None:
-        for name in ("data", "validation"):
-            dataset: Dataset | None = getattr(job, name)
-            if dataset is None or not _lacks_hashes(dataset):
-                continue
+        for dataset in _list_unhashed_datasets(job):
             if dataset.files not in self._hashed_files:
                 logger.info("hashing %d token file(s) of job %s", len(dataset.files), job_id)
                 self._hashed_files[dataset.files] = await self._hash_files(dataset)
-            machine = self._coordinator.jobs.get(job_id)
-            if machine is not None and getattr(machine.job, name) == dataset:
-                hashed = replace(dataset, files=self._hashed_files[dataset.files])
-                specification = replace(
-                    machine.specification, job=replace(machine.job, **{name: hashed})
-                )
-                commands.update_job(machine, specification, machine.record.sizing)
+
+        def add_hashes(dataset: Dataset) -> Dataset:
+            return replace(dataset, files=self._hashed_files.get(dataset.files, dataset.files))
+
+        if self._collect_unfinished_jobs().get(job_id) == job:
+            machine = self._coordinator.jobs[job_id]
+            validation = job.validation and add_hashes(job.validation)
+            job = replace(job, data=add_hashes(job.data), validation=validation)
+            commands.update_job(
+                machine, replace(machine.specification, job=job), machine.record.sizing
+            )
+            # It covered versions instead of hashes, so no repeated submission could match it.
+            machine.writer.update(submission_hash=None)
 
     async def _hash_files(self, dataset: Dataset) -> _Files:
         process = await asyncio.create_subprocess_exec(*COMMAND, stdin=PIPE, stdout=PIPE)
@@ -104,10 +113,13 @@ def _list_datasets(job: Job) -> list[Dataset]:
     return [data for data in (job.data, job.validation) if data is not None]
 
 
-def _lacks_hashes(dataset: Dataset) -> bool:
-    """All files of a dataset have the same kind of check."""
-    files = [item.file for item in dataset.files[:1]]
-    return any(f.content_hash is None and f.fingerprint.startswith("sampled:") for f in files)
+def _list_unhashed_datasets(job: Job) -> list[Dataset]:
+    """Return the datasets without hashes. All files of one have the same kind of check."""
+    return [d for d in _list_datasets(job) if d.files and _is_unhashed(d.files[0].file)]
+
+
+def _is_unhashed(file: InputFile) -> bool:
+    return file.content_hash is None and file.fingerprint.startswith("sampled:")
 
 
 def _find_hashes(job: Job, file_lists: Iterable[_Files]) -> list[KnownHashes | None]:

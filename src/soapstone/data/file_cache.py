@@ -15,7 +15,7 @@ import msgspec
 import xxhash
 
 from soapstone.data.block_checksums import FileHashes, hash_file
-from soapstone.data.files import FileStatus, read_status, refuse_unreadable_files, remove_query
+from soapstone.data.files import FileStatus, read_status, refuse_unreadable_files
 from soapstone.data.parallel import map_files
 from soapstone.data.roots import is_url
 from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
@@ -74,14 +74,13 @@ class CacheEntry(NamedTuple, Generic[T]):
             return
         key = _FORMAT_VERSION, self.value_type.__name__, self.settings
         suffix = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(key))
-        location = remove_query(self.url)
-        if not is_url(location):
-            file = Path(location)
+        if not is_url(self.url):
+            file = Path(self.url)
             file = file.resolve() if file.is_symlink() else file
             # In a sticky directory, such as /tmp, users could add entries for others' files.
             if not file.parent.stat().st_mode & stat.S_ISVTX:
                 yield file.parent / CACHE_DIRECTORY_NAME / f"{file.name}.{suffix}"
-        name = xxhash.xxh3_128_hexdigest(os.fsencode(location))
+        name = xxhash.xxh3_128_hexdigest(os.fsencode(self.url))
         yield get_cache_root() / "token-files" / name[:2] / f"{name}.{suffix}"
 
 
