@@ -47,6 +47,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
 | [copies-review](copies-review.md) | What a review of deletions, backups, blame and quarantine found, and automatic verification |
 | [counting-copies](counting-copies.md) | Unreadable disks, logs that fail replay, surplus copies, and steps without a copy |
+| [kept-step-pairs](kept-step-pairs.md) | Kept steps on other pairs of hosts, and rebuilding from a backup |
 | [node-identity](node-identity.md) | Recognizing another cluster's directory, and one machine behind containers |
 | [backup-isolation](backup-isolation.md) | Hung backups, suspended exports, missing backups and their owners |
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |

@@ -1,9 +1,18 @@
 """`soapstone rebuild`, after both copies of chunks of the committed step are gone for good."""
 
+import json
+
 import pytest
 
 from tests.end_to_end.test_cluster_commands import start_local
-from tests.support.commands import read_results, run_reference, wait_until, write_job_file
+from tests.support.commands import (
+    read_json,
+    read_results,
+    run_command,
+    run_reference,
+    wait_until,
+    write_job_file,
+)
 
 
 @pytest.mark.parametrize("keep_every", [7, 100_000], ids=["from a kept step", "from the start"])
@@ -41,3 +50,28 @@ def test_rebuild_recomputes_the_lost_step_and_the_job_continues(tmp_path, keep_e
     results = read_results(tmp_path / "output")
     assert len(results) > lost_step
     assert results == read_results(run_reference(job_path, "--set", f"steps={len(results)}"))
+
+
+def test_rebuild_starts_from_the_newest_backup_that_has_the_committed_digest(tmp_path):
+    backups = tmp_path / "backups"
+    checkpoint = {"keep_latest": 0, "backup_url": str(backups), "backup_every": 3}
+    job_path = write_job_file(tmp_path, steps=14, checkpoint=checkpoint)
+    run = tmp_path / "run"
+    run_command("train", job_path, "--output", run, "--nodes", 2, "--cores-per-node", 1)
+    (directory,) = backups.iterdir()
+    for segment in run.glob("state/**/*.segment"):
+        segment.unlink()
+    manifest = read_json(directory / "step-12/state.json")
+    (directory / "step-12/state.json").write_text(json.dumps(manifest | {"digest": "0" * 32}))
+    weights = bytearray((directory / "step-9/model.safetensors").read_bytes())
+    weights[-1] ^= 1
+    (directory / "step-9/model.safetensors").write_bytes(weights)
+
+    assert "the backup of step 9 did not load" in run_command("rebuild", run, status=1).stderr
+    (directory / "step-9/state.json").unlink()
+    run_command("rebuild", run)
+    recomputation = json.loads(run_command("status", run, "--json").stdout)["recomputation"]
+    assert (recomputation["first_step"], recomputation["matched_step"]) == (7, 14)
+    run_command("export", run, "--output", tmp_path / "model")
+    expected = (run / "model/model.safetensors").read_bytes()
+    assert (tmp_path / "model/model.safetensors").read_bytes() == expected

@@ -12,6 +12,7 @@ from soapstone.protocol import api, messages
 from soapstone.protocol.storage_notes import describe_lost_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
+from tests.simulation.holders import list_host_sets
 from tests.simulation.test_scenarios import (
     corrupt_chunk,
     finish_job,
@@ -56,9 +57,11 @@ def test_the_copies_of_a_node_that_returns_are_trimmed_to_two(world, stop_job):
     stop_job(world, job_id)
     name = replace_holder(world, job_id)
     world.restart_node(name)
-    world.run_until(lambda: not world.agents[name].store.disk.segments[job_id])
+    world.queue.run_for(60)
+    segments = world.agents[name].store.disk.segments[job_id]
+    assert get_latest_key(world, job_id) not in {segment.key for segment in segments}
     for stored in world.checker.records[job_id].list_checkpoints():
-        assert world.checker.count_copies(job_id, stored.checkpoint.key) == 2
+        assert {len(hosts) for hosts in list_host_sets(world, job_id, stored)} == {2}
 
 
 def test_a_surplus_copy_is_not_deleted_in_favour_of_corrupt_ones(world):
@@ -107,7 +110,14 @@ def test_a_step_without_copies_blocks_only_the_drain_of_its_holders(monkeypatch,
     world.queue.run_for(20)
     assert (job_id in world.coordinator.jobs) == bool(resident_count)
     holders = list_holders(world, job_id)
-    other = next(name for name in world.agents if name not in holders)
+    checkpoints = world.checker.records[job_id].list_checkpoints()
+    pairs = {pair for stored in checkpoints for pair in list_host_sets(world, job_id, stored)}
+    other = next(
+        name
+        for name, agent in world.agents.items()
+        if name not in holders
+        if all({agent.node.host, world.agents[holder].node.host} not in pairs for holder in holders)
+    )
     for name in (*holders, other):
         world.agents[name].kill()
     world.queue.run_for(20)
@@ -117,7 +127,9 @@ def test_a_step_without_copies_blocks_only_the_drain_of_its_holders(monkeypatch,
     assert f"of job {job_id} has no other copy" in blocker.reason
 
 
-def test_a_kept_step_is_listed_only_while_it_has_a_copy(world):
+@pytest.mark.parametrize("snapshot_interval", [1, 4])
+def test_a_kept_step_is_listed_only_while_it_has_a_copy(snapshot_interval):
+    world = World(seed=1, node_count=3, snapshot_interval=snapshot_interval)  # No other pair.
     job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
     finish_job(world, job_id)
     machine = world.coordinator.jobs[job_id]

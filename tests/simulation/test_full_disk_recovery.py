@@ -225,6 +225,8 @@ def test_a_move_waits_for_the_pending_discard_of_the_same_node_and_state():
     world, job_id, _ = start_limited_job(1, 3, 1, 50 * STATE_BYTES)
     hold_job(world, job_id)
     machine = world.coordinator.jobs[job_id]
+    (pin,) = machine.record.pins
+    machine.writer.update(pins=(replace(pin, name="user"),))  # A kept step would stay on node2.
     world.agents["node2"].kill()
     world.queue.run_for(20)
     world.restart_node("node2")

@@ -31,6 +31,7 @@ class BackupReader:
 
     def __init__(self, roots: Sequence[str]) -> None:
         self.requests = ResumableCalls[BackupDescription]()
+        self.searches = ResumableCalls[BackupDescription | None]()
         self._roots = roots
         self._queued_timeouts = defaultdict[str, set[asyncio.Timeout]](set)
         self._slots = defaultdict[str, asyncio.Semaphore](
@@ -41,6 +42,10 @@ class BackupReader:
         """Return the backup at `url`, or raise InputError."""
         return await self._read_result(url, (), user, BackupDescription)
 
+    async def list_steps(self, url: str, user: str) -> list[int]:
+        """Return the steps that have a directory at a job's `url`, or raise InputError."""
+        return await self._read_result(url, None, user, list[int])
+
     async def read_blocks(self, url: str, block_ids: Sequence[str], user: str) -> dict[str, bytes]:
         """Return, compressed, those of `block_ids` that the tokenizer at `url` contains."""
         return await self._read_result(url, block_ids, user, dict[str, bytes]) if block_ids else {}
@@ -50,7 +55,7 @@ class BackupReader:
         return await self._read_result(url, job, user, bool)
 
     async def _read_result(
-        self, url: str, query: Sequence[str] | Job, user: str, result_type: type[T]
+        self, url: str, query: Sequence[str] | Job | None, user: str, result_type: type[T]
     ) -> T:
         request = msgspec.json.encode((self._roots, url, query))
         try:

@@ -7,15 +7,25 @@ from soapstone.protocol.record import PROGRESS_PIN
 from soapstone.spec.errors import InputError
 
 
-def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
-    """Recompute the newest stored step that has lost a chunk, from the newest earlier state.
-
-    If that is the committed step and the command `resumes_job`, the job trains afterwards.
-    """
+def list_lost_steps(machine: JobMachine) -> list[int]:
+    """Return the committed and pinned steps that have a chunk without a connected holder."""
     record = machine.record
     survey = machine.replicas.survey
     checkpoints = [record.latest] + [pin.stored for pin in record.pins if pin.name != PROGRESS_PIN]
-    lost_steps = [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
+    return [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
+
+
+def rebuild_job(
+    machine: JobMachine, resumes_job: bool = True, backup: api.BackupDescription | None = None
+) -> None:
+    """Recompute the newest stored step that has lost a chunk, from the newest earlier state.
+
+    That state may be `backup`, whose digest must be the history's.
+    If the lost step is the committed one and the command `resumes_job`, the job trains afterwards.
+    """
+    record = machine.record
+    survey = machine.replicas.survey
+    lost_steps = list_lost_steps(machine)
     is_stopped = not machine.is_active or (record.recomputation and record.recomputation.previous)
     if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:
         current = machine.recomputer.current
@@ -32,7 +42,9 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
             f"job {record.job_id} has lost no chunk of its committed step or a kept one{remedy}"
         )
     step = max(lost_steps)
-    source = machine.startup.find_earlier_state(step - 1)
+    if backup is not None and backup.step >= step:  # A holder has returned since it was chosen.
+        backup = None
+    source = None if backup else machine.startup.find_earlier_state(step - 1)
     is_lost = isinstance(source, Source) and source.survey.is_complete and not source.is_available
     if is_lost and record.origin is not None:
         origin = f"step {record.start_step} of job {record.origin.job_id}"
@@ -50,7 +62,11 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
     source_step = source.stored.step if source else record.start_step
     resumes_job = resumes_job and step == record.step
     machine.writer.record_command("settings" if resumes_job and is_stopped else "pins")
-    machine.apply_restart(machine.recomputer.start("rebuild", source_step, step, resumes_job))
+    source_step = backup.step if backup else source_step
+    restart = machine.recomputer.start("rebuild", source_step, step, resumes_job)
+    if backup is not None:
+        machine.recomputer.store_backup(backup.step, backup.state)
+    machine.apply_restart(restart)
 
 
 def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:

@@ -313,7 +313,7 @@ def list_matches(pattern: str) -> list[str]:
 
     def list_directories(urls: list[str]) -> Iterable[list[DirectoryEntry]]:
         map_urls = map_in_threads if is_url(root) else map
-        return map_urls(lambda url: _list_directory(url, may_be_absent=url == root), urls)
+        return map_urls(lambda url: list_directory(url, may_be_absent=url == root), urls)
 
     with refuse_unreadable_files():
         matches = match_segments(root, segments, list_directories, _resolve_links)
@@ -328,10 +328,10 @@ def list_file_names(directory: str, known_url: str) -> list[str] | None:
     """
     with refuse_unreadable_files():
         try:
-            entries = _list_directory(directory, may_be_absent=True)
+            entries = list_directory(directory, may_be_absent=True)
             if not entries:  # See `list_existing_files`.
                 check_readable(known_url)
-                entries = _list_directory(directory, may_be_absent=True)
+                entries = list_directory(directory, may_be_absent=True)
         except DataUnavailableError as error:
             if is_url(directory) and _is_denial(error):
                 check_readable(known_url)
@@ -350,7 +350,7 @@ def _denies_absent_directory(directory: str) -> bool:
     location = remove_query(directory)
     parent = location.rstrip("/").rpartition("/")[0] + directory[len(location) :]
     try:
-        _list_directory(join_url(parent, f"{_ABSENT_NAME_PREFIX}directory"), may_be_absent=True)
+        list_directory(join_url(parent, f"{_ABSENT_NAME_PREFIX}directory"), may_be_absent=True)
     except DataUnavailableError as error:
         return _is_denial(error)
     return False
@@ -361,7 +361,8 @@ def _resolve_links(url: str) -> str:
 
 
 @retry_transient_errors
-def _list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
+def list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
+    """Return the members of the directory `url`, or raise DataUnavailableError."""
     if is_http_url(url):
         url = join_url(url, "")
     with _open_filesystem(url) as (filesystem, path):

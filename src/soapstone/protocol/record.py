@@ -105,6 +105,8 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     previous: InactiveState | None = None
     previous_plan_id: str | None = None
     is_automatic: bool = False
+    # The blob with the step and the `InitialState` of the backup that a rebuild starts from.
+    backup_id: str | None = None
 
 
 class InheritedSuspicion(msgspec.Struct, frozen=True):
@@ -324,6 +326,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             return set()
         stored = filter(None, (self.latest, *(pin.stored for pin in self.pins)))
         blob_ids = {self.specification_id, *(item.placement_id for item in stored)}
+        if self.recomputation is not None and self.recomputation.backup_id is not None:
+            blob_ids.add(self.recomputation.backup_id)
         previous_plan_id = self.recomputation.previous_plan_id if self.recomputation else None
         return blob_ids.union(filter(None, (self.plan_id, previous_plan_id, self.participation_id)))
 

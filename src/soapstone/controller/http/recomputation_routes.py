@@ -9,6 +9,7 @@ from aiohttp import web
 from soapstone.controller import quarantine, recomputation_commands
 from soapstone.controller.active import ActiveController
 from soapstone.controller.http.ordering import apply_job_command, apply_registry_command
+from soapstone.controller.http.rebuild_backup import find_rebuild_backup
 from soapstone.controller.http.routes import Handler, confirm_and_report, find_served_job, read_body
 from soapstone.controller.job.ancestry import describe_wrong_ancestor, find_inherited_suspicion
 from soapstone.controller.job.machine import JobMachine
@@ -34,7 +35,9 @@ async def rebuild_job(active: ActiveController, request: web.Request) -> api.Job
     has_body = bool(await request.read())
     body = await read_body(request, api.RebuildRequest) if has_body else api.RebuildRequest()
     machine = await _find_surveyed_job(active, request)
-    command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job)
+    backup = await find_rebuild_backup(active, machine)
+    machine = await _find_surveyed_job(active, request)
+    command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job, backup)
     apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine, needs_two_hosts=False)
 

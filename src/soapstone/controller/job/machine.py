@@ -403,6 +403,9 @@ class JobMachine:
             self.apply_restart(None if can_reach_commit(run, membership) else preemption)
 
     def _handle_fault(self, fault: Fault) -> None:
+        if (restart := self.recomputer.handle_fault(self.run, fault)) is not None:
+            self.apply_restart(restart)
+            return
         step = self.recomputer.current.step if self.record.is_recomputing else self.record.step
         reaction = self.policy.add_fault(fault, step + 1)
         if fault.kind == "memory":

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 
 from soapstone.controller.job.commit import build_checkpoint
 from soapstone.controller.job.digests import CommittedDigests
+from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.record import (
     FINAL_STATES,
     PROGRESS_PIN,
@@ -25,6 +27,7 @@ from soapstone.protocol.record import (
     Recomputation,
     StoredCheckpoint,
 )
+from soapstone.spec.job import InitialState
 
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
@@ -33,6 +36,7 @@ VERIFIED_PREFIX = "verified-"
 # Copies that end a rebuild by returning may yet prove corrupt, so its progress stays this long.
 ABANDONED_PROGRESS_SECONDS = 600.0
 MAX_MISMATCH_COUNT = 6
+_FILE_FAULT_KINDS = ("input", "data_unavailable", "data_changed")
 
 
 class Recomputer:
@@ -115,6 +119,17 @@ class Recomputer:
         self._pin_origin()
         return Restart("queued", self.describe())
 
+    def store_backup(self, step: int, state: InitialState) -> None:
+        """Let the active rebuild load the backup `state` of `step`, or a later stored step."""
+        self._update(backup_id=self._writer.add_blob(compress_value((step, state))))
+
+    def get_backup(self) -> tuple[int, InitialState] | None:
+        """Return the arguments of `store_backup`, until the rebuild ends."""
+        if not self._writer.desired.is_recomputing or self.current.backup_id is None:
+            return None
+        blob = self._writer.blobs[self.current.backup_id]  # A lost blob is empty.
+        return decompress_value(blob, tuple[int, InitialState]) if blob else None
+
     def advance(self) -> Restart | None:
         """End a rebuild whose step has intact copies again, and time the wait for other nodes."""
         machine = self._machine
@@ -176,6 +191,17 @@ class Recomputer:
             return None
         return self.finish() if expected else self._extend_to_next_step()
 
+    def handle_fault(self, run: Run | None, fault: Fault) -> Restart | None:
+        """End a rebuild whose backup is unreadable or damaged, so that another can be chosen."""
+        if run is None or run.is_running or fault.kind not in _FILE_FAULT_KINDS:
+            return None
+        if (backup := self.get_backup()) is None or backup[0] != run.start_step:
+            return None
+        return self.finish(
+            f"the backup of step {run.start_step} did not load: {fault.reason}. Repeat `rebuild` "
+            "once it is readable, or move it away to start from an earlier state"
+        )
+
     def finish(self, error: str | None = None, is_cancelled: bool = False) -> Restart:
         """End the recomputation, and return the restart into the state that the job had before."""
         record = self._writer.desired
@@ -183,6 +209,7 @@ class Recomputer:
         if (plan_id := self.current.previous_plan_id) is not None:
             self._machine.plans.restore_plan(plan_id)
         self._update(is_active=False, error=error, previous=None, previous_plan_id=None)
+        self._update(backup_id=None)
         self._replace_progress_pin()
         self._clear_matched_steps()
         if previous is not None:

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from soapstone.controller.job.ancestry import get_origin_digest, infer_origin_digest
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
@@ -39,7 +41,11 @@ class Startup:
             is_verifying = current.purpose == "verify"
             if current.is_automatic:
                 return self.find_expected_state(current.step)
-            return self.find_earlier_state(current.step if is_verifying else current.last_step - 1)
+            max_step = current.step if is_verifying else current.last_step - 1
+            source = self.find_earlier_state(max_step)
+            backup = self._machine.recomputer.get_backup()
+            is_later = backup and isinstance(source, Source) and source.stored.step >= backup[0]
+            return source if backup is None or is_later else None
         if record.latest is not None:
             return Source(self._machine.replicas.survey, record.latest)
         return self.find_earlier_state(record.start_step)
@@ -111,9 +117,14 @@ class Startup:
         machine = self._machine
         view = machine.queue_view
         given_plan = machine.specification.planning.plan
+        job = machine.job
+        start_step = job.start_step
+        if source is None and (backup := machine.recomputer.get_backup()):
+            start_step = backup[0]
+            job = replace(job, initial_state=backup[1])
         outcome = Recovery(
             machine.context,
-            machine.job,
+            replace(job, start_step=start_step),  # Workers keep it, since it sets the sample order.
             machine.replicas,
             source,
             self.partners,
@@ -130,7 +141,7 @@ class Startup:
         if not isinstance(outcome, tuple):
             return outcome
         run, start = outcome
-        run.start(compress_value(machine.job), start)
+        run.start(compress_value(job), start)
         self._is_urgent = True
         self.partners.current = run.partners
         return run

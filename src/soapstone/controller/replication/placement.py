@@ -16,7 +16,7 @@ from soapstone.protocol.ranges import (
 from soapstone.spec.cluster import Node
 
 COPY_COUNT = 2
-# Copies that only add a rack start on a disk with twice this fraction free, and leave this much.
+# A third copy starts on a disk with twice this fraction free, and leaves this much.
 SPARE_DISK_FRACTION = 0.1
 # Below this free fraction, a disk takes them only from one that is about as full.
 AMPLE_DISK_FRACTION = 0.5
@@ -167,7 +167,7 @@ def plan_copies(
 
     Targets in another rack come first, and among equal ones those outside `contended_names`.
     """
-    loads = _count_loads(placement)
+    loads = count_loads(placement)
     copies = defaultdict(list)
     for shard in placement:
         holders = [members[name] for name in shard.holders]
@@ -192,20 +192,19 @@ def plan_rack_copies(
     """Return, by target node, a copy in another rack of each shard that one rack holds."""
     if count_racks(member.node for member in members.values()) < COPY_COUNT:
         return {}
-    loads = _count_loads(placement)
+    loads = count_loads(placement)
     copies = defaultdict(list)
     for shard in placement:
         holders = [members[name] for name in shard.holders if members[name].is_reliable_holder]
         nodes = [member.node for member in holders]
         if count_racks(nodes) != 1:
             continue
-        fraction = min(map(_get_free_fraction, holders)) - SPARE_DISK_FRACTION
-        min_fraction = max(2 * SPARE_DISK_FRACTION, min(fraction, AMPLE_DISK_FRACTION))
+        min_fraction = get_min_target_fraction(holders)
         targets = [
             member
             for member in candidates
             if member.node.rack != nodes[0].rack and member.is_reliable_holder
-            if _get_free_fraction(member) >= min_fraction
+            if get_free_fraction(member) >= min_fraction
         ]
         if (target := _choose_target(nodes, targets, loads)) is not None:
             copies[target.node.name].append(shard)
@@ -213,8 +212,14 @@ def plan_rack_copies(
     return copies
 
 
+def get_min_target_fraction(holders: Iterable[Member]) -> float:
+    """Return the free fraction of its disk that a node needs to get a third copy from `holders`."""
+    fraction = min(map(get_free_fraction, holders)) - SPARE_DISK_FRACTION
+    return max(2 * SPARE_DISK_FRACTION, min(fraction, AMPLE_DISK_FRACTION))
+
+
 def count_spare_bytes(node: Node) -> int:
-    """Return the disk space of `node` that a copy does not take if it only adds a rack."""
+    """Return the disk space of `node` that no third copy takes."""
     return int(SPARE_DISK_FRACTION * node.disk_bytes)
 
 
@@ -226,10 +231,13 @@ def count_margin_bytes(node: Node) -> int:
     return max(1, min(int(MARGIN_DISK_FRACTION * node.disk_bytes), MAX_MARGIN_BYTES))
 
 
-def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
+def choose_keepers(
+    holders: Sequence[Member], rank_pair: Callable[[Sequence[Node]], float] = lambda pair: 0
+) -> tuple[str, ...]:
     """Return the reliable `holders` on separate hosts whose copies suffice, or none.
 
-    Separate racks come first, and then long sessions: the node that has returned gives up its copy.
+    Separate racks come first, then a high `rank_pair`, and then long sessions: the node that has
+    returned gives up its copy.
     If too few are reliable and all others are full, the fullest disks give up theirs.
     """
     reliable = sorted((m for m in holders if m.is_reliable_holder), key=lambda m: m.joined_at)
@@ -240,7 +248,7 @@ def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
     groups = combinations((member.node for member in reliable), COPY_COUNT)
     keepers = max(
         (group for group in groups if count_hosts(group) == COPY_COUNT),
-        key=lambda group: len({node.rack for node in group}),
+        key=lambda group: (count_racks(group), rank_pair(group)),
         default=(),
     )
     rack_count = count_racks(member.node for member in holders if is_readable_holder(member))
@@ -264,11 +272,13 @@ def count_racks(nodes: Iterable[Node]) -> int:
     return len({node.rack for node in nodes})
 
 
-def _get_free_fraction(member: Member) -> float:
+def get_free_fraction(member: Member) -> float:
+    """Return the part of the disk of `member` that is free."""
     return member.heartbeat.free_disk_bytes / max(1, member.node.disk_bytes)
 
 
-def _count_loads(placement: Placement) -> Counter[str]:
+def count_loads(placement: Placement) -> Counter[str]:
+    """Return the number of chunks on each holder."""
     loads: Counter[str] = Counter()
     for shard in placement:
         loads.update(dict.fromkeys(shard.holders, count_chunks(shard.chunks)))

@@ -1,12 +1,18 @@
 """Restores two copies, in two racks, of every chunk of a job's committed and pinned steps."""
 
 from collections.abc import Callable, Container, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
+from soapstone.controller.replication.pairs import (
+    find_avoided_pairs,
+    list_kept_steps,
+    plan_pair_copies,
+)
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     add_recorded_holders,
@@ -17,6 +23,7 @@ from soapstone.controller.replication.placement import (
     plan_copies,
     plan_rack_copies,
 )
+from soapstone.controller.replication.retention import REQUIRED_FREE_STEPS
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.checkpoint import Placement, Shard, StateKey
 from soapstone.protocol.encoding import compress_value, decompress_value
@@ -83,6 +90,7 @@ class Repair:
     and the full one gets no copy for the stall timeout. A target that has failed is tried last.
     What fits nowhere else takes the reserved space, unless the job is about to need it.
     The space for the step of another, paused job is taken last, unless that adds a rack.
+    With no copy missing, the newest kept step gets third copies as `pairs` describes.
     """
 
     def __init__(
@@ -98,7 +106,7 @@ class Repair:
         self._failed_targets: set[str] = set()
         self._full_until = 0.0
         self._copies: dict[int, Copy] = {}
-        self._checked_versions: tuple[int, int] | None = None
+        self._checked_versions: tuple[object, ...] | None = None
         self._retry_at = 0.0
         self._copied_keys: set[StateKey] = set()
         self._reserve_taken_at = context.reserve_taken_at
@@ -113,7 +121,7 @@ class Repair:
             for stored in self._context.writer.desired.list_checkpoints()
         ):
             return False
-        versions = (self._survey.version, self._context.membership.version)
+        versions = self._get_versions()
         return versions == self._checked_versions and not (self._copies or self._full_targets)
 
     def is_free_space_known(self, names: Container[str]) -> bool:
@@ -132,7 +140,7 @@ class Repair:
         """
         self._expire_copies()
         self._expire_full_targets()
-        versions = (self._survey.version, self._context.membership.version)
+        versions = self._get_versions()
         if self._copies or versions == self._checked_versions or not self._survey.is_complete:
             return
         if self._context.environment.get_time() < self._retry_at:
@@ -148,6 +156,8 @@ class Repair:
         self._copied_keys.clear()
         for stored in () if self._copies else checkpoints:
             self._start_rack_copies(stored, busy_nodes | self._full_targets)
+        if not self._copies:
+            self._start_pair_copies(busy_nodes | self._full_targets)
         if not (self._copies or self._full_targets) and self._survey.is_complete:
             self._contended_targets.clear()
 
@@ -184,6 +194,13 @@ class Repair:
         self._copies = {
             key: copy for key, copy in self._copies.items() if copy.transfer.target != name
         }
+
+    def _get_versions(self) -> tuple[object, ...]:
+        """Return values that change whenever a further copy may be due."""
+        record = self._context.writer.desired
+        kept_steps = [stored.step for stored in list_kept_steps(record)[:2]]
+        placement_id = record.latest.placement_id if record.latest and kept_steps else None
+        return self._survey.version, self._context.membership.version, kept_steps, placement_id
 
     def _start_copies(self, stored: StoredCheckpoint, busy_nodes: set[str]) -> None:
         members = self._context.membership.list_writable()
@@ -240,13 +257,38 @@ class Repair:
         candidates = [m for m in membership.list_writable() if m.node.name not in excluded]
         placement = self._survey.get_placement(stored.checkpoint)
         preferred = [m for m in candidates if m.node.name not in self._failed_targets]
-        self._send_copies(
-            stored,
+        copies = (
             plan_rack_copies(placement, membership.members, self._select_uncontended(preferred))
             or plan_rack_copies(placement, membership.members, preferred)
-            or plan_rack_copies(placement, membership.members, candidates),
-            lambda target: max(self._count_reserved_bytes(target), count_spare_bytes(target.node)),
+            or plan_rack_copies(placement, membership.members, candidates)
         )
+        if stored.step != record.step:
+            self._send_copies(stored, copies, self._count_third_copy_reserve)
+            return
+        # It may take the space of the job's own next step, since `Trimming` frees that for a run.
+        step_bytes = membership.sum_step_bytes()
+        self._send_copies(
+            stored, copies, lambda m: max(step_bytes[m.disk_name], count_spare_bytes(m.node))
+        )
+        self._reserve_taken_at |= dict.fromkeys(copies, self._context.environment.get_time())
+
+    def _start_pair_copies(self, excluded: set[str]) -> None:
+        """Begin to move the newest kept step off the pairs of hosts that the one before it has."""
+        membership = self._context.membership
+        record = self._context.writer.desired
+        for stored in list_kept_steps(record)[:1]:
+            members = membership.members
+            placement = self._survey.get_placement(stored.checkpoint)
+            pairs = find_avoided_pairs(record, stored.checkpoint.key, self._survey, members)
+            candidates = [m for m in membership.list_writable() if m.node.name not in excluded]
+            preferred = [m for m in candidates if m.node.name not in self._failed_targets]
+            copies = plan_pair_copies(placement, members, preferred, pairs)
+            copies = copies or plan_pair_copies(placement, members, candidates, pairs)
+            reserve = partial(self._count_third_copy_reserve, step_count=REQUIRED_FREE_STEPS)
+            self._send_copies(stored, copies, reserve)
+
+    def _count_third_copy_reserve(self, target: Member, step_count: int = 1) -> int:
+        return max(step_count * self._count_reserved_bytes(target), count_spare_bytes(target.node))
 
     def _send_copies(
         self,

@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
+from soapstone.controller.replication.pairs import HostPair, choose_pair, find_avoided_pairs
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
-    choose_keepers,
     count_hosts,
+    count_loads,
     count_racks,
     split_placement,
 )
@@ -36,13 +37,16 @@ class Trim(NamedTuple):
     surplus: dict[str, ChunkRanges]
 
 
-def plan_trim(placement: Placement, members: Mapping[str, Member]) -> Trim:
+def plan_trim(
+    placement: Placement, members: Mapping[str, Member], avoided_pairs: Set[HostPair] = frozenset()
+) -> Trim:
     """Return what to delete so that each shard of `placement` is left with two reliable copies."""
     trim = Trim(defaultdict(list), defaultdict(tuple))
+    loads = count_loads(placement)
     for shard in placement:
         if len(shard.holders) <= COPY_COUNT:
             continue
-        keepers = choose_keepers([members[name] for name in shard.holders])
+        keepers = choose_pair([members[name] for name in shard.holders], avoided_pairs, loads)
         for name in shard.holders if keepers else ():
             if name in keepers:
                 trim.kept[name].append(shard)
@@ -252,9 +256,12 @@ class Trimming:
                 if key.generation < survey.generation
             }
         members = self._context.membership.members
-        trims = {
-            c.key: plan_trim(survey.get_placement(c), members) for c in self._list_checkpoints()
-        }
+        trims = {}
+        for checkpoint in self._list_checkpoints():
+            placement = survey.get_placement(checkpoint)
+            if any(len(shard.holders) > COPY_COUNT for shard in placement):
+                pairs = find_avoided_pairs(record, checkpoint.key, survey, members)
+                trims[checkpoint.key] = plan_trim(placement, members, pairs)
         if record.latest is not None and record.latest.checkpoint.key not in trims:
             trims[record.latest.checkpoint.key] = self._plan_full_disks(record.latest.checkpoint)
         return {key: trim for key, trim in trims.items() if trim.surplus}
