@@ -15,6 +15,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [attention](attention.md) | An order of sums that no cut of tokens or heads changes |
 | [tiled-loss](tiled-loss.md) | The head and the loss on one tile of logits at a time |
 | [totals-and-masks](totals-and-masks.md) | Sums that operators declare, the divisor of a masked loss, and a step without targets |
+| [document-attention](document-attention.md) | Concatenated documents that do not attend to each other, and finding their ends |
 | [encodings](encodings.md) | The job's precision, and the encodings of tensors, buffers and transfers |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |

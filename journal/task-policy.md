@@ -55,3 +55,16 @@ would also have ranked plans differently, and it cannot apply to wide replicas, 
 ready, and its predictions are unchanged. Dividing weight gradients by matrix should remove the loss.
 
 The simulator still builds each task's load from the stored routes, so it cannot follow `ClaimPolicy`, whose effect `cost/drift.py` estimates.
+
+## Cost
+
+The step of one node, after this change and those to [encodings](encodings.md), [checksums](checksum-instructions.md) and the [owned state](owned-state.md), over that of the third release.
+The Zen 5 machine had three times more runnable threads than cores, and alternating runs differed by up to 70%. So both versions ran at once on one core, and the table
+compares the CPU time of their fastest steps, in four pairs. Their medians differed by -7% to +27%.
+
+| Model | Release | Ratios |
+|---|---|---|
+| 8 layers of width 64, 8 micro-batches of 32 tokens: almost all interpreter | 140 to 163 ms | 1.00, 0.98, 1.01, 1.01 |
+| 2 layers of the 135M model, 2 micro-batches of 512 | 448 to 469 ms | 1.00, 0.99, 1.00, 1.01 |
+
+Steps on several nodes were not timed.

@@ -62,7 +62,7 @@ def read_steps(job, last_step=None):
     return [
         [
             (*label, tuple(tokens.tolist()))
-            for label, (_, _, tokens, _) in zip(
+            for label, (_, _, tokens, *_) in zip(
                 schedule.list_labels(samples), reader.read_samples(samples), strict=True
             )
         ]

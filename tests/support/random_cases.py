@@ -41,7 +41,7 @@ def draw_expert_keys(generator, family):
     return keys
 
 
-def draw_case(directory, seed, families=("gpt2", "llama", "mistral", "qwen2")):
+def draw_case(directory, seed, families=("gpt2", "llama", "mistral", "qwen2"), packing=None):
     generator = random.Random(seed)
     family = generator.choice(families)
     batch_size = generator.randint(1, 9)
@@ -50,7 +50,7 @@ def draw_case(directory, seed, families=("gpt2", "llama", "mistral", "qwen2")):
         family,
         config=draw_config(generator, family),
         sequence_length=generator.choice([7, 24, 37, 80]),
-        packing=generator.choice(["concatenate", "document"]),
+        packing=generator.choice([packing] if packing else ["concatenate", "document"]),
         token_count=1000,
         validation_token_count=generator.choice([0, 300]),
         validate_every=2,

@@ -67,7 +67,7 @@ def read_targets(job, last_step):
     contents = JobReader(job, Mode.TRAINING).read_samples(samples)
     return [
         (label[0], token)
-        for label, (_, _, tokens, _) in zip(schedule.list_labels(samples), contents, strict=True)
+        for label, (_, _, tokens, *_) in zip(schedule.list_labels(samples), contents, strict=True)
         for token in restore_ids(tokens)[1:]
     ]
 

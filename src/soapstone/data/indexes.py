@@ -1,5 +1,6 @@
 """Document indexes of token files: Megatron's `.idx` and datatrove's `.index`."""
 
+import itertools
 import struct
 from typing import NoReturn
 
@@ -14,6 +15,9 @@ Offsets = NDArray[np.int64]
 MEGATRON_MAGIC = b"MMIDIDX\0\0"
 MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 MEGATRON_DTYPES = {1: "uint8", 2: "int8", 3: "int16", 4: "int32", 5: "int64", 8: "uint16"}
+
+_WINDOW_DOCUMENTS = 4096
+_BISECTION_INTERVAL = 4
 
 
 def get_megatron_index_url(token_url: str) -> str:
@@ -107,3 +111,39 @@ class DatatroveIndex:
 def open_index(file: FrozenFile) -> MegatronIndex | DatatroveIndex:
     """Parse the header of an index, in the format that its extension names."""
     return MegatronIndex(file) if file.url.endswith(".idx") else DatatroveIndex(file)
+
+
+def find_boundaries(index: MegatronIndex | DatatroveIndex, start: int, stop: int) -> Offsets:
+    """Return the distinct document boundaries between the token offsets `start` and `stop`."""
+    windows = [np.zeros(0, np.int64)]
+    for first in range(_find_window(index, start), index.document_count, _WINDOW_DOCUMENTS):
+        last = min(first + _WINDOW_DOCUMENTS, index.document_count)
+        windows.append(index.read_boundaries(first, last))
+        if windows[-1][-1] >= stop:
+            break
+    boundaries = np.concatenate(windows)
+    return np.unique(boundaries[(start < boundaries) & (boundaries < stop)])
+
+
+def _find_window(index: MegatronIndex | DatatroveIndex, offset: int) -> int:
+    """Return a document that starts at or before token `offset`, and at most a window before it.
+
+    Each read of an index is verified in whole blocks, so the search interpolates, which needs few.
+    Occasional bisection bounds their number if the lengths of documents are very uneven.
+    """
+    low, high = 0, index.document_count
+    low_offset, high_offset = 0, index.token_count
+    attempts = itertools.count(1)
+    while high - low > _WINDOW_DOCUMENTS:
+        guess = low + (high - low) * (offset - low_offset) // max(1, high_offset - low_offset)
+        if next(attempts) % _BISECTION_INTERVAL == 0:
+            guess = (low + high) // 2
+        first = min(max(guess - _WINDOW_DOCUMENTS // 2, low), high - _WINDOW_DOCUMENTS)
+        boundaries = index.read_boundaries(first, first + _WINDOW_DOCUMENTS)
+        if boundaries[0] > offset:
+            high, high_offset = first, int(boundaries[0])
+        elif boundaries[-1] <= offset:
+            low, low_offset = first + _WINDOW_DOCUMENTS, int(boundaries[-1])
+        else:
+            return first
+    return low

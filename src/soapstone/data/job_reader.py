@@ -18,14 +18,16 @@ from soapstone.spec.mode import Mode
 class JobReader:
     """Reads the training or the validation samples of `job`. It raises as `SampleReader` does.
 
-    `has_loss_masks` is whether any of them can have a `Sample.token_mask`.
+    `has_loss_masks` is whether any of them can have a target that does not count.
     """
 
     def __init__(self, job: Job, mode: Mode) -> None:
         is_training = mode is Mode.TRAINING
         self._readers: list[SampleReader] = []
         data = job.data if is_training else job.validation
-        self.has_loss_masks = data is not None and data.has_masks
+        self._has_mask_files = data is not None and data.has_masks
+        self._separates_documents = job.document_attention
+        self.has_loss_masks = self._has_mask_files or self._separates_documents
         if data is None:
             return
         mixture = get_mixture(job) if is_training else build_initial_mixture(data, job.seed)
@@ -52,7 +54,11 @@ class JobReader:
 
     def _read_sample(self, sample_id: SampleId) -> Sample:
         reader = self._readers[sample_id.source_index]
-        mask = reader.read_mask(sample_id.index) if self.has_loss_masks else None
+        index = sample_id.index
         return Sample(
-            sample_id.epoch_key, sample_id.index, reader.read_tokens(sample_id.index), mask
+            sample_id.epoch_key,
+            index,
+            reader.read_tokens(index),
+            reader.read_mask(index) if self._has_mask_files else None,
+            reader.find_document_starts(index) if self._separates_documents else None,
         )

@@ -100,6 +100,18 @@ class SampleReader:
             [item.read_mask(start, stop) for item, start, stop in self._list_ranges(index)]
         )
 
+    def find_document_starts(self, index: int) -> Offsets:
+        """Return the positions in sample `index` at which its later documents start."""
+        if self._dataset.packing == "document":
+            return np.zeros(0, np.int64)
+        starts = []
+        position = 0
+        for source, start, stop in self._list_ranges(index):
+            boundaries = source.find_boundaries(start, stop, self._dataset.eos_token_id)
+            starts.append(np.append(start, boundaries) - start + position)
+            position += stop - start
+        return np.concatenate(starts)[1:]
+
     def _list_ranges(self, index: int) -> list[tuple[TokenSource, int, int]]:
         """Return the file and the token offsets of each part of sample `index`."""
         if not 0 <= index < self._dataset.sample_count:

@@ -8,7 +8,13 @@ from numpy.typing import NDArray
 
 from soapstone.data.files import BLOCK_BYTES
 from soapstone.data.fingerprints import FrozenFile
-from soapstone.data.indexes import DatatroveIndex, MegatronIndex, Offsets, open_index
+from soapstone.data.indexes import (
+    DatatroveIndex,
+    MegatronIndex,
+    Offsets,
+    find_boundaries,
+    open_index,
+)
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 
@@ -81,6 +87,12 @@ class TokenSource:
             for offset, tokens in self.scan_tokens(start, stop - 1)
         ]
         return np.concatenate([[start], *ends, [stop]])
+
+    def find_boundaries(self, start: int, stop: int, eos_token_id: int | None) -> Offsets:
+        """Return the token offsets between `start` and `stop` at which a document starts."""
+        if self.index is not None:
+            return find_boundaries(self.index, start, stop)
+        return self.read_boundaries(start, stop, eos_token_id)[1:-1]
 
     def _open_file(self, file: InputFile) -> FrozenFile:
         return FrozenFile(file, checked_at_ns=self._checked_at_ns)

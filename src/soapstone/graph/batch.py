@@ -4,6 +4,7 @@ import copy
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -22,19 +23,22 @@ class Sample(NamedTuple):
     """The inputs of a sample, followed by its last target.
 
     `token_mask` has one element for each of `tokens`, which is false if predicting that token is no
-    part of the loss. None masks no token.
+    part of the loss. None masks no token. `document_starts` are the ascending positions, from 1 on,
+    at which `tokens` begin another document. Such a token is no target, and sees no earlier one.
     """
 
     epoch: int
     sample_index: int
     tokens: NDArray[np.integer]
     token_mask: NDArray[np.bool_] | None = None
+    document_starts: Indices | None = None
 
     def compute_checksum(self) -> int:
-        """Return a hash of `tokens` and `token_mask`."""
+        """Return a hash of all arrays."""
         hasher = xxhash.xxh3_64(self.tokens.data)
-        if self.token_mask is not None:
-            hasher.update(self.token_mask.data)
+        for values in (self.token_mask, self.document_starts):
+            if values is not None:
+                hasher.update(values.data)
         return hasher.intdigest()
 
 
@@ -43,6 +47,9 @@ class MicroBatch:
 
     Regions address rows of the plan's token budget. `get_row` maps those to actual rows, which
     are always token-block boundaries. `loss_mask` is 1 in the rows whose target counts, else 0.
+
+    `positions` count from the start of a sample, and identify a token. The model instead sees
+    `document_positions`, which start again at each of `document_boundaries`.
     """
 
     def __init__(self, samples: Sequence[Sample], token_block: int) -> None:
@@ -60,6 +67,17 @@ class MicroBatch:
         self.sample_indices: Indices = np.repeat([s.sample_index for s in samples], lengths)
         self.sample_boundaries: Indices = np.cumsum([0, *lengths])
         self.row_count = len(self.inputs)
+        is_first = self.positions == 0
+        for sample, (first_row, stop_row) in zip(
+            samples, pairwise(self.sample_boundaries), strict=True
+        ):
+            if sample.document_starts is not None:
+                rows = first_row + sample.document_starts
+                self.loss_mask[rows - 1] = 0
+                is_first[rows[rows < stop_row]] = True
+        self.document_boundaries: Indices = np.append(np.flatnonzero(is_first), self.row_count)
+        first_rows = np.repeat(self.document_boundaries[:-1], np.diff(self.document_boundaries))
+        self.document_positions: Indices = np.arange(self.row_count) - first_rows
         block_starts = np.flatnonzero(self.positions % token_block == 0)
         self.block_boundaries: Indices = np.append(block_starts, self.row_count)
         self._boundary_list: list[int] = self.block_boundaries.tolist()

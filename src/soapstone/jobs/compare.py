@@ -160,6 +160,12 @@ def _get_training_values(job: Job) -> dict[str, object]:
         "training.global_batch_size": job.global_batch_size,
         "training.precision": str(job.precision),
         "training.z_loss": job.z_loss,
+        "data.document_attention": job.document_attention,
+        **{
+            f"{part.table_key}.eos_token_id": part.eos_token_id
+            for part in job.data.list_parts()
+            if job.document_attention and part.packing == "concatenate"
+        },
         "training.token_block": job.token_block,
         "training.validate_every": job.validate_every,
         "training.validation_samples": job.validation_samples,

@@ -171,7 +171,9 @@ def _check_data(job: Job) -> Iterator[_Finding]:
         for part in data.list_parts()
         if part.eos_token_id is not None
     ]
-    packed_files = [file for part, files in parts if part.packing == "document" for file in files]
+    packed_files = [
+        file for part, files in parts if job.separates_documents(part) for file in files
+    ]
     if not parts or not all(file.index for file in packed_files):
         return
     effect = 'samples cross document boundaries, because packing = "concatenate"'

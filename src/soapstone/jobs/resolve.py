@@ -15,6 +15,7 @@ from soapstone.data.sources import get_mixture, list_token_files
 from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.jobs.continuation import continue_order
 from soapstone.jobs.datasets import resolve_datasets
+from soapstone.jobs.document_ends import warn_of_absent_eos_token
 from soapstone.jobs.file_versions import check_same_files
 from soapstone.jobs.ineffective_keys import (
     warn_of_ineffective_keys,
@@ -31,6 +32,7 @@ from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size
 from soapstone.spec.errors import InputError, InputWarning, prefix_errors, refuse_invalid_unicode
 from soapstone.spec.job import Dataset, InputFile, Invocation, Job, Model
+from soapstone.spec.job_checks import check_document_ends
 from soapstone.spec.job_file import JobFile, convert_job_file, normalize_skip_steps
 from soapstone.spec.settings import get_override_key, read_table
 
@@ -96,6 +98,7 @@ def resolve_job(
         job = build_job(None if previous is None else {})
     job = replace(job or build_job(check_unhashed_job()), invocation=invocation)
     with prefix_errors(path):
+        check_document_ends(job)
         if previous is not None:
             check_same_files(previous, job, accepts_timestamps)
             job = _restore_start(job, file, previous)
@@ -105,6 +108,7 @@ def resolve_job(
             job = apply_length(apply_phases(job, file.list_phases()), file)
             if reads_data:
                 check_leading_padding(job)
+                warn_of_absent_eos_token(job)
     warn_of_ineffective_keys(job)
     warn_of_replaced_settings(file)
     return job
@@ -184,6 +188,7 @@ def _build_job(
         feature_block=file.training.feature_block or feature_block,
         precision=file.training.precision,
         z_loss=file.training.z_loss,
+        document_attention=file.data.document_attention,
         arithmetic_version=ARITHMETIC_VERSION,
         gradient_version=previous.gradient_version if previous else 2,
         optimizer=file.optimizer,

@@ -43,7 +43,7 @@ def build_generation_config(
         updated |= tokenizer_ids  # The stated ids belong to another vocabulary.
     stop_ids = _list_stop_ids(updated)
     trained_ids = {
-        part.eos_token_id for part in job.data.list_parts() if part.packing == "document"
+        part.eos_token_id for part in job.data.list_parts() if job.separates_documents(part)
     }
     trained_ids |= {tokenizer_eos_id, end_of_turn_id}
     if added_ids := sorted(n for n in trained_ids if n is not None and n not in stop_ids):

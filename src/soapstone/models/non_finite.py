@@ -81,7 +81,7 @@ class PassInspector:
             f"{_describe_skip(self._job, self._step)} If later steps fail too, training has "
             "diverged: resume from an earlier step with a lower optimizer.learning_rate"
         )
-        first_token = batch.inputs[row - batch.positions[row]]
+        first_token = batch.inputs[row - batch.document_positions[row]]
         if first_token == parse_architecture(self._job.model.config).padding_index:
             message += (
                 f". The sample starts with pad_token_id = {first_token}, whose embedding starts at "

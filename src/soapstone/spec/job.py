@@ -443,6 +443,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     gradient_version: Literal[1, 2] = 1
     precision: Precision = Precision.FLOAT32
     z_loss: LossWeight = 0.0
+    document_attention: bool = False
     optimizer: Optimizer = Optimizer()
     warmup_start_step: NonNegativeInt = 0
     start_step: int = 0
@@ -490,6 +491,10 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     def count_validation_samples(self, part: DatasetPart) -> int:
         """Return how many samples of `part`, a part of `validation`, are validated."""
         return min(part.sample_count, self.validation_samples or part.sample_count)
+
+    def separates_documents(self, part: DatasetPart) -> bool:
+        """Return whether the ends of the documents of `part` affect the result."""
+        return self.document_attention or part.packing == "document"
 
     def list_modes(self) -> list[Mode]:
         """Return the modes in which the job runs its graph."""

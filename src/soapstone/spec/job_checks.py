@@ -49,6 +49,7 @@ def check_job_values(job: Job) -> None:
         _check_dataset("validation.", job.validation)
         if sum(bool(part.name) for part in job.validation.parts) > MAX_VALIDATED_SOURCES:
             raise InputError(f"validation.parts: expected at most {MAX_VALIDATED_SOURCES} sources")
+    check_document_ends(job)
     if job.mixture is not None:
         _check_mixture(job.mixture, job.data)
         _check_phases(job.mixture, job.start_step)
@@ -71,6 +72,18 @@ def _check_fields(prefix: str, value: object, schema: Any, names: tuple[str, ...
                 convert_value(item, field.type)
             except ValueError as error:
                 raise InputError(f"{format_setting(prefix + field.name, item)}: {error}") from None
+
+
+def check_document_ends(job: Job) -> None:
+    """Raise InputError if `job` has `document_attention`, and a file without document ends."""
+    for data in filter(None, (job.data, job.validation)) if job.document_attention else ():
+        for part in data.list_parts():
+            for item in data.files[part.start_file : part.stop_file]:
+                if item.index is None and part.eos_token_id is None:
+                    raise InputError(
+                        f"{item.file.url} has no document index, so data.document_attention = true "
+                        f"needs {part.table_key}.eos_token_id"
+                    )
 
 
 def _check_dataset(prefix: str, dataset: Dataset) -> None:

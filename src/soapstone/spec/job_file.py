@@ -70,6 +70,7 @@ class DataTable(msgspec.Struct, frozen=True):
     validation_paths: list[Text] = []
     full_hash: bool = True
     loss_masks: bool = True
+    document_attention: bool = False
 
     @property
     def has_validation(self) -> bool:

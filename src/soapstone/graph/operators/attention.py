@@ -1,4 +1,4 @@
-"""Causal self-attention within each sample of a micro-batch."""
+"""Causal self-attention within each sample, or each document, of a micro-batch."""
 
 from typing import TYPE_CHECKING
 
@@ -165,7 +165,7 @@ class Attention(Operator):
             later = (values[rows.start :] for values in identities)
             dropout = build_dropout(self._dropout, key, first_head, *later)
         settings = (self._head_size, self._scale, self._sliding_window, dropout, self._precision)
-        return AttentionProblem(batch.sample_boundaries, range(rows.start, rows.stop), *settings)
+        return AttentionProblem(batch.document_boundaries, range(rows.start, rows.stop), *settings)
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
         """Return the access to the key-value groups that the query features `heads` use."""

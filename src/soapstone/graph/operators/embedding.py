@@ -53,7 +53,7 @@ class Embedding(Operator):
 
         def get_indices(context: PassContext) -> Indices:
             batch = context.batch
-            indices = batch.inputs if self._lookup == "inputs" else batch.positions
+            indices = batch.inputs if self._lookup == "inputs" else batch.document_positions
             return indices[batch.get_rows(tokens)]
 
         def run_forward(context: PassContext, table: Matrix, output: Matrix) -> None:

@@ -204,17 +204,17 @@ def _clear_padding(
     values: Matrix,
     gradient: Matrix,
 ) -> None:
-    """Zero the `gradient` of each sample's leading padding, where its `values` are all zero.
+    """Zero the `gradient` of each document's leading padding, where its `values` are all zero.
 
     A row stays if all its magnitudes are below `max_kept`.
     """
     from soapstone.kernels.threadpool.pool import submit_launch
 
-    if padding_index not in batch.inputs[batch.sample_boundaries[:-1]]:
+    if padding_index not in batch.inputs[batch.document_boundaries[:-1]]:
         return
     rows = np.arange(batch.row_count)
     last_text_rows = np.maximum.accumulate(np.where(batch.inputs == padding_index, -1, rows))
-    is_leading = last_text_rows < rows - batch.positions
+    is_leading = last_text_rows < rows - batch.document_positions
     leading_rows = np.flatnonzero(is_leading[batch.get_rows(tokens)])
 
     def clear_rows() -> int:

@@ -172,7 +172,7 @@ class Rotary(Operator):
             def run(context: PassContext, values: Matrix, rotated: Matrix) -> None:
                 from soapstone.kernels.rowwise.rotary import rotate_heads
 
-                positions = context.batch.positions[context.batch.get_rows(tokens)]
+                positions = context.batch.document_positions[context.batch.get_rows(tokens)]
                 table = self.table.get_values()
                 rotate_heads(
                     rotated, values, positions, table, self._head_size, inverse=is_gradient

@@ -13,7 +13,7 @@ _SAMPLE_BYTES = 500
 """The ids, lengths and packing of a sample, for two steps. Each worker has those of all nodes."""
 
 _BLOCK_BYTES = 80
-_TOKEN_BYTES = 48
+_TOKEN_BYTES = 64
 """A token of a `MicroBatch`."""
 
 _PHASE_WEIGHT_BYTES = 128
