@@ -15,6 +15,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [attention](attention.md) | An order of sums that no cut of tokens or heads changes |
 | [tiled-loss](tiled-loss.md) | The head and the loss on one tile of logits at a time |
 | [totals-and-masks](totals-and-masks.md) | Sums that operators declare, the divisor of a masked loss, and a step without targets |
+| [document-attention](document-attention.md) | Concatenated documents that do not attend to each other, and finding their ends |
 | [encodings](encodings.md) | The job's precision, and the encodings of tensors, buffers and transfers |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
@@ -47,6 +48,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
 | [copies-review](copies-review.md) | What a review of deletions, backups, blame and quarantine found, and automatic verification |
 | [counting-copies](counting-copies.md) | Unreadable disks, logs that fail replay, surplus copies, and steps without a copy |
+| [kept-step-pairs](kept-step-pairs.md) | Kept steps on other pairs of hosts, and rebuilding from a backup |
 | [node-identity](node-identity.md) | Recognizing another cluster's directory, and one machine behind containers |
 | [backup-isolation](backup-isolation.md) | Hung backups, suspended exports, missing backups and their owners |
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |

@@ -4,6 +4,7 @@ A command changes the desired record. It has taken effect once the returned writ
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.idempotency import check_repetition, hash_submission
