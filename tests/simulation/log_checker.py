@@ -85,7 +85,13 @@ class LogChecker:
         known = self.released.get(0)
         return state.is_provisional and known is not None and known.state.log_id != state.log_id
 
-    def note_status(self, status):
+    def check_replica_write(self, previous, status, is_set_aside):
+        """A replica has changed from the status `previous`. It must delete no known release."""
+        if previous.state and not (is_set_aside or previous.state.is_provisional):
+            released = self._versions.get((previous.state.log_id, previous.state.released))
+            version = self._versions[status.state.log_id, status.state.position]
+            is_kept = released is None or released.precedes(version)
+            require(is_kept, f"lost: a replica with {released} was overwritten by {version}")
         known = self._highest_statuses.get(status.replica_id, _get_order(status))
         self._highest_statuses[status.replica_id] = max(known, _get_order(status))
 
@@ -110,9 +116,11 @@ class LogChecker:
             if status.state and status.state.position > head.state.position
         }
         stale_ids = {status.replica_id for status in self._list_statuses()} - ahead_ids
-        id_sets = ({item.replica_id for item in members} for members in head.state.witness_sets)
         required_ids = ahead_ids.difference(head.state.retired_ids)
-        return all(len(ids & stale_ids) >= 2 or not ids & required_ids for ids in id_sets)
+        return all(
+            _count_hosts(members, stale_ids) >= 2 or not _count_hosts(members, required_ids)
+            for members in head.state.witness_sets
+        )
 
     def is_intact(self):
         """Return whether there is one witness set, and all its members have the last release."""
@@ -126,8 +134,9 @@ class LogChecker:
     def count_tolerated_losses(self):
         """Return 0 if the last release needed only one witness of a set, and otherwise 1."""
         state = self.last_released.state
-        id_sets = ({item.replica_id for item in members} for members in state.witness_sets)
-        return int(all(len(ids.difference(state.retired_ids)) >= 2 for ids in id_sets))
+        member_ids = {item.replica_id for members in state.witness_sets for item in members}
+        replica_ids = member_ids.difference(state.retired_ids)
+        return int(all(_count_hosts(members, replica_ids) >= 2 for members in state.witness_sets))
 
     def list_holders(self, version):
         """Return the nodes whose disks have `version`."""
@@ -150,6 +159,10 @@ class LogChecker:
 
     def _list_statuses(self):
         return [agent.store.disk.replica_file.status for agent in self._world.agents.values()]
+
+
+def _count_hosts(members, replica_ids):
+    return len({item.host for item in members if item.replica_id in replica_ids})
 
 
 def _get_order(status):

@@ -39,7 +39,7 @@ def remove_second_copy(monkeypatch):
 
     def has_one_copy(state, replica_ids):
         sets = state.witness_sets
-        is_on_one = len(sets) == 1 and quorum.count_members(sets[0], replica_ids) > 0
+        is_on_one = len(sets) == 1 and quorum.count_answers(sets[0], replica_ids) > 0
         return is_on_one or may_release(state, replica_ids)
 
     monkeypatch.setattr(quorum, "may_release", has_one_copy)

@@ -17,7 +17,6 @@ from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
 from tests.simulation import training
-from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_queue import SharedSchedule, submit_job, wait_for_node_count
 from tests.simulation.test_scenarios import finish_job, start_job
 from tests.simulation.world import World, build_node
@@ -90,7 +89,6 @@ class UnequalSchedule(SharedSchedule):
         if len({node.host for node in nodes}) < 2 or not world.checker.is_disk_redundant(lost.name):
             return
         lost.kill()
-        retire_absent_nodes(world)  # Each of only two hosts has one witness.
         fitting_ids = [job_id for job_id, job in self._jobs.items() if can_fit(job, nodes)]
         while any(records[job_id].state != "finished" for job_id in fitting_ids):
             steps = [records[job_id].step for job_id in fitting_ids]

@@ -12,13 +12,13 @@ from tests.simulation.events import Session
 
 
 class ReplicaFile:
-    """`set_aside_states` are those of the replicas that a copy of another history has replaced."""
+    """`set_aside_count` is the number of replicas that were saved before a copy replaced them."""
 
     def __init__(self, replica_id, content=None):
         self._connection = sqlite3.connect(":memory:", isolation_level=None)
         if content is not None:
             self._connection.deserialize(content)
-        self.set_aside_states = []
+        self.set_aside_count = 0
         self.replica = Replica(self._connection, replica_id, self._set_aside)
 
     def __deepcopy__(self, memo):
@@ -36,7 +36,7 @@ class ReplicaFile:
         return entries
 
     def _set_aside(self):
-        self.set_aside_states.append(self.status.state)
+        self.set_aside_count += 1
 
 
 class WitnessService:
@@ -92,8 +92,12 @@ class WitnessService:
             self._send(session, self._get_status())
             return
         replica_file = self._disk.replica_file
+        previous, set_aside_count = replica_file.status, replica_file.set_aside_count
         self._send(session, replica_file.replica.handle_request(request))
-        self._agent.world.checker.log.note_status(replica_file.status)
+        if replica_file.status is not previous:
+            is_set_aside = replica_file.set_aside_count > set_aside_count
+            checker = self._agent.world.checker.log
+            checker.check_replica_write(previous, replica_file.status, is_set_aside)
 
     def _get_status(self):
         disk = self._disk
