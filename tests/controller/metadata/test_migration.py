@@ -164,7 +164,7 @@ def test_drained_nodes_and_those_that_an_embedded_cluster_omits_are_not_awaited(
         ({"legacy_jobs": {"job": (20, 53)}}, True),
         ({"legacy_jobs": {"unknown": (-1, 0)}}, True),
         ({"legacy_jobs": {"unknown": (20, None)}}, False),
-        ({"legacy_jobs": {"unknown": (20, 0)}, "has_other_secret": True}, False),
+        ({"legacy_jobs": {"unknown": (20, 0)}, "has_other_secret": True}, True),
         (
             {"legacy_registry": encode({"registry": {"account_versions": {"a": 5}}}) + bytes(32)},
             False,
@@ -185,6 +185,12 @@ def test_a_node_that_is_ahead_of_the_metadata_prevents_the_upgrade(store, fields
     reason = explain_upgrade_wait(store, build_hellos() | build_hellos(["node1"], **fields))
     assert (reason is not None) == is_ahead
     assert not is_ahead or ("node1" in reason and "previous release" in reason)
+
+
+def test_a_directory_of_another_cluster_prevents_no_upgrade(store):
+    LegacyMetadata(store)
+    foreign = build_hellos(["foreign"], legacy_jobs={"job": (20, 0)}, has_other_secret=True)
+    assert explain_upgrade_wait(store, build_hellos() | foreign) is None
 
 
 def test_an_unfinished_restore_prevents_the_upgrade(store):

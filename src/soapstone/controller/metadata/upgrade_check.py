@@ -64,7 +64,7 @@ def explain_upgrade_wait(
         return None
     stored = next(reader.iterate_values("registry"), None)
     registry = decode_value(stored, LegacyRegistry) if stored else LegacyRegistry()
-    nodes = (decode_value(value, Node) for value in reader.iterate_values("nodes/"))
+    nodes = [decode_value(value, Node) for value in reader.iterate_values("nodes/")]
     exempt_names = {*hellos, *registry.drained_nodes, *drained_names}
     absent = [node for node in nodes if node.name not in exempt_names]
     has_all_nodes = max_node_count is not None and len(hellos) >= max_node_count
@@ -75,7 +75,12 @@ def explain_upgrade_wait(
             "but one have connected with this release; start or `drain` "
             + abbreviate_list([node.name for node in absent])
         )
-    if (evidence := _find_unfinished_restore(reader, registry, hellos)) is None:
+    known_names = {node.name for node in nodes}
+    # A known node with another secret is this cluster's, whose secret has been replaced.
+    own = [
+        item for item in hellos.values() if item.name in known_names or not item.has_other_secret
+    ]
+    if (evidence := _find_unfinished_restore(reader, registry, own)) is None:
         return None
     return (
         f"the metadata is not upgraded, because {evidence}. Nothing was changed: run the previous "
@@ -84,7 +89,7 @@ def explain_upgrade_wait(
 
 
 def _find_unfinished_restore(
-    reader: _LegacyReader, registry: LegacyRegistry, hellos: Mapping[str, WitnessHello]
+    reader: _LegacyReader, registry: LegacyRegistry, hellos: list[WitnessHello]
 ) -> str | None:
     """Return what shows that the nodes know more than the metadata, or None."""
     if any(value.startswith(_RESTORE_CAUSES) for value in reader.iterate_values("restored")):
@@ -96,20 +101,18 @@ def _find_unfinished_restore(
             if not record.is_deleted and (record.missing_rows or record.has_unchecked_pins):
                 return f"the history of job {record.job_id} is still being read from the nodes"
             records[record.job_id] = (record.is_deleted, record.step, record.lineage)
-    for name, hello in sorted(hellos.items()):
-        if hello.has_other_secret:
-            continue
+    for hello in hellos:
         if _has_later_registry(hello, registry):
-            return f"node {name} has a later account, drain or deletion"
+            return f"node {hello.name} has a later account, drain or deletion"
         for job_id, (step, version) in (hello.legacy_jobs or {}).items():
             if job_id not in records:
                 if version is not None:
-                    return f"node {name} has job {job_id}, which it lacks"
+                    return f"node {hello.name} has job {job_id}, which it lacks"
                 continue
             is_deleted, own_step, lineage = records[job_id]
             is_known = not version or any(first <= version <= last for first, last in lineage)
             if not is_deleted and (step > own_step or not is_known):
-                return f"node {name} has a later step or command of job {job_id}"
+                return f"node {hello.name} has a later step or command of job {job_id}"
     return None
 
 
