@@ -32,6 +32,10 @@ the job waits. Starting from step 0 was rejected, because a holder that returns 
 Adopted steps are not marked suspect, although the metadata lacked them. Verifying them costs as much as training them again,
 and a defective node repeats its report at every join, which makes them suspect. What remains is a lost `verify` result.
 
+The first version had three mistakes, all about recomputations, which `tests/simulation/test_succession.py` now covers. A successor
+started from the first step of its predecessor's rebuild, because the progress pin counted as a complete step. A job that was sealed
+during a rebuild adopted nothing. And a sealed job counted as cancelled, so nothing verified its suspect steps.
+
 A sealed job sends `Retain` with all generations protected. Sending none was the first idea, but a repaired copy then has no
 confirmed step, and the archive's audit loads the job again in every term.
 

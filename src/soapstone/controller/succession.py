@@ -49,14 +49,21 @@ def seal_job(machine: JobMachine) -> None:
     """End a job of an earlier timeline, unless it has ended."""
     record = machine.record
     if record.visible_state not in FINAL_STATES:
-        machine.restart("cancelled", SEALED_REASON)
-        machine.writer.update(is_successor_due=record.successor_job_id is None)
+        if record.is_recomputing:
+            machine.writer.update(is_verification_due=machine.recomputer.current.is_automatic)
+            machine.recomputer.finish(SEALED_REASON, is_cancelled=True)
+        if record.step == record.last_step:
+            machine.restart("finished", None)
+        else:
+            machine.restart("cancelled", SEALED_REASON)
+            machine.writer.update(is_successor_due=record.successor_job_id is None)
 
 
 def advance_sealed_job(coordinator: "Coordinator", machine: JobMachine) -> None:
     """Bring the sealed job up to date with its stores, and create its successor if that is due."""
     seal_job(machine)
-    if not (machine.replicas.is_surveyed and machine.replicas.survey.is_complete):
+    replicas = machine.replicas
+    if machine.is_active or not (replicas.is_surveyed and replicas.survey.is_complete):
         return
     _adopt_confirmed_step(machine)
     if not machine.record.is_successor_due:
@@ -93,7 +100,7 @@ def _adopt_confirmed_step(machine: JobMachine) -> None:
         if checkpoint.key.step > record.step and checkpoint.job_hash == machine.job_hash
         if survey.is_available(checkpoint)
     ]
-    if not later or record.wrong_step is not None or record.is_recomputing:
+    if not later or record.wrong_step is not None:
         return
     checkpoint = max(later, key=lambda item: item.key)
     # A quarantine that began after the previous step may concern the adopted ones.
@@ -118,7 +125,8 @@ def _create_successor(coordinator: "Coordinator", machine: JobMachine) -> None:
     stored = next((pin.stored for pin in record.pins if pin.name == pin_name), None)
     if stored is None and record.latest is not None:
         survey = machine.replicas.survey
-        complete = [s for s in record.list_checkpoints() if survey.is_available(s.checkpoint)]
+        kept = replace(record, pins=tuple(record.list_lasting_pins())).list_checkpoints()
+        complete = [item for item in kept if survey.is_available(item.checkpoint)]
         if complete:
             pins = (*record.pins, Pin(pin_name, complete[0]))
             machine.writer.update(pins=pins, reason=SEALED_REASON)

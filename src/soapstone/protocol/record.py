@@ -243,6 +243,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_awaiting_verification(self) -> bool:
         """Whether the `suspect_steps` are being verified, or will be without a user's command."""
         may_compute = not (self.is_held or self.state in ("failed", "cancelled"))
+        may_compute |= self.successor_job_id is not None and self.state != "failed"
         is_pending = self.is_recomputing or self.is_verification_due
         return self.suspect_steps is not None and may_compute and is_pending
 
