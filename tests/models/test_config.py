@@ -88,6 +88,7 @@ def test_accepts_metadata_and_neutral_values():
         ("gemma3_text", {"rope_parameters": YARN}, "rope_parameters.rope_type"),
         ("gemma3_text", {"rope_parameters": {"sliding_attention": YARN}}, "cannot be scaled"),
         ("gemma3_text", {"rope_scaling": YARN | {"truncate": False}}, "truncate = false"),
+        ("olmo3", {"rope_theta": 1e4}, "500000 in Transformers 5, but 10000 in Transformers 4"),
         ("gpt2", {"add_cross_attention": True}, "add_cross_attention = true"),
         ("gpt2", {"n_head": 3}, "n_head = 3 must divide"),
         ("gpt2", {"hidden_size": 80}, "hidden_size = 80 contradicts n_embd = 40"),

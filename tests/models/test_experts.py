@@ -8,6 +8,7 @@ import torch
 from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
 
+from soapstone.jobs.compare import list_model_changes
 from soapstone.models.build import build_graph
 from soapstone.models.config import get_default_blocks, read_model
 from soapstone.models.export import write_model
@@ -124,6 +125,17 @@ def test_the_balancing_loss_changes_only_the_gradient_and_0_removes_it(tmp_path)
     assert without.loss == balanced.loss
     assert without.gradient_norm != balanced.gradient_norm
     assert dict(without.statistics).keys() == {"expert_load"}
+
+
+def test_a_resume_may_change_the_coefficient_but_not_the_selection(tmp_path):
+    job = build_tiny_job(tmp_path, "mixtral")
+    model = override_model(job.model, {"router_aux_loss_coef": 0, "num_experts_per_tok": 1})
+    resumed = replace(job, model=model)
+    changes = list_model_changes(job, resumed)
+    assert [change.key for change in changes] == ["model.config.num_experts_per_tok"]
+    graphs = map(build_graph, (job, resumed))
+    old, new = ([(c.parameter.name, c.region) for c in graph.chunks] for graph in graphs)
+    assert old == new
 
 
 @pytest.mark.parametrize("top_k", [1, 2])

@@ -14,6 +14,7 @@ from soapstone.models import weights as weights_module
 from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
+from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import load_initial_weights
 from soapstone.spec.errors import DataChangedError, InputError
@@ -242,6 +243,19 @@ def test_export_has_the_rope_keys_of_each_family_in_transformers_4(
     assert {key: exported[key] for key in expected} == expected
     assert vars(parse_architecture(exported)) == vars(parse_architecture(job.model.config))
     load_model(tmp_path / "model")
+
+
+@pytest.mark.parametrize("scaling", [None, {"rope_type": "linear", "factor": 2.0}])
+def test_overrides_change_the_rope_base_of_all_layers_of_olmo3(tmp_path, scaling):
+    job = build_tiny_job(tmp_path, "olmo3", config={"rope_theta": 5e5, "rope_scaling": scaling})
+    overrides = {"rope_theta": 1e6, "rope_parameters": {"sliding_attention": {"rope_theta": 1e6}}}
+    job = msgspec.structs.replace(job, model=override_model(job.model, overrides))
+    export_job(job, tmp_path / "model")
+    tables = load_model(tmp_path / "model").config.rope_parameters
+    unscaled = {"rope_type": "default", "rope_theta": 1e6}
+    assert tables == {"sliding_attention": unscaled, "full_attention": unscaled | (scaling or {})}
+    exported = json.loads((tmp_path / "model/config.json").read_text())
+    assert (exported["rope_theta"], exported["rope_scaling"]) == (1e6, scaling)
 
 
 def test_imports_both_head_names_and_the_old_buffers_of_gpt_neox(tmp_path):

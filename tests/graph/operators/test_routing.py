@@ -5,7 +5,11 @@ import pytest
 import torch
 
 from soapstone.kernels.constants import MAX_EXPERT_COUNT
-from soapstone.kernels.experts.routing import compute_gates, compute_logit_gradient
+from soapstone.kernels.experts.routing import (
+    compute_gates,
+    compute_logit_gradient,
+    compute_penalties,
+)
 from tests.support.rowwise import generate_matrix
 
 
@@ -49,3 +53,13 @@ def test_a_logit_that_is_not_finite_selects_no_further_expert(value, column, ren
     logits = np.arange(5.0)[None]
     logits[0, column] = value
     assert np.count_nonzero(select_experts(logits, 2, renormalize)) == 2
+
+
+def test_a_sample_weighs_in_the_balancing_loss_by_its_unmasked_targets():
+    """Three samples of two tokens select one of two experts in each of two layers."""
+    counts = np.array([[2, 0], [1, 1]] * 3, np.float32)
+    loss_mask = np.array([1, 1, 0, 1, 0, 0])
+    penalties = np.full((5, 2), np.nan, np.float32)
+    compute_penalties(penalties, 1, counts, np.array([0, 2, 4, 6]), loss_mask, 2)
+    expected = np.outer([2, 1, 1, 0, 0], [3, 1]) * 2 / 4**2
+    np.testing.assert_array_equal(penalties, expected)
