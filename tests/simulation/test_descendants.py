@@ -179,7 +179,7 @@ def test_an_init_from_of_a_suspect_step_is_suspect(world):
     assert wait_for_suspicion(world, child_id).inherited_suspicion.job_id == parent_id
 
 
-def test_a_child_is_suspect_until_its_cancelled_parent_is_surveyed(world):
+def test_a_child_is_suspect_until_its_cancelled_parent_is_verified(world):
     parent_id = start_job(world)
     world.run_command(commands.cancel_job, parent_id)
     world.queue.run_for(5)
