@@ -241,7 +241,8 @@ class History:
         while read_head(store).fault != "partial" or not store.read_range("history/", "", 4)[3:]:
             require(not self.world.list_serving_controllers(), "the copy was not interrupted")
             self.world.queue.run_next_event()
-        self.handle_failover()
+        self.world.controllers[-1].kill()
+        self.world.start_controller()
 
     def handle_failover(self, count=1, steps=0):
         for _ in range(count):
@@ -250,8 +251,11 @@ class History:
             if steps:
                 self.handle_train(self._load_job().record.step + steps)
 
-    def handle_override(self):
+    def handle_attempt_override(self):
         self.world.controllers[-1].log.override()
+
+    def handle_override(self):
+        self.handle_attempt_override()
         coordinator = wait_for_service(self.world).coordinator
         self._wait_until(lambda: coordinator.list_successors() is not None, "successors")
 

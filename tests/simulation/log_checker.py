@@ -51,6 +51,10 @@ class LogChecker:
             return None
         state = head.state
         entries = {k: v for k, v in self._world.store.entries.items() if k not in UNREPLICATED_KEYS}
+        known = self._versions.get((state.log_id, state.position))
+        if known is not None and known.entries == entries:  # A delayed write, after a restore.
+            self.head = known
+            return known
         parent = self.head
         if parent is None or parent.state.position.epoch != state.position.epoch:
             parent = self._versions.get((state.log_id, state.epoch_ends[-1]))

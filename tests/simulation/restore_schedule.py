@@ -100,6 +100,8 @@ class RestoreSchedule(ProcessFaults):
         self.queue.run_for(FAULT_SECONDS + 3)
         self._heal_faults()
         self._recover_service()
+        if self.counts["overrides"]:
+            self._adopt_directories()
         check_outcome(world, self.client, self._may_lose_chunks)
         self._check_exports()
         self.counts["verdicts"] = sum(bool(r.wrong_step) for r in world.checker.records.values())
@@ -344,7 +346,17 @@ class RestoreSchedule(ProcessFaults):
             is_expected = self._damage_count >= world.checker.log.count_tolerated_losses() + 1
             problem = world.controllers[-1].log.get_status().problem
             require(is_expected or self.counts["overrides"], f"recovery: {problem}")
+            if "restore the snapshot again" in (problem or ""):
+                world.restore_metadata({}, has_directories=True)
             self._override()
+
+    def _adopt_directories(self):
+        """An override without any metadata takes the cluster id of the first node that joins."""
+        self.queue.run_for(3)
+        cluster_id = wait_for_service(self.world).coordinator.membership.cluster_id
+        for agent in self.world.agents.values():
+            disk = agent.store.disk
+            disk.has_cluster_file &= disk.cluster_id == cluster_id
 
     def _check_exports(self):
         """An export of a step that its timeline has proved wrong, or has lost, is never clean."""
@@ -360,4 +372,5 @@ class RestoreSchedule(ProcessFaults):
             require(error or not is_wrong, f"verdict: the wrong {last} is accepted")
             is_known = self.world.checker.has_digest(last.job_id, last.step, last.digest)
             is_lost = get_timeline(last.job_id) != controller.timeline and not is_known
+            is_lost &= last.cluster_id == controller.coordinator.membership.cluster_id
             require(error or suspicion or not is_lost, f"verdict: the lost {last} is clean")

@@ -105,7 +105,7 @@ def test_a_job_continues_when_both_lost_copies_are_found_again(world):
 @pytest.mark.parametrize("resident_count", [0, 1], ids=["archived", "resident"])
 def test_a_step_without_copies_blocks_only_the_drain_of_its_holders(monkeypatch, resident_count):
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", resident_count)
-    world = World(seed=1, node_count=6)
+    world = World(seed=1, node_count=10)
     job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
     finish_job(world, job_id)
     world.queue.run_for(20)
@@ -235,7 +235,7 @@ def test_lost_steps_are_named_while_a_new_store_is_being_fenced(world):
     expected = describe_lost_steps(world.get_status(job_id))
     world.restart_node("node0", is_wiped=True)
     world.agents["node0"].store.fence = lambda _: messages.Heartbeat()
-    world.run_until(lambda: "node0" in world.coordinator.membership.members)
+    world.queue.run_for(1)
     survey = world.coordinator.jobs[job_id].replicas.survey
     survey.fence(["node0"])
     assert survey.unanswered

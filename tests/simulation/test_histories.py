@@ -336,6 +336,11 @@ OVERRIDES = {
         "(wait 0|resume; finish; archive|failover; cancel; delete); wipe 0; quarantine 0; "
         "export_is suspect"
     ),
+    "unfinished_copy": (
+        "nodes 3; submit; train 3; snapshot; train 20; pause; restore; interrupt_copy; "
+        "erase_replicas all; wait 3; attempt_override; refused; restore; refused; override; "
+        "continue; step_is 20"
+    ),
     "second_override": (
         f"{TWO_TIMELINES}; kill 3 4; restore; start 5 6; refused; override; start 3 4 0; wait 20; "
         "export_is doubtful"

@@ -13,6 +13,10 @@ Problem = tuple[str | None, tuple[str, ...]]
 _DRAIN_ADVICE = "If they are gone for good, `soapstone drain` them"
 _ROLLBACK = "the metadata is lost, corrupt or older than it was, and must return from its witnesses"
 _RECOVER_ADVICE = "If they are gone for good, see `soapstone recover`"
+_INCOMPLETE = (
+    "the metadata is an unfinished copy of a replica, and no witness with a replica has answered. "
+    "Start one, or restore the snapshot again and then repeat `soapstone recover`"
+)
 
 
 def describe_release_problem(
@@ -31,6 +35,8 @@ def describe_takeover_problem(
     """Return why `takeover` has not ended. `state` is the highest that is known."""
     if takeover.is_copying and (source := takeover.find_source()):
         return f"the metadata is being restored from its witness {source.hello.name}", ()
+    if takeover.is_overriding and takeover.best is None and not takeover.is_copying:
+        return _INCOMPLETE, ()
     if state is None or not state.witness_sets:
         if not takeover.is_rollback:
             return "the controller is starting", ()
