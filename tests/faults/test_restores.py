@@ -61,6 +61,9 @@ def test_metadata_returns_whole_from_all_witnesses_but_one(create_scenario, faul
             shutil.rmtree(cluster.nodes[0].directory / REPLICA_DIRECTORY_NAME)
             controller.start()
             assert_refused(cluster, "2 of 4 witnesses have answered, and 3 are needed")
+            connected = {s.node.name: s.is_connected for s in cluster.client.list_nodes()}
+            assert connected == {"node0": False, "node1": False, "node2": True, "node3": True}
+            assert "node1" in run_operator_command(cluster, "nodes")
             controller.kill()
         scenario.wait_for_progress()
     cluster.wait_for_witnesses(cluster.nodes)

@@ -19,7 +19,11 @@ from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
-from soapstone.controller.http.metadata_routes import METADATA_ROUTES, check_availability
+from soapstone.controller.http.metadata_routes import (
+    METADATA_ROUTES,
+    check_availability,
+    list_waiting_nodes,
+)
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
 from soapstone.controller.http.redaction import redact_error, redact_response
@@ -105,6 +109,8 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         A body can take any time to arrive, so the term and the sender are checked after it.
         """
         await check_availability(controller, request, path)
+        if path == "/nodes" and controller.active is None:
+            return await _handle_unserved(controller, list_waiting_nodes, request)
         if request.body_exists:
             active = _get_active(controller)
             async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterable
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from soapstone.controller.election import Controller
 from soapstone.controller.http.authorization import authorize_request, has_operator_token
@@ -17,10 +18,22 @@ from soapstone.controller.metadata.values import decode_stored
 from soapstone.controller.options import ETCD_CHECK_SECONDS
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError
 
 # These only read, although they need a body.
 READING_PATHS = ("/admission", "/verdict", "/attachments/missing")
+
+_UNMEASURED_NODE = Node(
+    name="",
+    host="",
+    cores=0,
+    memory_bytes=0,
+    gflops_per_core=0,
+    network_gbit_s=0,
+    disk_write_mb_s=0,
+    disk_bytes=0,
+)
 
 
 async def check_availability(controller: Controller, request: web.Request, path: str) -> None:
@@ -33,6 +46,30 @@ async def check_availability(controller: Controller, request: web.Request, path:
         if (change := await read_body(request, api.DrainChange)).is_draining:
             controller.give_up_nodes(change.names)
     raise MetadataUnavailableError(problem)
+
+
+async def list_waiting_nodes(controller: Controller, request: web.Request) -> list[api.NodeStatus]:
+    """Return the nodes with a witness session and the absent witnesses, while those are awaited.
+
+    No node has joined, so all measured figures are 0.
+    """
+    await _authorize_request(controller, request)
+    status = controller.log.status if controller.log else api.LogStatus()
+    is_lost = status.is_restoring and not status.witnesses
+    if not (status.needed_nodes or is_lost or controller.upgrade_problem):
+        raise DeposedError(controller.problem or controller.standby_reason)
+    hellos = controller.sessions.hellos
+    known = {item.name: (item.host, item.rack) for item in status.witnesses}
+    known |= {name: (hello.host, hello.rack) for name, hello in hellos.items()}
+    return [
+        api.NodeStatus(
+            node=replace(_UNMEASURED_NODE, name=name, host=host, rack=rack),
+            is_connected=name in hellos,
+            is_draining=False,
+            problem="the metadata is not served yet; `doctor` says why" if name in hellos else None,
+        )
+        for name, (host, rack) in sorted(known.items())
+    ]
 
 
 async def get_metadata_health(controller: Controller, request: web.Request) -> api.MetadataHealth:

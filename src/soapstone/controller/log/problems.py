@@ -45,7 +45,10 @@ def describe_takeover_problem(
     text, names = _describe_shortage(state, fenced_ids, peers, takeover.is_rollback)
     if not takeover.is_rollback:
         return f"the controller waits for the metadata's witnesses: {text}. {_DRAIN_ADVICE}", names
-    if takeover.is_missing_released() and quorum.may_restore(state, fenced_ids):
+    if quorum.may_restore(state, fenced_ids):
+        if not takeover.is_missing_released():  # Only the takeover's own quorum is missing.
+            text, names = _describe_shortage(state, fenced_ids, peers, is_restore=False)
+            return f"{_ROLLBACK}: {text}. {_DRAIN_ADVICE}", names
         text = "all that have answered lack acknowledged changes" + (
             f": start {' or '.join(names)}" if names else ""
         )
