@@ -52,7 +52,7 @@ class Replica:
         self._connection = connection
         self._set_aside = set_aside
         self._header = _Header(ReplicaStatus(replica_id=new_id))
-        self._checked_write_count: int | None = None
+        self._is_structure_checked = False
         if connection.execute("SELECT 1 FROM sqlite_master").fetchone():
             row = connection.execute("SELECT CAST(content AS BLOB) FROM header").fetchone()
             self._header = unpack_envelope(row[0] or b"" if row else b"", _Header)
@@ -90,6 +90,7 @@ class Replica:
                 connection.execute("CREATE TABLE header (content BLOB)")
                 connection.execute(f"CREATE TABLE entries ({_COLUMNS})")
             if append is not None:
+                self._is_structure_checked = False
                 header = self._apply_append(header, append)
             query = "REPLACE INTO header (rowid, content) VALUES (1, ?)"
             connection.execute(query, (pack_envelope(header),))
@@ -153,14 +154,17 @@ class Replica:
         return entries
 
     def _check_structure(self) -> None:
-        """Raise CorruptDataError if pages could omit an entry. Each version is checked once."""
-        if self._checked_write_count == self.write_count:
+        """Raise CorruptDataError if pages could omit an entry.
+
+        This reads the whole file, which may outlast a session, so only an `Append` repeats it.
+        """
+        if self._is_structure_checked:
             return
         (result,) = self._connection.execute("PRAGMA integrity_check(1)").fetchone()
         if result != "ok":
             raise CorruptDataError(f"SQLite's integrity check reports: {result}")
         self._check_sum()
-        self._checked_write_count = self.write_count
+        self._is_structure_checked = True
 
     def _check_sum(self) -> None:
         query = "SELECT coalesce(sum(checksum), 0) FROM entries"
