@@ -51,3 +51,16 @@ Jobs of the first two releases had no hashes above 2 GiB, so a node's differing 
 would have kept the cluster down for the whole read. Each node hashing its copy would read 2 TB on 480 nodes. So the active controller does it
 in a child process while the job runs, and applies the result as an ordinary update. The fingerprint ignores hashes, so digests stay.
 Steps before that update are as unverified as they were. `gradient_version` 1 marks these jobs; a later job without hashes has asked for that.
+
+## Measured
+
+`benchmarks/submission.py`, on 3 busy Zen 5 cores that also ran the cluster. Each later submission had an empty home cache.
+
+| Corpus | First submission | Three later ones | Read by each, with Python's modules |
+|---|---|---|---|
+| 8 GB in 40 files | 4.2 s | 1.9, 0.7, 0.6 s | 0.20% |
+| The same, with hashes from the cluster | 4.2 s | 1.9, 1.4, 2.1 s | 0.22% |
+| 3.3 GB in 100,000 files | 88 s | 15.7, 18.5, 18.0 s | 2.5%: entries and modules, but no token file |
+
+A cached file costs 91 microseconds of CPU time, half of it for finding that it has no index and no mask. The first submission of tiny
+files reads three times their size, because both passes probe each file.
