@@ -15,7 +15,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [attention](attention.md) | An order of sums that no cut of tokens or heads changes |
 | [experts](experts.md) | Experts as one sum tree, slots that hold any routing, the balancing loss, and their checks |
 | [tiled-loss](tiled-loss.md) | The head and the loss on one tile of logits at a time |
-| [totals-and-masks](totals-and-masks.md) | Sums that operators declare, the divisor of a masked loss, and a step without targets |
+| [totals-and-masks](totals-and-masks.md) | Sums that operators declare, the divisor of a masked loss, a step without targets, and norms by layer |
 | [document-attention](document-attention.md) | Concatenated documents that do not attend to each other, and finding their ends |
 | [encodings](encodings.md) | The job's precision, and the encodings of tensors, buffers and transfers |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |

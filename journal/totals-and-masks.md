@@ -39,3 +39,9 @@ their sum. With 5% of the targets unmasked, it would have been 4.5 times too sma
 
 PyTorch gives NaN. A zero gradient would still apply momentum and weight decay, for no data. The step is skipped, exactly
 as one in `skip_steps`: a test compares the digests. Its passes have already run by then, which is the price of the late count.
+
+## Norms by layer
+
+They are totals too. The gradient's squares exist for each chunk already, and the weights' take one more read of the owned weights. For 60 layers, 126 floats add about 1.3 KB to a
+history row of about 200 bytes, and the metadata keeps every row. So only step 1 and every tenth step have them, which also makes the extra read negligible. Summing the weights
+inside AdamW would have been free, but the update follows the step's only barrier, so those sums would arrive a step late.

@@ -25,6 +25,7 @@ from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
+from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.optimizer.step import run_step
@@ -302,6 +303,7 @@ class ReferenceTrainer:
         square_sums = adamw.convert_gradients(arrays, totals.target_tokens, scale.exponent)
         self._square_sums.update(zip(chunks, square_sums, strict=True))
         chunk_sums = list(self._square_sums.items())
+        totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.states))
         return totals.add_gradients(self.graph, chunk_sums, totals.target_tokens, scale.exponent)
 
     def apply_update(self, metrics: StepMetrics) -> None:

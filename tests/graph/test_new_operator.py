@@ -63,8 +63,7 @@ def test_every_cut_of_the_operator_gives_the_reference_digests(job):
 
 
 def test_its_totals_are_logged_in_the_order_of_the_graph(job):
-    ((name, shares),) = run_reference(job)[0][0].statistics
-    assert name == "positive_gates"
+    shares = dict(run_reference(job)[0][0].statistics)["positive_gates"]
     assert len(set(shares)) == 3 and all(0 < share < 1 for share in shares)
 
 

@@ -124,7 +124,7 @@ def test_the_balancing_loss_changes_only_the_gradient_and_0_removes_it(tmp_path)
     without, balanced = (ReferenceTrainer(job, 1).run_step(1)[0] for job in jobs)
     assert without.loss == balanced.loss
     assert without.gradient_norm != balanced.gradient_norm
-    assert dict(without.statistics).keys() == {"expert_load"}
+    assert [name for name, _ in without.statistics if "_norm/" not in name] == ["expert_load"]
 
 
 def test_a_resume_may_change_the_coefficient_but_not_the_selection(tmp_path):

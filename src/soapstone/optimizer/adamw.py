@@ -57,7 +57,12 @@ def convert_gradients(
         with stream.capture_launches():
             sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
     stream.finish_launches()
-    return [int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS)) for terms in sums]
+    return list(map(scale_square_sum, sums))
+
+
+def scale_square_sum(terms: NDArray[np.float64]) -> int:
+    """Return the sum of the finite `terms`, rounded once and scaled by 2 ** SQUARE_SUM_BITS."""
+    return int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS))
 
 
 def merge_refined_gradient(

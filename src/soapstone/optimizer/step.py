@@ -82,14 +82,14 @@ def _compute_metrics(job: Job, backend: StepBackend, step: int, start_exponent: 
     exponent, totals = _compute_scaled_gradients(job, backend, step, start_exponent)
     if not totals.target_tokens:
         return replace(skipped, masked_tokens=totals.masked_tokens)
-    square_sum = _refine_gradients(job, backend, step, exponent, totals).square_sum
+    refined = _refine_gradients(job, backend, step, exponent, totals)
     resolution = _get_resolution(job, exponent, totals)
     return replace(
-        adamw.build_metrics(job, step, totals.loss_sum, square_sum, totals.target_tokens),
+        adamw.build_metrics(job, step, totals.loss_sum, refined.square_sum, totals.target_tokens),
         gradient_exponent=exponent,
         next_gradient_exponent=_choose_exponent(exponent, totals, resolution),
         masked_tokens=totals.masked_tokens,
-        statistics=totals.compute_statistics(),
+        statistics=refined.compute_statistics(),
     )
 
 

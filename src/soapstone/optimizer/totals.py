@@ -18,7 +18,7 @@ _HISTOGRAM_DIGIT_BITS = 16
 class StepTotals(NamedTuple):
     """Exact integer sums over the samples and chunks of one node, or of all nodes.
 
-    `sums` has each of `Graph.totals`. `square_sum` is scaled by 2 ** `adamw.SQUARE_SUM_BITS`. Digit
+    `sums` begins with `Graph.totals`. `square_sum` is scaled by 2 ** `adamw.SQUARE_SUM_BITS`. Digit
     h of `headroom_histogram` counts the nodes whose largest value has headroom h, and digit
     m of `magnitude_histogram` those for which `find_smallest_magnitude` gives m. After an overflow,
     `sums` and the gradient are meaningless. Digit p of `large_parameter_counts` counts the nodes
@@ -90,6 +90,10 @@ class StepTotals(NamedTuple):
             square_sum=sum(square_sum for _, square_sum in square_sums),
             magnitude_histogram=1 << _HISTOGRAM_DIGIT_BITS * magnitude,
         )
+
+    def add_sums(self, sums: Mapping[Total, Sequence[int]]) -> "StepTotals":
+        """Return the totals with further `sums`, which all nodes must add in the same order."""
+        return self._replace(sums={**self.sums, **sums})
 
     def list_integers(self) -> list[int]:
         """Return all fields as one list. Adding several nodes' lists adds their totals."""

@@ -14,6 +14,7 @@ from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import PassResults, get_block_limit
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector
+from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.step import run_step
 from soapstone.optimizer.totals import StepTotals, build_totals
@@ -217,6 +218,7 @@ class Engine:
         collector.check_step_end()
         proposal = self._switch.get_ready_proposal()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
+        totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.state.chunks))
         totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
         totals, votes = self._sum_over_nodes(totals, *proposal.list_votes())
         self._step_end_time = time.monotonic()

@@ -10,7 +10,7 @@ class StepMetrics(msgspec.Struct, frozen=True, omit_defaults=True):
     computed at scale 2 ** -`gradient_exponent`. `next_gradient_exponent` is part of the training
     state: the next step starts with it. `validation_losses` are those of `Job.validation.parts`,
     with None for a part without targets. `masked_tokens` counts the targets that a loss mask
-    excluded. `statistics` has the (name, values) of each statistic that the model's operators log.
+    excluded. `statistics` has the (name, values) of each total that the step logs.
     """
 
     step: int

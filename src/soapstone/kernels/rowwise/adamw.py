@@ -104,6 +104,26 @@ def convert_fixed_point(
 
 
 @kernel
+def _sum_segment_squares(
+    item: int, scratch: int, values: Float32Array, square_sums: Float64Array
+) -> None:
+    start = item * _SEGMENT_ELEMENTS
+    stop = min(start + _SEGMENT_ELEMENTS, len(values))
+    squares = simd.broadcast(np.float64, 0.0)
+    for index in range(start, stop, LANE_COUNT):
+        wide_values = simd.convert(np.float64, load_columns(simd.get_address(values), index, stop))
+        squares = simd.fma(wide_values, wide_values, squares)
+    square_sums[item] = simd.sum_lanes(squares)
+
+
+def sum_squares(values: Float32Array) -> Float64Array:
+    """Return the float64 sum of squares of each segment of `values`."""
+    square_sums = np.empty(_count_segments(values), np.float64)
+    _sum_segment_squares.run(len(square_sums), values, square_sums)
+    return square_sums
+
+
+@kernel
 def _update_segment(
     item: int,
     scratch: int,
