@@ -109,6 +109,7 @@ def test_a_message_that_is_too_large_fails_only_its_job(controller):
 def test_reasons_and_pins_keep_a_record_small():
     checkpoint = build_retain(1, StateKey(1, 1)).confirmed
     metrics = replace(checkpoint.row.metrics, validation_losses=(0.1,) * 1000)
+    metrics = replace(metrics, statistics=(("weight_norm/layers", (0.1,) * 2048),))
     checkpoint = replace(checkpoint, row=replace(checkpoint.row, metrics=metrics))
     stored = StoredCheckpoint(checkpoint, "placement")
     environment = SimpleNamespace(get_unix_time=lambda: 1.0)

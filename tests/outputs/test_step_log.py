@@ -3,14 +3,16 @@
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from soapstone.data import schedule
 from soapstone.jobs.resolve import resolve_job
 from soapstone.outputs.directory import OutputDirectory
-from soapstone.outputs.step_log import StepLog, build_step_lines
+from soapstone.outputs.step_log import StepLog, build_step_lines, check_logged_skip_steps
 from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Mixture
 from soapstone.spec.metrics import StepMetrics
 from tests.support.commands import read_steps, read_tree
@@ -51,6 +53,28 @@ def test_lines_and_events(tmp_path, job):
     assert [(event.step, event.wall_time) for event in events.Scalars("validation_loss")] == [
         (2, 102)
     ]
+
+
+def log_first_step(path, job, metrics):
+    with OutputDirectory(path) as directory, StepLog(directory, job) as log:
+        log.append_rows([replace(ROWS[0], metrics=metrics)])
+    return directory
+
+
+def test_statistics_are_lists_in_a_line_and_scalars_in_the_events(tmp_path, job):
+    statistics = (("load", (1.0, 2.0)), ("penalty", (3.0,)))
+    directory = log_first_step(tmp_path / "a", job, replace(ROWS[0].metrics, statistics=statistics))
+    assert read_steps(directory.path)[0]["statistics"] == {"load": [1, 2], "penalty": [3]}
+    events = EventAccumulator(str(directory.events_path)).Reload()
+    assert [events.Scalars(tag)[0].value for tag in ("load/0", "load/1", "penalty")] == [1, 2, 3]
+
+
+def test_only_a_step_with_targets_must_be_listed_to_have_been_skipped(tmp_path, job):
+    skipped = StepMetrics(1, None, None, 0.5, 0)
+    masked = replace(skipped, masked_tokens=64)
+    check_logged_skip_steps(log_first_step(tmp_path / "a", job, masked), job)
+    with pytest.raises(InputError, match="skip_steps"):
+        check_logged_skip_steps(log_first_step(tmp_path / "b", job, skipped), job)
 
 
 def test_steps_after_a_gap_keep_their_samples(job):
