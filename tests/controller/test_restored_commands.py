@@ -285,6 +285,17 @@ def test_a_command_says_which_nodes_it_waits_for_and_changes_nothing(cluster, tm
     assert client.read_attachment_block(hash_block(b"block")) is None
 
 
+def test_a_node_that_joins_a_blocked_cluster_is_listed(cluster):
+    queue = cluster.controller.controller.active.coordinator.queue
+    cluster.disconnect_nodes(["node0", "node1"])
+    cluster.wait_for_problem("node1")
+    cluster.wipe_node("new")
+    cluster.connect_nodes(["new"])
+    wait_until(lambda: "new" in queue.registry.clean_times)
+    status, body = cluster.controller.send_request("GET", "/nodes")
+    assert (status, b'"new"' in body) == (200, True)
+
+
 def test_a_drain_of_the_absent_witnesses_ends_the_wait(cluster):
     job_id = cluster.client.submit_job(WAITING_JOB)
     cluster.disconnect_nodes(["node0", "node1"])

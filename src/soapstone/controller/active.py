@@ -128,7 +128,7 @@ class ActiveController:
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
         self.corpus_hashes = CorpusHashes(self.coordinator, options.data_roots)
-        self._registry_sequence = registry.sequence
+        self.released_registry = registry
         self._usage_sequence: int | None = None
         self._maintenance = MetadataMaintenance(
             self.coordinator,
@@ -213,11 +213,11 @@ class ActiveController:
     async def confirm_registry(self) -> None:
         """Return once the registry's changes so far are durable, and this term has not ended.
 
-        The periodic record of usage is not awaited, so `nodes` answers while the log is blocked.
+        The periodic record of usage is not awaited, so reads are answered while the log is blocked.
         """
         sequence = self.coordinator.queue.registry.sequence
         sequence -= sequence == self._usage_sequence
-        await self.wait_until(lambda: self._registry_sequence >= sequence)
+        await self.wait_until(lambda: self.released_registry.sequence >= sequence)
         await self.verify_term()
 
     async def verify_term(self) -> None:
@@ -436,9 +436,10 @@ class ActiveController:
                 queue.update_registry()
                 self._usage_sequence = queue.registry.sequence
             registry = queue.registry
-            if registry.sequence > self._registry_sequence:
+            if registry.sequence > self.released_registry.sequence:
                 await self._repeat_call(self.metadata.write_registry, self._term, registry)
-                self._registry_sequence, written_at = registry.sequence, time.monotonic()
+                self.released_registry = registry
+                written_at = time.monotonic()
 
     async def _send_with_blocks(
         self, channels: list[Channel], message: messages.WriteBackup, block_ids: list[str]

@@ -11,7 +11,7 @@ from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
-from soapstone.protocol.registry import Quarantine
+from soapstone.protocol.registry import Quarantine, Registry
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
@@ -155,8 +155,11 @@ def compare_compute_times(coordinator: "Coordinator") -> dict[str, float]:
     return ratios
 
 
-def list_nodes(coordinator: "Coordinator") -> list[api.NodeStatus]:
-    """Describe every node that has ever joined, by name."""
+def list_nodes(
+    coordinator: "Coordinator", registry: Registry | None = None
+) -> list[api.NodeStatus]:
+    """Describe every node that has ever joined, by name. `registry` defaults to the latest one."""
+    registry = registry or coordinator.queue.registry
     membership = coordinator.membership
     job_ids = {
         name: job_id
@@ -166,11 +169,11 @@ def list_nodes(coordinator: "Coordinator") -> list[api.NodeStatus]:
     }
     compute_times = compare_compute_times(coordinator)
     speeds = membership.speeds.get_recent(membership.members)
-    drained = set(coordinator.queue.registry.drained_nodes)
+    drained = set(registry.drained_nodes)
     statuses = []
     for name, node in sorted(membership.known.items()):
         member = membership.members.get(name)
-        quarantine = membership.quarantines.get(name)
+        quarantine = registry.quarantines.get(name)
         problem = quarantine.describe() if quarantine else None
         if member is None:
             statuses.append(

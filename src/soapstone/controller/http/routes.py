@@ -341,7 +341,8 @@ async def unpin_step(active: ActiveController, request: web.Request) -> api.JobS
 
 
 async def list_nodes(active: ActiveController, request: web.Request) -> object:
-    return await confirm_registry_value(active, status.list_nodes(active.coordinator))
+    """No write is awaited, since an operator needs the list most while the log is blocked."""
+    return status.list_nodes(active.coordinator, active.released_registry)
 
 
 async def get_cluster(active: ActiveController, request: web.Request) -> object:
