@@ -45,10 +45,10 @@ def check_schedules(seeds: range, process_count: int) -> bool:
 
 
 def check_mutant(name: str, seeds: range, process_count: int) -> bool:
-    """Print the first failure of the mutant `name`, and return whether there is one."""
+    """Print the first seed that fails only with the mutant `name`, and return whether there is one."""
     with Pool(process_count) as pool:
         for seed, _, failure in pool.imap(partial(run_seed, mutant_name=name), seeds):
-            if failure is not None:
+            if failure is not None and run_seed(seed)[2] is None:
                 print(f"{name}: seed {seed}: {failure}", flush=True)
                 return True
     print(f"{name}: no violation in {len(seeds)} schedules", flush=True)

@@ -148,6 +148,6 @@ class Client:
         for controller in self._world.list_serving_controllers():
             self.read_registry(controller)
             for job_id, machine in controller.coordinator.jobs.items():
-                if is_served(machine):
+                if machine.writer.confirmed and is_served(machine):
                     self.read_job(controller, job_id)
         self._world.queue.schedule(POLL_SECONDS, self._poll_controllers)

@@ -23,7 +23,7 @@ from soapstone.protocol import api
 from soapstone.protocol.identity import get_timeline, hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account
-from soapstone.protocol.witness import MAX_PAGE_BYTES
+from soapstone.protocol.witness import MAX_PAGE_BYTES, Append
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import replica
@@ -77,6 +77,7 @@ class RestoreSchedule(ProcessFaults):
         self._snapshots = [{}]
         self._old_disks = []
         self._exports = []
+        self._deadline = 0.0
         self._damage_count = 0  # Since all witnesses last had the whole log.
         self._restored_after = None  # The version that was released when a restore began.
         self._is_restore_marked = True
@@ -91,9 +92,13 @@ class RestoreSchedule(ProcessFaults):
         self._submit_job(wait_for_service(world))
         world.network.anomaly_rate = self.random.choice([0.0, 0.0, 0.002, 0.02])
         world.store.timeout_rate = self.random.choice([0.0, 0.05, 0.3])
-        faults = [name for name in dir(self) if name.startswith("inject_")]
-        faults = [name for name in faults if self.random.random() < 0.5] + ["inject_restore"]
+        all_faults = [name for name in dir(self) if name.startswith("inject_")]
+        restores = [name for name in all_faults if name.endswith("restore")]
+        faults = [name for name in all_faults if self.random.random() < 0.4]
+        faults = [name for name in faults if name not in restores]
+        faults.append(self.random.choice(restores))
         job_commands = [name for name in dir(self) if name.startswith("command_")]
+        self._deadline = self.queue.now + FAULT_SECONDS
         self._repeat_actions(faults, self.random.choice([1.0, 2.0, 4.0]))
         self._repeat_actions(job_commands, 1.0)
         self._repeat_actions(["save_snapshots"], 4.0)
@@ -116,12 +121,12 @@ class RestoreSchedule(ProcessFaults):
 
     def inject_restore(self):
         """The controllers' directories stay if only they can show what was released."""
-        if self.counts["restores"] >= MAX_RESTORE_COUNT:
+        if self.counts["restores"] >= MAX_RESTORE_COUNT or self.queue.now > self._deadline:
             return
         world, log = self.world, self.world.checker.log
         snapshot = self.random.choice([*self._snapshots, *self._snapshots[-2:]])
         has_directories = log.has_misleading_replica() or self.random.random() < 0.2
-        is_marked = self.random.random() < 0.5 or log.hides_restore(snapshot)
+        is_marked = self.random.random() < 0.3 or log.hides_restore(snapshot)
         # A store that is replaced during a copy shows that to its controller by its revision.
         may_be_live = not (is_marked or self._is_restoring)
         is_live = may_be_live and self.random.random() < 0.5
@@ -131,7 +136,12 @@ class RestoreSchedule(ProcessFaults):
         if not is_live and self.random.random() < 0.5:
             for agent in world.agents.values():
                 self._stop_node(agent, self.random.choice([1.0, 10.0]))
+        if self.random.random() < 0.5:
+            for name in log.list_holders(log.last_released)[: self.random.randint(1, 4)]:
+                self._stop_node(world.agents[name], 10.0)
         world.restore_metadata(snapshot, is_marked, has_directories, is_live)
+        if is_live and self.random.random() < 0.5:
+            world.start_controller()
 
     def inject_corrupt_value(self):
         keys = sorted(self.world.store.entries.keys() - {HEAD_KEY, "term", "pulse"})
@@ -148,6 +158,42 @@ class RestoreSchedule(ProcessFaults):
     def inject_long_outage(self):
         for _ in range(self.random.randint(1, 3)):
             self._stop_node(self._choose_agent(), 15.0)
+
+    def inject_slow_witnesses(self):
+        """Delay the requests of the present controllers to some witnesses, or only all appends."""
+        controllers = list(self.world.controllers)
+        delays_appends = self.random.random() < 0.5
+        deadline = self.queue.now + self.queue.draw_delay(2.0)
+
+        def may_handle(session, request):
+            is_delayed = session.controller in controllers or (
+                delays_appends and isinstance(request, Append)
+            )
+            if is_delayed and self.queue.now < deadline:
+                agent = session.agent
+                agent.schedule(deadline - self.queue.now, agent.witness.receive, session, request)
+            return not is_delayed or self.queue.now >= deadline
+
+        agents = list(self.world.agents.values())
+        for agent in self.random.sample(agents, max(1, len(agents) - self.random.randint(0, 3))):
+            agent.witness.may_handle = may_handle
+
+    def inject_outage_before_restore(self):
+        """Let few witnesses, and perhaps new hosts, write for a moment, and then restore."""
+        agents = list(self.world.agents.values())
+        absent = self.random.sample(agents, max(1, len(agents) - self.random.randint(0, 2)))
+        seconds = self.random.choice([0.3, 2.0, 6.0])
+        for agent in absent:
+            agent.kill()
+            self.queue.schedule(seconds, self._revive_node, agent.name)
+        for _ in range(self.random.choice([0, 0, 2, 5])):
+            self.inject_new_host()
+        self.queue.schedule(seconds, self.inject_restore)
+
+    def inject_takeover_before_restore(self):
+        self.inject_slow_witnesses()
+        self.queue.schedule(0.2, self.world.start_controller)
+        self.queue.schedule(self.random.uniform(0.2, 0.6), self.inject_restore)
 
     def inject_empty_disk(self):
         if (agent := self._choose_expendable_agent()) and self._allow_damage():
@@ -264,14 +310,13 @@ class RestoreSchedule(ProcessFaults):
 
     def _repeat_actions(self, names, mean_seconds):
         def run_action():
-            if self.queue.now < deadline:
+            if self.queue.now < self._deadline:
                 name = self.random.choice(names)
                 self.counts[name] += 1
                 action = getattr(self, name)
                 self._send_command(action) if name.startswith("command_") else action()
                 self.queue.schedule(self.queue.draw_delay(mean_seconds), run_action)
 
-        deadline = self.queue.now + FAULT_SECONDS
         self.queue.schedule(self.queue.draw_delay(mean_seconds), run_action)
 
     def _send_command(self, action):
