@@ -45,7 +45,7 @@ def check_schedules(seeds: range, process_count: int) -> bool:
 
 
 def check_mutant(name: str, seeds: range, process_count: int) -> bool:
-    """Print the first seed that fails only with the mutant `name`, and return whether there is one."""
+    """Print the first seed that fails only with the mutant `name`. Return whether there is one."""
     with Pool(process_count) as pool:
         for seed, _, failure in pool.imap(partial(run_seed, mutant_name=name), seeds):
             if failure is not None and run_seed(seed)[2] is None:
