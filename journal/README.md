@@ -69,6 +69,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [blame](blame.md) | Telling a job's faults from a node's; quarantine; exceptions in the controller |
 | [recomputation](recomputation.md) | One durable, preemptible mechanism for `rebuild` and `verify` |
 | [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |
+| [log-simulation](log-simulation.md) | The metadata log in the simulator: what it found that the model had not, and mutants that random faults missed |
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
 | [bit-flip-campaign](bit-flip-campaign.md) | Random flipped bits and read errors among crashes, and the bugs found |
 | [library-review](library-review.md) | The code against etcd, fsspec and Transformers; tests that depended on timing |

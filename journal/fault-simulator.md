@@ -45,4 +45,4 @@ names an old confirmed step, which spares everything newer. The stores' fence is
 only `tests/storage/` checks it.
 
 The one defect that the simulator did find (a status served before adoption) came from a directed
-scenario. Random schedules never restore or lose the metadata.
+scenario. These schedules never restore or lose the metadata; [later ones](log-simulation.md) do.

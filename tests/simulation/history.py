@@ -224,6 +224,12 @@ class History:
         self.world.start_controller()
         self.handle_wait(0.3)
 
+    def handle_freeze_controller(self, seconds):
+        self.world.controllers[-1].frozen_until = self.world.queue.now + seconds
+
+    def handle_kill_controller(self):
+        self.world.controllers[-1].kill()
+
     def handle_stop_clock(self):
         self.world.has_log_clock = False
 
@@ -241,12 +247,12 @@ class History:
         while read_head(store).fault != "partial" or not store.read_range("history/", "", 4)[3:]:
             require(not self.world.list_serving_controllers(), "the copy was not interrupted")
             self.world.queue.run_next_event()
-        self.world.controllers[-1].kill()
+        self.handle_kill_controller()
         self.world.start_controller()
 
     def handle_failover(self, count=1, steps=0):
         for _ in range(count):
-            self.world.controllers[-1].kill()
+            self.handle_kill_controller()
             self.world.take_over()
             if steps:
                 self.handle_train(self._load_job().record.step + steps)

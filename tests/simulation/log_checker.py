@@ -2,8 +2,6 @@
 
 - One history: of two released transactions of a timeline, one precedes the other.
 - No loss: a controller begins to serve with all released transactions of its timeline.
-
-The model in the journal's `replicated-log.md` has the same ones.
 """
 
 from typing import NamedTuple

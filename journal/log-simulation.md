@@ -1,0 +1,55 @@
+# What the simulator found that the model had not
+
+## The problem
+
+The [metadata log](metadata-log.md) was checked as a model before it was written. That model has 360 lines, and leaves out how
+witnesses are selected, how copies proceed, and everything about jobs. The old simulator had about 180 tests of restores in 23 files, each
+asserting a field or two after a merge. They had grown by one test for each bug, and their random schedules restored only after all
+commands had been acknowledged, with every node restarted.
+
+## Driving the real log
+
+| Choice | Options | Result |
+|---|---|---|
+| `Metadata` blocks until a release | Threads are not repeatable. Raising a timeout and replaying the call needs a cache of outcomes that the product lacks. Greenlets suspend the real call. | Greenlets. The garbage collector does not free a suspended one, so a controller's end throws into them. |
+| The replica | A dictionary with the real `decide_request`, or the real SQLite replica in memory | SQLite. It takes 17% of a schedule's time, and puts staged copies and deleted prefixes under test. |
+| What a release means | Marker keys in each transaction, as the model's opaque entries; or a tree of the store's contents by position | The tree. It also compares every byte after a takeover, which replaces the old assertions on single fields. |
+| What clients expect | A model of each command; or the state after the last acknowledged command, and after each later undecided one | The list. An answer must match one entry, and then counts as its acknowledgement, so commands can overlap faults. |
+| The old tests | Port each one; or a table of histories with one checker | A table of 77 histories with alternatives, 298 cases in each durable format. Many old tests had the same faults, and differed only in the merged field. |
+
+The existing schedules now take 15 CPU-minutes instead of 6, on a loaded Zen 5. The profile is flat.
+
+## Findings
+
+All are in the parts that the model leaves open. None lost an acknowledged change.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| With three hosts and one absent, a quarantine or drain of a second selected the set {absent, usable}. Nothing was released again, and the old set could not return, because a change needs both. | A ported history | Drained nodes stay until two connected ones are selected. My first fix missed that an absent witness counts as usable for 5 s. |
+| A disk that was rolled back to before the end of its first copy has its replica's id, and no content. It was neither fenced nor retired, so a takeover with two witnesses waited for ever. The model's copies are atomic. | An old schedule of verifications, seed 55 of 100 | It counts as a new disk. |
+| With two hosts of two nodes each, the death of one node stopped everything, although its sibling ran. The model has one node a host. | An old schedule of unequal nodes | Each of two hosts has two witnesses, and quorums count hosts. |
+| If every replica is lost during the copy into the store, the store is neither the snapshot nor the replica. `recover` refused, and its refusal pointed to `recover`. | Restore schedules, 1 of 1,200 | The refusal says to restore the snapshot again. |
+| The position does not change during that copy, so a store that is rolled back under the copying controller loses pages unnoticed. | Restore schedules, 1 of 240 | Not changed: the store's revision shows this, which the simulator lacks. The schedules leave it out. |
+| A frozen controller whose own term is restored passes the check of its term, and shows old statuses for up to 0.7 s, until a witness connects. The model has no reads. | Reading the check, then a history | A documented limit. Asking two witnesses for each read would close it, but statuses must be served while they are absent. |
+| An override without any metadata takes the cluster id of the first node to join. If that has a new disk, the others are refused as foreign. | Restore schedules, 2 of 1,200 | Not changed: nothing is deleted, and the refusal names the remedy. |
+
+Three other reports were the checker's own errors: a delayed write that lands again on a restored store is the same version, a snapshot
+of a corrupt store must stay corrupt, and a successor appears without a command.
+
+## Mutants
+
+The first random schedules found nothing in hundreds of seeds, and I took that for strength. But six of the model's 14 mutants passed
+160 seeds too. A rule matters only when a restore follows an outage, a delayed request or a takeover within a second, and when the
+newest replicas are the absent ones. Independent faults rarely line up so. The schedules now draw those combinations as single faults.
+
+The code has more barriers than the model, so three mutants did not behave as predicted:
+
+- Without the evidence of a replica that is ahead, the copy into the store marks the rollback anyway. The mutant removes both.
+- Without the witnesses' epochs, random epochs do not collide. The takeover hangs instead of forking, and only if the clock is stopped.
+- With positions ordered by sequence, the released position in each state refuses the wrong winner. The directed history hangs too.
+
+## What it does not cover
+
+The log's thread, its sockets and the HTTP routes are not simulated, nor are torn writes. The controller's directory always has the
+last released state or none, while the real file may lag. The schedules avoid the documented limits by looking at the true disks, so a wrong
+definition of a limit would hide failures. `tests/known_issues/test_restore.py` shows that each limit does fail.
