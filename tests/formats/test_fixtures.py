@@ -61,8 +61,6 @@ def check_store(directory, record):
     copy = shutil.copytree(directory, Path(directory.name))
     with contextlib.closing(ChunkStore(copy, None, 600, pytest.fail)) as store:
         assert store.identity.disk_id == read_json(directory / "identity.json")["disk_id"]
-        storage_version = read_json(directory / "identity.json")["storage_version"]
-        assert store.identity.is_from_version_1 == (storage_version == 1)
         inventory = store.apply_fence(Fence(job_id=record.job_id, generation=0))
         assert inventory.store_generation == record.generation
         assert inventory.confirmed == record.latest.checkpoint

@@ -13,8 +13,6 @@ def test_a_restarted_controller_serves_before_it_has_read_the_lists_of_waiting_j
     with ThreadedController(tmp_path) as controller:
         for corpus in "abc":
             controller.client.submit_job(build_sweep_job(0, corpus))
-    store = RecordingStore(
-        tmp_path / "metadata.sqlite", HighWaterMark(tmp_path / "revision", "controller")
-    )
+    store = RecordingStore(tmp_path / "metadata.sqlite", HighWaterMark())
     with ThreadedController(tmp_path, store):
         assert len([key for key in store.read_keys if key.startswith("file-lists/")]) < 3
