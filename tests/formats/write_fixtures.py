@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 
 from soapstone.atomic_files import write_json
-from soapstone.client import Client
+from soapstone.cli.connection import open_job
 from soapstone.controller.metadata.history import BLOCK_SUFFIX
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.protocol.registry import Limits
@@ -48,20 +48,27 @@ def has_packed_block(directory):
         return any(key.endswith(BLOCK_SUFFIX) for key, _ in store.read_range("history/", "", 10))
 
 
-def write_killed_cluster(name):
-    """Leave what a kill of every process leaves, with one step stored but not committed."""
+def train_until_killed(name, step):
+    """Leave what a kill of every process leaves, with `step` stored but not committed."""
     directory = Path(name)
-    with block_commit(directory, STORED_STEP + 1):
+    with block_commit(directory, step):
         get_metadata_path(directory).with_name("name").write_text("controller")
         with commands.BackgroundCommand("log", *fixture_job.list_train_arguments(name)) as train:
-            train.wait_for_step(directory, STORED_STEP)
-            cluster = commands.read_json(directory / "cluster.json")
-            client = Client(cluster["address"], cluster["token"])
-            client.add_user(fixture_job.USER_NAME, Limits(node_quota=3))
-            train.wait_until(lambda: has_packed_block(directory))
+            train.wait_for_step(directory, step - 1)
             train.wait_until(lambda: "blocks this commit" in read_controller_log(directory))
             processes = [psutil.Process(train.process.pid), *train.list_descendants()]
         commands.wait_until_ended(processes)
+    (directory / "logs/controller0.log").unlink()
+
+
+def write_killed_cluster(name):
+    """A blocked commit blocks the whole log, so the other writes precede the last one."""
+    directory = Path(name)
+    train_until_killed(name, STORED_STEP - 1)
+    with open_job(name, None, None, is_writing=True) as (client, _):
+        client.add_user(fixture_job.USER_NAME, Limits(node_quota=3))
+        commands.wait_until(lambda: has_packed_block(directory))
+    train_until_killed(name, STORED_STEP + 1)
     for secret_name in ("secret", "token"):
         (directory / "state" / secret_name).unlink()
 

@@ -2,7 +2,6 @@
 
 import pytest
 
-from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from tests.controller.metadata.test_file_lists import build_sweep_job
 from tests.controller.test_prefetch import RecordingStore
 from tests.support.threaded_controller import ThreadedController
@@ -13,6 +12,6 @@ def test_a_restarted_controller_serves_before_it_has_read_the_lists_of_waiting_j
     with ThreadedController(tmp_path) as controller:
         for corpus in "abc":
             controller.client.submit_job(build_sweep_job(0, corpus))
-    store = RecordingStore(tmp_path / "metadata.sqlite", HighWaterMark())
+    store = RecordingStore(tmp_path / "metadata.sqlite")
     with ThreadedController(tmp_path, store):
         assert len([key for key in store.read_keys if key.startswith("file-lists/")]) < 3
