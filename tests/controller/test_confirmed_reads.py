@@ -16,6 +16,7 @@ from soapstone.protocol import api
 from soapstone.protocol.record import InactiveState, Recomputation
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
+from soapstone.spec.job import Resources
 from tests.simulation.training import build_job
 from tests.support.commands import wait_until
 from tests.support.history import generate_row, store_rows
@@ -71,7 +72,8 @@ def test_a_job_is_shown_until_its_deletion_is_durable(controller, monkeypatch):
             assert [status.job_id for status in client.list_jobs()] == [job_id]
             assert client.get_summary().job_counts == {"cancelled": 1}
             monkeypatch.setattr(application, "RESPONSE_TIMEOUT_SECONDS", 0.3)
-            assert controller.send_request("GET", f"/jobs/{job_id}/plan")[0] == 503
+            for path in ("plan", "history"):
+                assert controller.send_request("GET", f"/jobs/{job_id}/{path}")[0] == 503
             monkeypatch.undo()
         finally:
             controller.store.unblock_writes()
@@ -84,8 +86,10 @@ def test_a_job_is_shown_until_its_deletion_is_durable(controller, monkeypatch):
 def test_an_update_is_not_shown_before_it_is_durable(controller, monkeypatch):
     job_id = controller.client.submit_job(build_job())
     controller.store.blocked_prefix = "jobs/"
-    renamed = api.Specification(build_job(name="renamed"))
+    renamed = api.Specification(build_job(name="renamed", resources=Resources(priority=1)))
     controller.call_in_loop(lambda a: commands.update_job(a.coordinator.jobs[job_id], renamed))
+    for status in (controller.client.get_status(job_id), *controller.client.list_jobs()):
+        assert (status.name, status.priority) == (build_job().name, 0)
     monkeypatch.setattr(application, "RESPONSE_TIMEOUT_SECONDS", 0.3)
     assert controller.send_request("GET", f"/jobs/{job_id}/specification")[0] == 503
 

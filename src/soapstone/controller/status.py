@@ -5,6 +5,7 @@ from statistics import median
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.specification import decode_blob
 from soapstone.controller.job.throughput import StepTotals, estimate_remaining_seconds
 from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.controller.replication.placement import COPY_COUNT
@@ -55,12 +56,15 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     priority = 0
     remaining_seconds = None
     with machine.isolate_errors():
-        priority = machine.job.resources.priority
+        job = machine.job
+        if record.specification_id != machine.record.specification_id:  # An update is pending.
+            job = decode_blob(machine.writer.blobs, record.specification_id).job
+        priority = job.resources.priority
         if row is not None and state == "running" and not record.is_recomputing:
             if run is not None:
-                interval = machine.job.validate_every if machine.job.validation else None
+                interval = job.validate_every if job.validation else None
                 recent = run.throughput.sum_recent_steps(interval or 1) or recent
-            remaining_seconds = estimate_remaining_seconds(machine.job, record, recent)
+            remaining_seconds = estimate_remaining_seconds(job, record, recent)
     return api.JobStatus(
         job_id=record.job_id,
         name=record.name,

@@ -59,7 +59,9 @@ async def get_curves(active: ActiveController, request: web.Request) -> Curves:
         rows = active.read_history(record.job_id, after_step, limit)
         return [row for row in rows if row.metrics.step <= record.step]  # Others may be replaced.
 
-    return await asyncio.to_thread(builder.update_curves, read_history)
+    curves = await asyncio.to_thread(builder.update_curves, read_history)
+    await routes.check_not_deleted(active, record.job_id)
+    return curves
 
 
 async def get_picture(active: ActiveController, request: web.Request) -> PlanPicture | None:

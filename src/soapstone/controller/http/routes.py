@@ -246,6 +246,13 @@ async def get_timeline(active: ActiveController, request: web.Request) -> api.Me
     return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans, calibrated)
 
 
+async def check_not_deleted(active: ActiveController, job_id: str) -> None:
+    """Raise `UnknownJobError` once a deletion is durable that may have removed the job's rows."""
+    if job_id in active.coordinator.deleted:
+        await confirm_job(active, job_id)
+        commands.find_job(active.coordinator, job_id)
+
+
 async def get_history(active: ActiveController, request: web.Request) -> object:
     text = request.query.get("after_step", "0")
     if not (text.isascii() and text.isdigit() and len(text) <= len(str(MAX_STEP))):
@@ -253,6 +260,7 @@ async def get_history(active: ActiveController, request: web.Request) -> object:
     job_id = request.match_info["job_id"]
     step = active.listing.build_status(await find_listed_job(active, job_id)).step
     rows = await asyncio.to_thread(active.read_history, job_id, int(text), api.MAX_HISTORY_ROWS)
+    await check_not_deleted(active, job_id)
     return [row for row in rows if row.metrics.step <= step]  # No status shows a later one yet.
 
 
