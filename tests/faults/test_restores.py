@@ -83,6 +83,7 @@ def test_recover_seals_the_jobs_and_continues_them_under_new_ids(launcher, tmp_p
         wait_for_step(cluster, job_id, 3)
         assert "nothing to recover" in run_operator_command(cluster, "recover", "--accept-loss")
         shown_step = client.get_status(job_id).step
+        wait_for_step(cluster, job_id, shown_step + 3)  # The stores confirm a step a little later.
         for member in (controller, *cluster.nodes[:2]):
             member.kill()
         damage_metadata(controller, "lost")
@@ -118,6 +119,7 @@ def test_witnesses_move_until_every_host_is_replaced(launcher, tmp_path):
         client = cluster.client
         (controller,) = cluster.controllers
         old_nodes, new_nodes = cluster.nodes[:3], cluster.nodes[3:]
+        wait_until(lambda: len(client.list_nodes()) == 6)
         cluster.wait_for_witnesses(count=5)
         run_operator_command(cluster, "drain", "--wait", *(node.name for node in new_nodes))
         cluster.wait_for_witnesses(old_nodes)
