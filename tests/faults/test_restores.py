@@ -72,6 +72,33 @@ def test_metadata_returns_whole_from_all_witnesses_but_one(create_scenario, faul
     scenario.check_promises()
 
 
+def test_a_controller_that_starts_empty_gives_way_to_the_nodes_that_follow(launcher, tmp_path):
+    """The first node that returns is no witness, and the lost metadata has no job."""
+    with Cluster(launcher, tmp_path / "cluster", 3) as cluster:
+        client = cluster.client
+        (controller,) = cluster.controllers
+        first, *witnesses = cluster.nodes
+        cluster.wait_for_witnesses(cluster.nodes)
+        client.set_draining([first.name], True)
+        cluster.wait_for_witnesses(witnesses)
+        client.add_user("ada")
+        for member in cluster.members:
+            member.kill()
+        shutil.rmtree(first.directory / REPLICA_DIRECTORY_NAME)
+        damage_metadata(controller, "lost")
+        controller.start()
+        assert client.list_users() == {}
+        first.start()
+        assert_refused(cluster, "none has connected")
+        for member in (first, controller):
+            member.kill()
+        controller.start()
+        assert_refused(cluster, "none has connected")
+        for node in witnesses:
+            node.start()
+        assert list(client.list_users()) == ["ada"]
+
+
 def test_recover_seals_the_jobs_and_continues_them_under_new_ids(launcher, tmp_path):
     """Two witnesses lose their replicas, but no chunk."""
     job = build_tiny_job(tmp_path, last_step=ENDLESS_STEP_COUNT)

@@ -27,7 +27,7 @@ def build_join(name, host_name=None, **fields):
         pytest.param("first", "second", "new", (), True, id="no-jobs"),
         pytest.param("first", "first", "new", ("job-1",), True, id="rotated-secret"),
         pytest.param("first", None, "old", ("job-1",), True, id="lost-metadata"),
-        pytest.param("first", "second", "old", ("job-1",), True, id="late-after-lost-metadata"),
+        pytest.param("first", "second", "old", ("job-1",), False, id="same-secret"),
         pytest.param(None, "second", "new", ("job-1",), True, id="no-cluster-file"),
     ],
 )

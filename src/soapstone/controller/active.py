@@ -122,6 +122,7 @@ class ActiveController:
             registry,
             options.data_roots,
             log.status.timeline,
+            log.log.state.log_id if log.log.state else "",
         )
         self.read_grants = ReadGrants(self.coordinator, options.secret, options.token)
         self.listing = JobListing(self.coordinator)

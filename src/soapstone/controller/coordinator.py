@@ -66,8 +66,10 @@ class Coordinator:
         registry: Registry,
         data_roots: tuple[str, ...] = (),
         timeline: int = 0,
+        log_id: str = "",
     ) -> None:
         self.timeline = timeline
+        self._log_id = log_id
         self.environment = environment
         self.membership = membership
         self.jobs: dict[str, JobMachine] = {}
@@ -204,6 +206,7 @@ class Coordinator:
             self.queue.update_registry(cluster_id=join.cluster_id)
         welcome = messages.Welcome(
             cluster_id=self.queue.registry.cluster_id,
+            log_id=self._log_id,
             heartbeat_seconds=timeouts.heartbeat_seconds,
             timeout_seconds=timeouts.silence_seconds,
             data_roots=self._data_roots,

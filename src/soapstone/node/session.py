@@ -93,7 +93,7 @@ class Session:
         )
         has_ended = threading.Event()
         if self.cluster_file.refusal is None:
-            start_daemon("cluster-file", lambda: self._record_join(welcome.cluster_id, has_ended))
+            start_daemon("cluster-file", lambda: self._record_join(welcome, has_ended))
         restrict_process(welcome.data_roots)
         self.worker_settings = replace(
             self.worker_settings,
@@ -165,14 +165,17 @@ class Session:
             case messages.StopWorker():
                 self.supervisor.stop_job_worker(message.job_id, message.generation)
 
-    def _record_join(self, cluster_id: str | None, has_ended: threading.Event) -> None:
+    def _record_join(self, welcome: messages.Welcome, has_ended: threading.Event) -> None:
+        cluster_id = welcome.cluster_id
         directory = self.service.store.directory
         directory.claim_ownership()
-        is_recorded = cluster_id is None or self.cluster_file.record_join(cluster_id)
+        is_recorded = cluster_id is None or self.cluster_file.record_join(
+            cluster_id, welcome.log_id
+        )
         directory.apply_deferred_changes()
         self.legacy_files.delete_files()  # An active controller has completed the migration.
         while cluster_id and not is_recorded and not has_ended.wait(HEALTH_INTERVAL_SECONDS):
-            is_recorded = self.cluster_file.record_join(cluster_id)
+            is_recorded = self.cluster_file.record_join(cluster_id, welcome.log_id)
 
     def _measure_links(self, request: messages.MeasureLinks) -> None:
         if links := measure_links(request, self.worker_settings.secret):

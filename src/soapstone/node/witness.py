@@ -92,14 +92,16 @@ class WitnessService:
             channel.send(answer)
 
     def _build_hello(self, status: ReplicaStatus) -> WitnessHello:
+        cluster_file = self._cluster_file
         return WitnessHello(
             versions=VERSIONS,
             name=self._store.identity.name,
             host=self._host,
             rack=self._options.rack,
             status=status,
-            has_joined=self._cluster_file.is_stored or bool(self._store.jobs),
-            has_other_secret=self._cluster_file.has_other_secret,
+            has_joined=cluster_file.is_stored or bool(self._store.jobs),
+            has_other_secret=cluster_file.has_other_secret,
+            joined_log_id=cluster_file.identity.log_id if cluster_file.is_stored else None,
             legacy_jobs=self._legacy_files.jobs,
             legacy_registry=self._legacy_files.registry,
         )

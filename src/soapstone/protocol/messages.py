@@ -102,6 +102,7 @@ class Welcome(Message, frozen=True, kw_only=True):
     timeout_seconds: float
     data_roots: tuple[str, ...] = ()
     cluster_id: str | None = None
+    log_id: str = ""
 
 
 class Refusal(Message, frozen=True, kw_only=True):

@@ -35,7 +35,7 @@ class Witness(msgspec.Struct, frozen=True, array_like=True):
 class LogState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What the log knows about itself after the transaction at `position`."""
 
-    log_id: str
+    log_id: str  # That of an older log sorts first.
     position: Position
     released: Position = Position()  # The last transaction that was known to be released.
     witness_sets: tuple[tuple[Witness, ...], ...] = ()  # Several during a change, the newest last.
@@ -79,6 +79,7 @@ class WitnessHello(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     status: ReplicaStatus
     has_joined: bool = False  # Its directory has a cluster file, or jobs.
     has_other_secret: bool = False  # As in `Join`.
+    joined_log_id: str | None = None  # That of its cluster file, if it has one.
     # For the migration, from a directory of an earlier release: each job's confirmed step or -1,
     # and the version of its manifest, if any; and the signed copy of the registry.
     legacy_jobs: dict[str, tuple[int, int | None]] | None = None

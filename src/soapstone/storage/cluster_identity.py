@@ -16,10 +16,11 @@ from soapstone.protocol.identity import CLUSTER_FILE_NAME
 
 
 class ClusterIdentity(msgspec.Struct, frozen=True):
-    """The content of the cluster file."""
+    """The content of the cluster file. `log_id` is the metadata's at the first join, if known."""
 
     cluster_id: str
     secret_hash: str
+    log_id: str = ""
 
 
 class ClusterFile:
@@ -48,9 +49,11 @@ class ClusterFile:
         """Whether the directory last joined a cluster with another secret."""
         return self.identity.secret_hash != self._secret_hash
 
-    def record_join(self, cluster_id: str) -> bool:
+    def record_join(self, cluster_id: str, log_id: str = "") -> bool:
         """Store that `cluster_id` has accepted the node. Return False if the disk fails."""
-        self.identity = ClusterIdentity(cluster_id, self._secret_hash)
+        if self._stored is not None and self._stored.cluster_id == cluster_id:
+            log_id = self._stored.log_id  # A later log may only stand in for lost metadata.
+        self.identity = ClusterIdentity(cluster_id, self._secret_hash, log_id)
         with suppress(OSError):
             if self.identity != self._stored or not self._path.exists():
                 write_json(self._path, self.identity, mode=0o600)

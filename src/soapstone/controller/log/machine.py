@@ -246,6 +246,8 @@ class MetadataLog:
             is_fenced = peer.status.promised_epoch > state.position.epoch
             if (other and is_ahead(other, state)) or (is_fenced and not peer.is_foreign(state)):
                 raise DeposedError(f"the replica of node {name} has a later epoch or history")
+            if peer.predates(state):
+                raise DeposedError(f"node {name} has joined this cluster before its metadata")
         self._retired_ids = tuple(sorted(self._selector.find_retired_ids(state, now)))
         self._selector.update_desired(replace(state, retired_ids=self._retired_ids), now)
         witnesses = (*quorum.list_witnesses(state), *self._selector.desired)

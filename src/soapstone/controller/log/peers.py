@@ -68,6 +68,13 @@ class Peer:
             return state
         return state if not self.hello.has_other_secret and may_replace(state, reference) else None
 
+    def predates(self, state: LogState | None) -> bool:
+        """Return whether the node has joined an older log, for which `state` only stands in."""
+        log_id = self.hello.joined_log_id
+        if log_id is None or state is None or self.hello.has_other_secret:
+            return False
+        return state.is_provisional and log_id < state.log_id
+
     def is_foreign(self, reference: LogState | None) -> bool:
         """Return whether the node's directory is another cluster's than that of `reference`."""
         if self.get_own_state(reference):
@@ -78,7 +85,10 @@ class Peer:
 
 def may_replace(state: LogState, reference: LogState | None) -> bool:
     """Return whether `reference`, which has another log id, may stand in for lost metadata."""
-    return reference is None or (reference.is_provisional and not state.is_provisional)
+    if reference is None:
+        return True
+    is_older = state.log_id < reference.log_id
+    return reference.is_provisional and (is_older or not state.is_provisional)
 
 
 def draw_later_number(environment: LogEnvironment, highest: int, ticks_per_second: int) -> int:

@@ -37,7 +37,7 @@ def describe_takeover_problem(
         return f"the metadata is being restored from its witness {source.hello.name}", ()
     if takeover.is_overriding and takeover.best is None and not takeover.is_copying:
         return _INCOMPLETE, ()
-    if state is None or not state.witness_sets:
+    if state is None or not state.witness_sets or takeover.awaits_predecessor:
         if not takeover.is_rollback:
             return "the controller is starting", ()
         return f"{_ROLLBACK}, but none has connected: start the nodes. {_RECOVER_ADVICE}", ()

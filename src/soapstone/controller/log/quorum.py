@@ -31,9 +31,10 @@ class Candidate(NamedTuple):
     rank: int = 0
 
 
-def get_order(state: LogState) -> tuple[bool, Position]:
+def get_order(state: LogState) -> tuple[bool, int, Position]:
     """Return the key by which the highest of several states wins a takeover."""
-    return not state.is_provisional, state.position
+    seniority = -int(state.log_id, 16) if state.is_provisional else 0
+    return not state.is_provisional, seniority, state.position
 
 
 def list_witnesses(state: LogState) -> list[Witness]:

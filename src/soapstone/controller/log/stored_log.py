@@ -40,6 +40,7 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     state: LogState | None = None
     store_id: str = ""
     fault: Literal["old", "corrupt", "partial"] | None = None
+    has_predecessor: bool = False  # A node has shown that `state` stands in for a lost log.
 
 
 class JournalItem(msgspec.Struct, frozen=True, array_like=True):

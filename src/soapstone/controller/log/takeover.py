@@ -63,6 +63,14 @@ class Takeover:
         """Whether the store may lack released transactions."""
         return self._stored.head.fault is not None
 
+    @property
+    def awaits_predecessor(self) -> bool:
+        """Whether the store has only a stand-in for a lost log, whose witnesses are unknown."""
+        head = self._stored.head
+        if not (head.has_predecessor and head.state):
+            return False
+        return self.best is None or self.best.log_id == head.state.log_id
+
     def list_fenced(self) -> list[Peer]:
         """Return the peers with a replica of this cluster that have promised this term's epoch."""
         return [
@@ -133,12 +141,17 @@ class Takeover:
             has_replicas = head.state is None or head.state.witness_sets
             if has_replicas and (self._evidence.has_lost_keys or self._stored.list_corrupt_keys()):
                 self._next_head = replace(head, fault="corrupt")
+            elif not head.has_predecessor and self._is_predated(head.state):
+                self._next_head = replace(head, fault="old", has_predecessor=True)
             elif head.fault is None and self._is_store_old():
                 self._next_head = replace(head, fault="old")
         if self._next_head is not None:  # A write that has timed out is repeated as it was.
             self._stored.write_head(self._next_head, Transaction())
             logger.warning("the metadata in the store is %s", self._stored.head.fault)
             self._next_head = None
+
+    def _is_predated(self, state: LogState | None) -> bool:
+        return any(peer.predates(state) for peer in self._peers.values())
 
     def _is_store_old(self) -> bool:
         head, evidence = self._stored.head, self._evidence
@@ -168,6 +181,8 @@ class Takeover:
                 self._environment.send_to_witness(peer.hello.name, Promise(self._epoch))
 
     def _has_quorum(self, fenced_ids: set[str], retired_ids: set[str]) -> bool:
+        if self.awaits_predecessor:
+            return False
         if self.best is None:  # The nodes of lost metadata need a moment to connect.
             age_seconds = self._environment.get_time() - self._started_at
             is_unknown = self._is_empty and self._evidence.has_stored_replicas is None
@@ -203,8 +218,12 @@ class Takeover:
 
     def _create_state(self) -> LogState:
         reference = self.reference
-        log_id = reference.log_id if reference else f"{self._environment.draw_number(1 << 64):016x}"
+        log_id = reference.log_id if reference else self._draw_log_id()
         return LogState(log_id=log_id, position=Position(), is_provisional=self._is_empty)
+
+    def _draw_log_id(self) -> str:
+        milliseconds = int(self._environment.get_unix_time() * 1000)
+        return f"{milliseconds:012x}{self._environment.draw_number(1 << 64):016x}"
 
     def _begin_timeline(self, state: LogState, fenced: list[Peer]) -> LogState:
         states = filter(None, (state, self.reference, *self._list_replica_states()))
