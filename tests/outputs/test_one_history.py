@@ -112,6 +112,30 @@ def test_train_removes_lines_of_another_history(job, directory, losses):
     assert [line["loss"] for line in read_steps(directory.path)] == losses
 
 
+def test_train_keeps_later_lines_until_the_job_trains_on(job, directory):
+    client = build_client(job, [1])
+    client.get_status.return_value = build_status(step=1, state="paused")
+    with build_follower(client, job, directory, owns_log=True) as follower:
+        follower.poll()
+        assert [line["loss"] for line in read_steps(directory.path)] == [1, 2, 3]
+        client.get_status.return_value = build_status(step=2, state="starting")
+        client.get_history.side_effect = lambda _, step: build_rows([1, 2])[step:]
+        follower.poll()
+    assert [line["loss"] for line in read_steps(directory.path)] == [1, 2]
+
+
+def test_a_job_behind_its_stores_is_told_to_recover(tmp_path):
+    display = MagicMock()
+    cluster = SimpleNamespace(check_running=list, list_new_exits=list, exited_members=[])
+    monitor = TrainMonitor(cluster, tmp_path, pause_timeout_seconds=100)
+    reason = "`soapstone recover --accept-loss` continues from the stores"
+    for _ in range(2):
+        monitor.check_cluster(
+            build_status(state="paused", reason=reason, step=1, copy_count=0), display
+        )
+    assert f"recover --directory {tmp_path.parent} " in display.show_message.call_args.args[0]
+
+
 def test_train_submits_no_new_job_over_logged_steps(job, directory):
     with pytest.raises(InputError, match="has no job to resume"):
         record_submission_key(directory)

@@ -46,6 +46,8 @@ class TrainMonitor:
         if exited_members := self._cluster.exited_members:
             reason += f" ({'; '.join(member.describe_exit() for member in exited_members)})"
             advice = "Running the same command again restarts every node"
+        elif "recover --accept-loss" in reason:
+            advice = f"Run `soapstone recover --directory {self._state_path.parent} --accept-loss`"
         elif status is not None and status.copy_count == 0:
             advice = f"`soapstone rebuild {self._state_path.parent}` recomputes the step"
         elif status is not None and status.quarantines and disk_problem is None:

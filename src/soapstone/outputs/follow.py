@@ -51,6 +51,7 @@ class JobFollower:
         self._job = job
         self._written_job = job
         self._owns_log = owns_log
+        self._initial_step: int | None = None
         self._display = display
         self._last_row: HistoryRow | None = None
         # The shown steps, or until there is one, those of the last generation.
@@ -94,8 +95,7 @@ class JobFollower:
         status, previous = self._client.get_status(self._job_id), self._status
         if self._directory is not None:
             self._directory.check_location()
-        if previous is None and self._owns_log and self._log is not None:
-            self._log.remove_steps_after(status.step)  # `state/` may be an older copy.
+        self._remove_lost_steps(status)
         known_step = self._last_row.metrics.step if self._last_row else self._job.start_step
         rows = (
             self._client.get_history(self._job_id, known_step) if status.step > known_step else []
@@ -131,6 +131,19 @@ class JobFollower:
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status
+
+    def _remove_lost_steps(self, status: JobStatus) -> None:
+        """Cut the log to the step that the job had at the first poll, once it trains on from that.
+
+        `state/` may be an older copy. Until then, `recover` may still find the later steps.
+        """
+        if self._status is None and self._owns_log:
+            self._initial_step = status.step
+        if self._initial_step is None or self._log is None:
+            return
+        if status.step > self._initial_step or status.state in ("running", "finished"):
+            self._log.remove_steps_after(self._initial_step)
+            self._initial_step = None
 
     def _compare_rows(self, rows: list[HistoryRow]) -> None:
         if self._directory is None or self._log is None:
