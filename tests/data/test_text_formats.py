@@ -154,7 +154,9 @@ def test_a_bad_row_is_named_with_its_cause(kind):
     assert result == (b"red\0" * 400 + b"kite\0", 2)
 
 
-@pytest.mark.parametrize("content", [LINES, gzip.compress(LINES), encode_table("stream")])
+@pytest.mark.parametrize(
+    "content", [LINES, gzip.compress(LINES), encode_table("stream")], ids=["jsonl", "gzip", "arrow"]
+)
 def test_a_named_pipe_is_read(content):
     os.mkfifo("pipe")
     threading.Thread(target=Path("pipe").write_bytes, args=[content], daemon=True).start()
