@@ -126,3 +126,24 @@ def test_recover_continues_a_job_whose_metadata_and_witnesses_are_lost(tmp_path)
     assert "continues as" in run_command("recover", "--directory", output, "--accept-loss").stdout
     run_command(*arguments, 2)
     check_equals_reference(output, run_reference(job_path))
+
+
+def test_recover_continues_from_stores_that_are_ahead_of_all_metadata(tmp_path):
+    job_path = write_job_file(tmp_path, steps=8)
+    output = tmp_path / "output"
+    arguments = ("train", job_path, "--output", output, *NODE_OPTIONS)
+    for step in (2, 6):
+        with block_commit(output, step), BackgroundCommand(tmp_path / "log", *arguments) as train:
+            train.wait_for_step(output, step - 1)
+            train.process.send_signal(signal.SIGINT)
+            train.wait_for_exit(130)
+        shutil.copytree(output / "state/controller0", tmp_path / f"controller-{step}")
+    for path in (output / "state/controller0", *output.glob("state/node*/replica")):
+        shutil.rmtree(path)
+    shutil.copytree(tmp_path / "controller-2", output / "state/controller0")
+    error = run_command(*arguments, "--pause-timeout", 0, status=1).stderr
+    assert "stores the committed step" in error and f"--directory {output}" in error
+    assert len(read_steps(output)) == 5
+    assert "continues as" in run_command("recover", "--directory", output, "--accept-loss").stdout
+    run_command(*arguments)
+    check_equals_reference(output, run_reference(job_path))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from soapstone.controller.election import Controller
 from soapstone.controller.http.authorization import authorize_request, has_operator_token
 from soapstone.controller.http.routes import read_body
+from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.log.service import LogService
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
@@ -92,7 +93,7 @@ async def get_metadata_health(controller: Controller, request: web.Request) -> a
 async def get_recovery(controller: Controller, request: web.Request) -> api.Recovery:
     await _authorize_request(controller, request)
     service = _get_log(controller)
-    if (problem := _explain_loss(controller, service)) is None:
+    if (problem := await _explain_loss(controller, service)) is None:
         return api.Recovery()
     source_node = service.status.source_node
     if source_node is None:
@@ -106,7 +107,7 @@ async def accept_loss(controller: Controller, request: web.Request) -> api.Recov
     """The client repeats the request until the new timeline is served."""
     await _authorize_request(controller, request)
     service = _get_log(controller)
-    if _explain_loss(controller, service) is not None:
+    if await _explain_loss(controller, service) is not None:
         service.call_soon(service.log.override)
         raise MetadataUnavailableError(controller.problem or "a new timeline is beginning")
     active = controller.active
@@ -133,14 +134,19 @@ def _get_log(controller: Controller) -> LogService:
     return controller.log
 
 
-def _explain_loss(controller: Controller, service: LogService) -> str | None:
+async def _explain_loss(controller: Controller, service: LogService) -> str | None:
     """Return what only a new timeline resolves, or None if the metadata is served without one."""
     if controller.active is not None:
         jobs = controller.active.coordinator.jobs.values()
+        await controller.active.wait_until(lambda: all(map(_has_store_answers, jobs)))
         return next((job.replicas.conflict for job in jobs if job.replicas.conflict), None)
     if not service.status.is_restoring or service.log.takeover.is_copying:
         raise MetadataUnavailableError(controller.problem or controller.standby_reason)
     return service.status.problem
+
+
+def _has_store_answers(job: JobMachine) -> bool:
+    return job.replicas.is_surveyed or bool(job.replicas.conflict) or not job.record.generation
 
 
 async def _read_replica_records(controller: Controller, name: str) -> list[JobRecord]:
