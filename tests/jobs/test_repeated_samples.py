@@ -298,3 +298,29 @@ def test_a_merge_with_an_added_file_continues_the_epoch(corpus, names):
     targets = read_targets(first, 2) + read_targets(second, 4) + read_targets(job, job.last_step)
     tokens = [token for epoch, token in targets if epoch == 0]
     assert len(set(tokens)) == len(tokens) == 3 * (1999 // 8 * 8)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize(
+    "rewrite_tokens",
+    [
+        pytest.param(lambda tokens: [tokens.astype(np.int64)], id="converted"),
+        pytest.param(lambda tokens: [tokens.reshape(2, -1)], id="reshaped"),
+        pytest.param(lambda tokens: [np.append(tokens, tokens + 2000)], id="merged"),
+        pytest.param(lambda tokens: np.split(tokens, [800]), id="split"),
+        pytest.param(lambda tokens: [np.roll(tokens, 800)], id="rotated"),
+        pytest.param(lambda tokens: [tokens.reshape(-1, 10)[::-1].ravel()], id="shuffled"),
+    ],
+)
+def test_trained_tokens_in_other_files_need_an_option(corpus, rewrite_tokens, is_deleted):
+    origin = corpus.resolve_job({"": "a"}), 5
+    shards = rewrite_tokens(np.fromfile(corpus.directory / "a.bin", np.uint16))
+    names = "ef"[: len(shards)]
+    for name, tokens in zip(names, shards, strict=True):
+        with (corpus.directory / f"{name}.bin").open("wb") as file:
+            np.save(file, tokens)
+    if is_deleted:
+        (corpus.directory / "a.bin").unlink()
+    with pytest.raises(InputError, match="--new-epoch"):
+        corpus.resolve_job({"": names}, origin=origin)
+    assert corpus.resolve_job({"": names}, origin=origin, starts_new_epoch=True).mixture.epoch == 1

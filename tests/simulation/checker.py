@@ -10,7 +10,7 @@ from soapstone.protocol.record import JobRecord
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require
 from tests.simulation.log_checker import LogChecker
-from tests.simulation.training import CHUNK_COUNT, compute_reference_digest
+from tests.simulation.training import CHUNK_COUNT, compute_digest, compute_reference_digest
 
 
 class Checker:
@@ -114,8 +114,25 @@ class Checker:
         return False
 
     def is_miscomputed(self, record):
-        job_ids = (record.job_id, *(ancestor.job_id for ancestor in record.ancestors))
-        return not self.miscomputed_job_ids.isdisjoint(job_ids)
+        """Return whether the job has miscomputed a step, or has started after such a step."""
+        return record.job_id in self.miscomputed_job_ids or any(
+            item.job_id in self.miscomputed_job_ids
+            and item.digest
+            != compute_reference_digest(self._world.get_seed(item.job_id), item.step)
+            for item in record.ancestors
+        )
+
+    def check_stored_values(self, job_id):
+        """All copies of each checkpoint must be equal, and have the digest of its row."""
+        for stored in self.records[job_id].list_checkpoints():
+            key = stored.checkpoint.key
+            values = {
+                (chunk, agent.store.read(job_id, key, chunk))
+                for agent in self._world.agents.values()
+                for chunk in agent.store.disk.list_valid_chunks(job_id, key)
+            }
+            digest = len(values) == CHUNK_COUNT and compute_digest(dict(values), key.step)
+            require(digest == stored.checkpoint.row.digest, f"P1: the copies of {key} are mixed")
 
     def count_copies(self, job_id, key):
         """Return the least number of hosts whose disks hold a valid copy of a chunk."""

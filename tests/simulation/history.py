@@ -32,18 +32,14 @@ from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import replica
 from tests.simulation.client import PIN_PREFIX, Client
 from tests.simulation.events import require
-from tests.simulation.outcome import (
-    TIMEOUT_SECONDS,
-    check_commands,
-    check_outcome,
-    load_job,
-    wait_for_service,
-)
+from tests.simulation.outcome import check_commands, check_outcome, load_job, wait_for_service
 from tests.simulation.training import build_job
 from tests.simulation.witness import ReplicaFile
 from tests.simulation.world import World, build_node
 
 REFUSAL_SECONDS = 40.0
+SERVICE_SECONDS = 60.0
+TIMEOUT_SECONDS = 200.0
 
 
 def list_cases(histories):
@@ -80,18 +76,25 @@ class History:
         self._uncommitted_name = None
 
     def run(self, text):
+        self.run_events(text)
+        self.check_outcome()
+
+    def run_events(self, text):
         for event in text.split(";"):
             try:
                 self._handle_event(*event.split())
             except Exception as error:
                 error.add_note(f"at the event {event.strip()!r} of: {text}")
                 raise
+
+    def check_outcome(self):
         self.handle_repair_disks("all")
         self.handle_repair_backups()
         for name, agent in self.world.agents.items():
             if not agent.is_alive or agent.witness.is_hung:
                 self.handle_start(name)
-        check_outcome(self.world, self.client)
+        self.handle_served()
+        check_outcome(self.world, self.client, finish_seconds=TIMEOUT_SECONDS)
         self.world.close()
 
     # Nodes
@@ -201,7 +204,7 @@ class History:
         """Kill all nodes once the metadata store, and `copies` witnesses, have the commit."""
         world = self.world
         records = world.checker.records
-        while self._job_id not in records or records[self._job_id].step < step:
+        while self.job_id not in records or records[self.job_id].step < step:
             world.queue.run_next_event()
         version = world.checker.log.head
         while len(names := world.checker.log.list_holders(version)) < copies:
@@ -233,8 +236,8 @@ class History:
     def handle_stop_clock(self):
         self.world.has_log_clock = False
 
-    def handle_lose_metadata(self):
-        self.world.restore_metadata({}, is_marked=True)
+    def handle_lose_metadata(self, mark="marked"):
+        self.world.restore_metadata({}, is_marked=mark == "marked")
 
     def handle_corrupt(self, prefix):
         self.world.store.corrupt_values(prefix)
@@ -255,7 +258,7 @@ class History:
             self.handle_kill_controller()
             self.world.take_over()
             if steps:
-                self.handle_train(self._load_job().record.step + steps)
+                self.handle_train(self.load_selected_job().record.step + steps)
 
     def handle_attempt_override(self):
         self.world.controllers[-1].log.override()
@@ -267,14 +270,14 @@ class History:
 
     def handle_continue(self):
         """Select the successor of the sealed job, after a `rebuild` if it has no complete step."""
-        if self._load_job().record.successor_job_id is None:
+        if self.load_selected_job().record.successor_job_id is None:
             self.handle_rebuild()
         self._wait_for_record(lambda record: record.successor_job_id)
-        self._job_ids[self._job_name] = self._load_job().record.successor_job_id
+        self._job_ids[self._job_name] = self.load_selected_job().record.successor_job_id
 
     def handle_archive(self):
         self._monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
-        key = f"jobs/{self._job_id}"
+        key = f"jobs/{self.job_id}"
         self._wait_until(lambda: key not in self.world.store.entries, "archived job")
 
     # Jobs
@@ -297,17 +300,17 @@ class History:
 
     def handle_fork(self, name, step=None):
         """Resume a new job from a step of the selected one."""
-        record = self._load_job().record
+        record = self.load_selected_job().record
         self.handle_submit(name, record.last_step, Origin(record.job_id, step or record.step))
 
     def handle_select(self, name):
         self._job_name = name
 
     def handle_train(self, step):
-        self.world.wait_for_status(self._job_id, min_step=step, seconds=TIMEOUT_SECONDS)
+        self.world.wait_for_status(self.job_id, min_step=step, seconds=TIMEOUT_SECONDS)
 
     def handle_finish(self):
-        self.world.wait_for_status(self._job_id, "finished", seconds=TIMEOUT_SECONDS)
+        self.world.wait_for_status(self.job_id, "finished", seconds=TIMEOUT_SECONDS)
         self.handle_wait(3)
 
     def handle_pause(self):
@@ -320,7 +323,7 @@ class History:
         self._change_job(commands.cancel_job)
 
     def handle_delete(self):
-        self._change_job(lambda _: commands.delete_job(self.world.coordinator, self._job_id, True))
+        self._change_job(lambda _: commands.delete_job(self.world.coordinator, self.job_id, True))
 
     def handle_update(self, skip_steps=None, **settings):
         def update_job(machine):
@@ -354,13 +357,13 @@ class History:
 
     def handle_miscompute(self, step):
         """Make the workers miscompute `step` until it is committed."""
-        self.world.miscompute_once(self._job_id, step)
+        self.world.miscompute_once(self.job_id, step)
 
     def handle_skip_samples(self, step):
         self.world.empty_steps.add(step)
 
     def handle_export(self, step=None):
-        machine = self._load_job()
+        machine = self.load_selected_job()
         cluster_id = self.world.coordinator.membership.cluster_id
         self._export = extend_ancestors(machine.record, step or machine.record.step, cluster_id)
 
@@ -413,10 +416,11 @@ class History:
         require(not missing, f"the refusal {status.problem!r} does not name {missing}")
 
     def handle_served(self):
+        self.world.run_until(self.world.find_current_controller, SERVICE_SECONDS, "no service")
         check_commands(self.world, self.client)
 
     def handle_step_is(self, step):
-        actual = self._load_job().record.step
+        actual = self.load_selected_job().record.step
         require(actual >= step, f"the job is at step {actual}, before step {step}")
 
     def handle_export_is(self, expected):
@@ -449,7 +453,7 @@ class History:
         self._wait_for_record(lambda record: record.state == "cancelled")
 
     @property
-    def _job_id(self):
+    def job_id(self):
         return self._job_ids[self._job_name]
 
     def _handle_event(self, name, *words):
@@ -472,19 +476,21 @@ class History:
         if agent.is_alive:
             self.world.restart_node(agent.name)
 
-    def _load_job(self):
-        return load_job(self.world, self._job_id)
+    def load_selected_job(self):
+        return load_job(self.world, self.job_id)
 
     def _wait_until(self, condition, description):
         self.world.run_until(condition, TIMEOUT_SECONDS, f"no {description}")
 
     def _wait_for_record(self, condition):
-        self._wait_until(lambda: condition(self._load_job().writer.confirmed), "expected record")
+        self._wait_until(
+            lambda: condition(self.load_selected_job().writer.confirmed), "expected record"
+        )
 
     def _change_job(self, command, *arguments):
-        machine = self._load_job()
+        machine = self.load_selected_job()
         controller = self.world.controllers[-1]
-        self._send_job_command(controller, lambda: command(machine, *arguments), self._job_id)
+        self._send_job_command(controller, lambda: command(machine, *arguments), self.job_id)
 
     def _send_job_command(self, controller, command, job_id):
         self._wait_for_answer(self.client.send_job_command(controller, job_id, command))

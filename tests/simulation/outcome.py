@@ -4,6 +4,7 @@ import contextlib
 from functools import partial
 
 from soapstone.controller import commands, quarantine
+from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.controller.status import is_served
@@ -34,13 +35,13 @@ def load_job(world, job_id):
     return world.find_current_controller().coordinator.jobs.get(job_id)
 
 
-def check_outcome(world, client, may_lose_chunks=False):
+def check_outcome(world, client, may_lose_chunks=False, finish_seconds=TIMEOUT_SECONDS):
     """Check the commands, finish every job that can train, and check what is stored."""
     check_commands(world, client)
     controller = wait_for_service(world)
     client.send_registry_command(controller, partial(_enable_nodes, controller.coordinator))
     is_finished = partial(_finish_jobs, world, client, may_lose_chunks)
-    world.run_until(is_finished, TIMEOUT_SECONDS, "the jobs did not finish", interval_seconds=2)
+    world.run_until(is_finished, finish_seconds, "the jobs did not finish", interval_seconds=2)
     world.renew_sessions()
     for job_id in list(world.checker.records):
         _check_job(world, job_id, may_lose_chunks)
@@ -116,7 +117,11 @@ def _check_job(world, job_id, may_lose_chunks):
     if not checker.is_miscomputed(machine.record):
         checker.check_history(job_id)
     _check_kept_steps(machine)
-    if machine.job.checkpoint.backup_every and not may_lose_chunks:
+    if may_lose_chunks:
+        return
+    checker.check_stored_values(job_id)
+    wait_until(partial(_stores_only_listed_steps, world, job_id), "keeps a released step")
+    if machine.job.checkpoint.backup_every:
         has_backups = partial(_has_due_backups, world, machine.job, job_id)
         wait_until(has_backups, "has a backup that is neither written nor reported")
 
@@ -130,11 +135,29 @@ def _check_kept_steps(machine):
     require(not missing, f"lost: job {record.job_id} lacks the kept steps {missing}")
 
 
+def _stores_only_listed_steps(world, job_id):
+    disks = [agent.store.disk for agent in world.agents.values()]
+    steps = {segment.key.step for disk in disks for segment in disk.segments[job_id]}
+    checkpoints = world.checker.records[job_id].list_checkpoints()
+    link_indices = range(world.snapshot_interval)
+    return steps <= {stored.step - index for stored in checkpoints for index in link_indices}
+
+
 def _has_due_backups(world, job, job_id):
+    """Return whether the last step is backed up, and each other due one too or else reported."""
     if (status := world.get_status(job_id)) is None:
         return False
-    steps = range(world.checker.records[job_id].start_step + 1, job.last_step + 1)
-    due_steps = {step for step in steps if not step % job.checkpoint.backup_every}
+    record = world.checker.records[job_id]
+    rows = Metadata(world.store).read_history(job_id, 0, record.step)
     url = f"{job.checkpoint.backup_url}/{job_id}/step-"
-    absent_steps = {step for step in due_steps if f"{url}{step}" not in world.backups}
-    return len(absent_steps) == status.missing_backup_count
+    absent_steps = [
+        row.metrics.step
+        for row in rows
+        if world.backups.get(f"{url}{row.metrics.step}") != row.digest
+    ]
+    missing_steps = tuple(step for step in absent_steps if not step % job.checkpoint.backup_every)
+    is_reported = (missing_steps, len(missing_steps)) == (
+        status.missing_backup_steps,
+        status.missing_backup_count,
+    )
+    return is_reported and record.step not in absent_steps

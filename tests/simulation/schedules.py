@@ -124,8 +124,9 @@ class Schedule(ProcessFaults):
             fault = self.random.choice(faults)
             self.fault_counts[fault.__name__] += 1
             fault()
+        deadline = self.queue.now + FINISH_SECONDS
         self._heal_faults()
-        world.run_until(self._finish_jobs, FINISH_SECONDS, "the jobs did not finish")
+        world.run_until(self._finish_jobs, deadline - self.queue.now, "the jobs did not finish")
         for job_id in self._job_ids:
             world.checker.check_history(job_id)
         self._check_replication()

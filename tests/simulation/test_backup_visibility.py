@@ -1,5 +1,7 @@
 """A backup to a path counts only once a host other than its writer has it."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -266,3 +268,24 @@ def test_local_copies_of_an_earlier_release_do_not_confirm_each_other():
     world.take_over()
     wait_for_backups(world, job_id)
     assert list_backup_steps(world, "/backups") == [30]
+
+
+@pytest.mark.parametrize(
+    ("old_url", "new_url"), [("s3://hung", "s3://hung/"), ("s3://b/", "s3://b")]
+)
+def test_a_trailing_slash_interrupts_or_repeats_no_backup(old_url, new_url):
+    world = World(seed=1, node_count=3)
+    controller = world.controllers[-1]
+    controller.send = Mock(wraps=controller.send)
+
+    def count_writes():
+        return sum(isinstance(call.args[1], WriteBackup) for call in controller.send.call_args_list)
+
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url=old_url))
+    world.wait_for_status(job_id, "finished")
+    world.run_until(count_writes)
+    world.queue.run_for(0 if "hung" in old_url else 5)
+    expected_count = count_writes()
+    update_checkpoint(world, job_id, backup_url=new_url)
+    world.queue.run_for(1 if "hung" in old_url else 30)
+    assert count_writes() == expected_count

@@ -2,6 +2,7 @@
 
 import pytest
 
+from soapstone.protocol import registry
 from tests.simulation.history import History, list_cases
 
 PAUSED_JOB = (
@@ -25,7 +26,7 @@ RESTORES = {
     ),
     "update_and_stop": (
         "nodes 4; submit keep_every=5; train 3; snapshot; update; train 12; "
-        "(pause|cancel|finish); (restore unmarked|lose_metadata)"
+        "(pause|cancel|finish); (restore unmarked|lose_metadata unmarked|lose_metadata)"
     ),
     "resume_of_a_cancelled_job": (
         "nodes 4; submit; train 3; cancel; (archive|wait 1); snapshot; resume; (train 12|finish; "
@@ -33,7 +34,7 @@ RESTORES = {
     ),
     "quorum_after_two_losses": (
         "nodes 4; submit keep_every=10; train 3; snapshot; kill 0; train 8; kill 1; finish; "
-        "kill 2 3; restore; start 0 1; refused 2 3; start 2; served"
+        "kill 2 3; restore; start 0 1; wait 560; refused 2 3; start 2; served"
     ),
     "node_that_missed_many_terms": (
         "nodes 4; submit last_step=100 keep_every=2 keep_latest=1; train 5; kill 0; "
@@ -176,6 +177,10 @@ RESTORES = {
     "new_node_and_lost_metadata": (
         f"{PAUSED_JOB}; lose_metadata; start 3; refused; start 2; refused; start 0 1; served"
     ),
+    "new_node_and_unmarked_loss_of_metadata": (
+        f"{PAUSED_JOB}; lose_metadata unmarked; start 3; wait 30; start 2; wait 260; refused 0 1; "
+        "start 0 1; served"
+    ),
     "no_timeout_ends_the_wait": (
         f"{PAUSED_JOB}; restore (marked|unmarked); refused; failover; start 2; wait 300; "
         "refused 0 1; start 1; refused 0; start 0; served"
@@ -270,8 +275,13 @@ VERDICTS = {
     ),
     "quarantine_waits_with_the_restore": (
         "nodes 3; submit keep_every=10; miscompute 14; train 5; snapshot; train 16; kill 0; "
-        "finish; export 30; (delete|wait 0); kill 1 2; restore; wipe 0; refused; start 1 2; "
-        "quarantine 0; export_is doubtful"
+        "finish; export 30; delete; kill 1 2; restore; wipe 0; refused; start 1 2; quarantine 0; "
+        "export_is suspect"
+    ),
+    "verification_waits_with_the_restore": (
+        "nodes 3; submit keep_every=10; miscompute 14; train 5; snapshot; train 16; kill 0; "
+        "finish; export 30; kill 1 2; restore; wipe 0; refused; start 1 2; quarantine 0; "
+        "wait_for_verdict 14; export_is wrong"
     ),
 }
 
@@ -361,7 +371,10 @@ def test_a_restore_undoes_nothing(seed, text, monkeypatch):
 
 @pytest.mark.parametrize("text", list_cases(VERDICTS))
 @pytest.mark.parametrize("seed", [1, 2], ids=["full-state", "redo-log"])
-def test_a_restore_keeps_every_verdict(seed, text, monkeypatch):
+@pytest.mark.parametrize("has_verdict_cache", [True, False], ids=["registry", "records"])
+def test_a_restore_keeps_every_verdict(has_verdict_cache, seed, text, monkeypatch):
+    if not has_verdict_cache:
+        monkeypatch.setattr(registry, "MAX_VERDICT_COUNT", 0)
     History(seed, monkeypatch).run(text)
 
 

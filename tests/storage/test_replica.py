@@ -5,6 +5,7 @@ import resource
 import shutil
 import sqlite3
 from contextlib import closing
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -225,3 +226,12 @@ def test_a_write_ahead_log_that_cannot_grow_is_reused_before_the_reserve(files, 
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert status.state == build_state(99)
     assert (directory / RESERVE_NAME).stat().st_size == RESERVE_BYTES
+
+
+def test_every_transaction_is_fsynced(files, directory):
+    """SQLite calls no function of `os`, so no test of a power loss can observe its `fsync`."""
+    files.close()
+    with mock.patch.object(Replica, "write_status", autospec=True) as write_status:
+        files.handle_request(build_append(2, puts={"a": b"1"}))
+    connection = write_status.call_args.args[0]._connection
+    assert connection.execute("PRAGMA synchronous").fetchone() == (2,)  # FULL
