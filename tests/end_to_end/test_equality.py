@@ -14,7 +14,7 @@ CASES = [
     Case("qwen2", 3, "tensor", 1, is_avx2=True),
     Case("gpt2", 2, "fsdp", 3),
     Case("qwen2", 2, "search", 2),
-    Case("qwen3_moe", 2, "tensor", 2, is_avx2=True),
+    Case("qwen3_moe", 2, "pipeline", 1, is_avx2=True),
 ]
 
 
