@@ -94,6 +94,10 @@ Transformers 4.57 applies it to both. Published configs have 500,000. Any config
 Exports of 32 tiny variants of the three sparse families and OLMo 3, half of them from configs that Transformers 5 had saved,
 generated the same 40 tokens in 4.57.1 and 5.27.1, with logits within 4e-6.
 
+With `--families qwen3_moe olmoe mixtral`, 6 clusters of the fault campaign (64 faults) and 4 of the corruption campaign (92 faults) broke no promise.
+They ran without the final loss of two hosts, which needs idle cores. In 6 cases of `benchmarks.memory_prediction --family mixtral`, predictions exceeded
+the peaks by 1.5 to 4.3%.
+
 These are untuned first figures: one step of 4 x 2,048 tokens on three cores of a Zen 5 virtual machine whose other 29 cores were overloaded,
 with random routers and Zipf-distributed tokens, and without commits. Percentages are of the float32 FMA peak, counting active FLOPs.
 
