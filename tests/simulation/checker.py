@@ -23,6 +23,7 @@ class Checker:
         self._world = world
         self._fsynced_hosts = defaultdict(set)
         self._seen_steps = defaultdict(int)
+        self._discard_disks = {}
 
     def note_fsync(self, host, job_id, key, values):
         """A gradient counts only on a host that has also fsynced the previous state."""
@@ -68,18 +69,26 @@ class Checker:
         is_intact = chunks == [disk.list_valid_chunks(job_id, other) for other in later]
         require(is_intact, f"P1: a store deleted {key}, a link of one of {later}")
 
+    def note_discard(self, request):
+        self._discard_disks[request.job_id, request.holding] = self._list_disks()
+
     @contextmanager
-    def check_discard(self, job_id, key, disk):
-        """The body deletes surplus chunks of `key` from `disk`."""
+    def check_discard(self, request, disk):
+        """The body deletes the surplus chunks of `request` from `disk`.
+
+        Both remaining holders may have lost their disks since the request was sent.
+        """
+        job_id, key = request.job_id, request.holding.key
+        lost_disks = self._discard_disks[job_id, request.holding] - self._list_disks()
         needed = self.list_needed_keys(job_id)
         before = {other: disk.list_valid_chunks(job_id, other) for other in needed}
         yield
         for other, chunks in before.items():
             for chunk in chunks - disk.list_valid_chunks(job_id, other):
                 require(other == key, f"P1: a store deleted {key}, a link of {other}")
-                disks = (agent.store.disk for agent in self._world.agents.values())
-                has_copy = any(chunk in item.list_valid_chunks(job_id, key) for item in disks)
-                require(has_copy, f"P1: a store deleted the last copy of chunk {chunk} of {key}")
+                copies = (item.list_valid_chunks(job_id, key) for item in self._list_disks())
+                is_safe = len(lost_disks) >= 2 or any(chunk in item for item in copies)
+                require(is_safe, f"P1: a store deleted the last copy of chunk {chunk} of {key}")
 
     def check_job_deletion(self, job_id):
         records = filter(None, (item.records.get(job_id) for item in self.log.released.values()))
@@ -154,6 +163,9 @@ class Checker:
                 if (key in needed or key.step >= record.step) and chunks.difference(*others):
                     return False
         return True
+
+    def _list_disks(self):
+        return {agent.store.disk for agent in self._world.agents.values()}
 
     def _check_record(self, record, previous):
         if record.is_deleted or previous is None:

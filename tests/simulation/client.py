@@ -64,6 +64,7 @@ class Client:
     """
 
     def __init__(self, world):
+        self.resume_submissions = {}
         self._world = world
         self._commands = {}
         self._pending = []
@@ -73,15 +74,26 @@ class Client:
     def list_job_ids(self, timeline):
         return [key for line, key in self._commands if line == timeline and key != REGISTRY]
 
-    def send_job_command(self, controller, job_id, command):
-        """Call `command`, which changes the resident or new job `job_id`, and return a Command."""
+    def send_job_command(self, controller, job_id, command, origin=None):
+        """Call `command`, which changes the resident or new job `job_id`, and return a Command.
+
+        A submission with an `origin` also waits for the pin in the record of that job.
+        """
         self.read_job(controller, job_id)
         command()
-        writer = controller.find_writer(job_id)
-        writer.flush()
-        sequence = writer.desired.sequence
-        facts = describe_job(writer.desired)
-        return self._add_command(controller, job_id, facts, lambda: writer.is_confirmed(sequence))
+        job_ids = [job_id, origin.job_id] if origin else [job_id]
+        sequences = {w: w.desired.sequence for w in map(controller.find_writer, job_ids)}
+        for writer in sequences:
+            writer.flush()
+
+        def is_confirmed():
+            return all(writer.is_confirmed(sequence) for writer, sequence in sequences.items())
+
+        facts = describe_job(controller.find_writer(job_id).desired)
+        result = self._add_command(controller, job_id, facts, is_confirmed)
+        if origin is not None:
+            self.resume_submissions[job_id] = result
+        return result
 
     def send_registry_command(self, controller, command):
         self.read_registry(controller)

@@ -114,6 +114,8 @@ class SimulatedController(Process):
         return self.queue.now
 
     def send(self, names, message):
+        if isinstance(message, messages.DiscardChunks):
+            self._world.checker.note_discard(message)
         for name in names:
             if (session := self._sessions.get(name)) is not None:
                 agent = session.agent

@@ -93,7 +93,7 @@ class Store:
         ledger = self._ledgers.get(job_id) or Ledger(StoreRecord())
         is_accepted = ledger.accepts_generation(request.generation) and not self.disk.is_failing
         discardable = ledger.find_discardable(request.holding) if is_accepted else {}
-        with self._world.checker.check_discard(job_id, key, self.disk):
+        with self._world.checker.check_discard(request, self.disk):
             for segment_id, chunks in discardable.items():
                 kept = ledger.valid_chunks[segment_id] - chunks
                 segments = self.disk.segments[job_id]

@@ -13,6 +13,7 @@ import contextlib
 import copy
 import itertools
 import re
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -99,8 +100,9 @@ class History:
 
     # Nodes
 
-    def handle_nodes(self, count):
-        self.world = World(self._seed, count, snapshot_interval=1 if self._seed % 2 else 4)
+    def handle_nodes(self, count, per_host=1):
+        interval = 1 if self._seed % 2 else 4
+        self.world = World(self._seed, count, per_host, snapshot_interval=interval)
         self.client = Client(self.world)
         self.handle_wait(3)
 
@@ -296,7 +298,8 @@ class History:
         self._job_name = name
         self._wait_until(lambda: self.world.find_job_id(name, controller), "job id")
         job_id = self._job_ids[name] = self.world.find_job_id(name, controller)
-        self._send_job_command(controller, lambda: self.world.submit_job(job, name, origin), job_id)
+        command = partial(self.world.submit_job, job, name, origin)
+        self._wait_for_answer(self.client.send_job_command(controller, job_id, command, origin))
 
     def handle_fork(self, name, step=None):
         """Resume a new job from a step of the selected one."""
@@ -490,10 +493,8 @@ class History:
     def _change_job(self, command, *arguments):
         machine = self.load_selected_job()
         controller = self.world.controllers[-1]
-        self._send_job_command(controller, lambda: command(machine, *arguments), self.job_id)
-
-    def _send_job_command(self, controller, command, job_id):
-        self._wait_for_answer(self.client.send_job_command(controller, job_id, command))
+        command = partial(command, machine, *arguments)
+        self._wait_for_answer(self.client.send_job_command(controller, self.job_id, command))
 
     def _change_registry(self, command, *arguments):
         controller = wait_for_service(self.world)

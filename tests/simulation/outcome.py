@@ -8,7 +8,7 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.controller.status import is_served
-from soapstone.protocol.identity import get_timeline
+from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.spec.errors import InputError
 from tests.simulation.events import require
 
@@ -76,7 +76,10 @@ def _finish_jobs(world, client, may_lose_chunks):
         needs_more_nodes = (machine.job.resources.min_nodes or 1) > len(world.agents)
         if is_stopped or record.wrong_step or needs_more_nodes:
             continue
-        if may_lose_chunks and not record.latest and _is_origin_lost(world.checker, record.origin):
+        # A submission that was not acknowledged may have created the job without its origin's pin.
+        submission = client.resume_submissions.get(replace_timeline(job_id, 0))
+        may_lack_origin = may_lose_chunks or (submission and not submission.is_acknowledged)
+        if may_lack_origin and not record.latest and _is_origin_lost(world.checker, record.origin):
             continue
         is_finished = False
         command = commands.resume_job

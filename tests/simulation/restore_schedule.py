@@ -351,7 +351,7 @@ class RestoreSchedule(ProcessFaults):
         job_id = self.world.find_job_id(key, controller)
         if job_id is not None:
             command = partial(self.world.submit_job, job, key, origin, controller)
-            self.client.send_job_command(controller, job_id, command)
+            self.client.send_job_command(controller, job_id, command, origin)
             if self.random.random() < 0.3:
                 self.world.miscompute_once(job_id, step + 2)
 

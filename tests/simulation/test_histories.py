@@ -106,6 +106,18 @@ RESTORES = {
         "nodes 3; snapshot; hang 0; submit; add_account ada; hang 1; unacknowledged pause; "
         "unacknowledged add_account bob; restore; refused; start 0"
     ),
+    "witness_that_was_repaired_after_its_drain": (
+        "nodes 2; fail_disks 1; unacknowledged add_account ada; retire 1; drain 1; "
+        "repair_disks 1; undrain 1; wait 10; kill 1; unacknowledged add_account bob"
+    ),
+    "node_loss_after_a_host_loss": (
+        "nodes 6 per_host=2; snapshot; submit; train 3; kill 4 5; wait 20; kill (0|1); pause; "
+        "restore; start 0 1; served"
+    ),
+    "first_job_only_in_a_snapshot": (
+        "nodes 3; hold_requests; attempt submit seconds=0.3; snapshot; kill all; lose_metadata; "
+        "start all; add_account ada; restore; served"
+    ),
     "failing_witness": (
         "nodes 3; submit; finish; snapshot; fail_disks 0; pin best; repair_disks 0; wait 10; "
         "erase_replicas 1; restore"

@@ -126,7 +126,6 @@ class MetadataLog:
         """Process a message of the witness session of node `name`."""
         if isinstance(message, WitnessHello):
             self.peers[name] = Peer(message, message.status)
-            self._selector.abandoned_names.discard(name)
             self._selected_at = -inf
         if (peer := self.peers.get(name)) is None:
             return
@@ -137,6 +136,8 @@ class MetadataLog:
             if self.state is not None:
                 peer.due_at = self._environment.get_time() + self._timeouts.retry_seconds
         peer.is_late = False
+        if peer.is_working:
+            self._selector.abandoned_names.discard(name)
         stored = peer.status.state
         if stored and self.state and stored.position.epoch == self.state.position.epoch:
             known = self._confirmed.get(peer.status.replica_id, stored.position)

@@ -103,21 +103,22 @@ def is_diverged(state: LogState, other: LogState) -> bool:
 def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
     """Return up to `WITNESS_COUNT` witnesses on different hosts, spread evenly over racks.
 
-    If there are only two hosts, each gets a second, so that no single node is indispensable.
+    If only two hosts are present, each gets a second, so that no single node is indispensable.
     """
     candidates = remaining = sorted(candidates, key=lambda item: (item.rank, item.witness.name))
     selected: list[Witness] = []
-    present_count = 0
+    present: list[Witness] = []
     rack_counts: Counter[str | None] = Counter()
     while remaining and len(selected) < WITNESS_COUNT:
         witness, preference, _ = min(
             remaining, key=lambda item: (item.preference, rack_counts[item.witness.rack])
         )
-        copy_count = present_count if preference is Preference.AVOIDED else len(selected)
+        copy_count = len(present if preference is Preference.AVOIDED else selected)
         if preference >= Preference.AVOIDED and copy_count >= COPY_COUNT:
             break
         selected.append(witness)
-        present_count += preference in (Preference.USABLE, Preference.AVOIDED)
+        if preference in (Preference.USABLE, Preference.AVOIDED):
+            present.append(witness)
         rack_counts[witness.rack] += 1
         remaining = [
             item
@@ -125,7 +126,7 @@ def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
             if item.witness.host != witness.host and item.witness.replica_id != witness.replica_id
         ]
     usable = [item.witness for item in candidates if item.preference is Preference.USABLE]
-    for first in selected[:] if len(selected) == COPY_COUNT else ():
+    for first in present if len(present) == COPY_COUNT else ():
         siblings = [w for w in usable if w.host == first.host and w.replica_id != first.replica_id]
         selected += siblings[:1]
     return tuple(sorted(selected, key=lambda witness: witness.name))
