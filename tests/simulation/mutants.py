@@ -65,7 +65,7 @@ def remove_epoch_order(monkeypatch):
     """Positions are ordered by their sequence alone."""
 
     def get_order(state):
-        return not state.is_provisional, state.position.timeline, state.position.sequence
+        return state.position.timeline, state.position.sequence
 
     monkeypatch.setattr(quorum, "get_order", get_order)
 

@@ -111,11 +111,11 @@ RESTORES = {
         "repair_disks 1; undrain 1; wait 10; kill 1; unacknowledged add_account bob"
     ),
     "node_loss_after_a_host_loss": (
-        "nodes 6 per_host=2; snapshot; submit; train 3; kill 4 5; wait 20; kill (0|1); pause; "
-        "restore; start 0 1; served"
+        "nodes 6 per_host=2; snapshot; submit; train 3; kill 4 5; wait 20; kill (0|1); "
+        "add_account ada; restore; start 0 1; served"
     ),
     "first_job_only_in_a_snapshot": (
-        "nodes 3; hold_requests; attempt submit seconds=0.3; snapshot; kill all; lose_metadata; "
+        "nodes 3; attempt submit seconds=0; kill_at_commit 0 copies=0; snapshot; lose_metadata; "
         "start all; add_account ada; restore; served"
     ),
     "failing_witness": (

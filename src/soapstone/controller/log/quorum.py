@@ -31,10 +31,23 @@ class Candidate(NamedTuple):
     rank: int = 0
 
 
-def get_order(state: LogState) -> tuple[bool, int, Position]:
-    """Return the key by which the highest of several states wins a takeover."""
-    seniority = -int(state.log_id, 16) if state.is_provisional else 0
-    return not state.is_provisional, seniority, state.position
+def get_order(state: LogState) -> Position:
+    """Return the key that orders the states of one log."""
+    return state.position
+
+
+def select_highest(states: Sequence[LogState]) -> LogState:
+    """Return the one of `states` that wins a takeover, or the first of several equal ones.
+
+    Only a log's latest state says whether it is provisional: its first job may not be released.
+    """
+
+    def get_rank(state: LogState) -> tuple[bool, int, Position]:
+        seniority = -int(state.log_id, 16) if state.is_provisional else 0
+        return not state.is_provisional, seniority, state.position
+
+    latest = {state.log_id: state for state in sorted(reversed(states), key=get_order)}
+    return max(latest.values(), key=get_rank)
 
 
 def list_witnesses(state: LogState) -> list[Witness]:

@@ -102,7 +102,7 @@ class Takeover:
         states = [peer.status.state for peer in fenced if peer.status.state]
         if self._get_store_position() is not None and self._stored.head.state:
             states.insert(0, self._stored.head.state)
-        self.best = max(states, key=quorum.get_order, default=None)
+        self.best = quorum.select_highest(states) if states else None
         has_quorum = self._has_quorum({peer.status.replica_id for peer in fenced}, retired_ids)
         source = self.find_source()
         is_incomplete = self.best is None and self._stored.head.fault == "partial"
@@ -126,7 +126,7 @@ class Takeover:
             return stored
         if stored is None or stored.log_id != seen.log_id:
             return seen if may_replace(seen, stored) else stored
-        return max(stored, seen, key=quorum.get_order)
+        return quorum.select_highest([stored, seen])
 
     def _list_replica_states(self) -> list[LogState]:
         return [s for peer in self._peers.values() if (s := peer.get_own_state(self.reference))]
@@ -242,7 +242,7 @@ class Takeover:
 
 def is_ahead(state: LogState, stored: LogState | None) -> bool:
     """Return whether `state` proves that the store, which is at `stored`, was rolled back."""
-    return stored is None or quorum.get_order(state) > quorum.get_order(stored)
+    return stored is None or quorum.select_highest([stored, state]) is not stored
 
 
 def find_highest_epoch(state: LogState | None, peers: list[Peer]) -> int:
