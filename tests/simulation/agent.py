@@ -62,8 +62,7 @@ class Agent(Process):
         is_same_job = worker is not None and worker.job_id == getattr(message, "job_id", None)
         match message:
             case messages.Welcome():
-                self.store.disk.cluster_id = message.cluster_id
-                self.store.disk.has_cluster_file = True
+                self.store.disk.record_join(message)
             case messages.Fence():
                 if is_same_job and worker.generation < message.generation:
                     self.kill_worker()

@@ -170,7 +170,14 @@ class SimulatedController(Process):
         registry = self.stored_registry = self.metadata.load_registry()
         membership = Membership(self, timeouts, self._stored_nodes.values())
         coordinator = Coordinator(
-            self.name, self, timeouts, membership, Cluster(()), registry, timeline=self.timeline
+            self.name,
+            self,
+            timeouts,
+            membership,
+            Cluster(()),
+            registry,
+            timeline=self.timeline,
+            log_id=self.log.state.log_id,
         )
         store = self._archive_store = ArchiveStore(self.metadata, self.term)
         add_stored_jobs(coordinator, self.metadata.load_jobs(), store.totals, store.execute_request)

@@ -34,11 +34,18 @@ class Disk:
         self.replica_file = ReplicaFile(f"replica-{disk_id}")
         self.cluster_id = f"cluster-{disk_id}"
         self.has_cluster_file = False
+        self.joined_log_id = None
         self.miscomputation = None
         self.segments = defaultdict(dict)
         self.logged = {}
         self.is_failing = False
         self.is_only_full = False  # The replica then still writes, into the space that it reserves.
+
+    def record_join(self, welcome):
+        if not self.has_cluster_file or self.cluster_id != welcome.cluster_id:
+            self.joined_log_id = welcome.log_id
+        self.cluster_id = welcome.cluster_id
+        self.has_cluster_file = True
 
     def copy(self):
         return copy.deepcopy(self)

@@ -118,6 +118,10 @@ RESTORES = {
         "nodes 3; attempt submit seconds=0; kill_at_commit 0 copies=0; snapshot; lose_metadata; "
         "start all; add_account ada; restore; served"
     ),
+    "controller_before_all_nodes": (
+        "nodes 7; add_account ada; (submit; train 3|wait 0); kill all; lose_metadata unmarked; "
+        "wait 5; start (0 1|5 6|all) gap=(0|2); wait 5; start all; served"
+    ),
     "failing_witness": (
         "nodes 3; submit; finish; snapshot; fail_disks 0; pin best; repair_disks 0; wait 10; "
         "erase_replicas 1; restore"

@@ -114,6 +114,7 @@ class WitnessService:
             rack=node.rack,
             status=self._get_status(),
             has_joined=self._disk.has_cluster_file,
+            joined_log_id=self._disk.joined_log_id if self._disk.has_cluster_file else None,
         )
 
     def _send(self, session, message):

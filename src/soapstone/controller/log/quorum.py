@@ -46,7 +46,9 @@ def select_highest(states: Sequence[LogState]) -> LogState:
         seniority = -int(state.log_id, 16) if state.is_provisional else 0
         return not state.is_provisional, seniority, state.position
 
-    latest = {state.log_id: state for state in sorted(reversed(states), key=get_order)}
+    latest: dict[str, LogState] = {}
+    for state in states:
+        latest[state.log_id] = max(latest.get(state.log_id, state), state, key=get_order)
     return max(latest.values(), key=get_rank)
 
 
