@@ -202,6 +202,14 @@ def test_a_check_reports_the_digests_of_other_steps(store, backup_request, tmp_p
     assert request_answer(store, check).step_digests == ((3, backup_request.digest),)
 
 
+def test_a_check_reports_the_backups_that_name_no_writer(backup_request, tmp_path):
+    for step, content in [(1, '{"digest": "a"}'), (2, '{"digest": "b", "writer_nodes": ["n"]}')]:
+        (tmp_path / f"backups/step-{step}").mkdir(parents=True)
+        (tmp_path / f"backups/step-{step}" / MANIFEST_NAME).write_text(content)
+    check = replace(backup_request, checked_steps=(1, 2), is_check_only=True)
+    assert backup_destination.inspect_destination(check, Mock()).writerless_steps == (1,)
+
+
 @pytest.mark.parametrize("is_check_only", [False, True])
 def test_an_answer_names_the_first_writer(store, backup_request, is_check_only):
     run_backup_in_process(store, replace(backup_request, writer_nodes=("a-0", "a-1")))

@@ -134,8 +134,15 @@ class Agent(Process):
         is_read_only = self.node.name in self.world.read_only_backup_nodes
         disk_name = self.node.name if self.node.name in self.world.local_backups else None
 
+        def build_url(step):
+            return f"{request.url.rpartition('-')[0]}-{step}"
+
+        def is_writerless(step):
+            url = build_url(step)
+            return url in backups and not self.world.backup_writers.get((disk_name, url))
+
         def find_digest(step):
-            url = f"{request.url.rpartition('-')[0]}-{step}"
+            url = build_url(step)
             is_rejected = url == request.url and request.digest not in ("", backups.get(url))
             return None if is_rejected else backups.get(url)
 
@@ -152,6 +159,7 @@ class Agent(Process):
                     error=None if is_stored else "the copy failed",
                     absent_steps=tuple(step for step in digests if not digests[step]),
                     step_digests=tuple(item for item in digests.items() if item[1]),
+                    writerless_steps=tuple(filter(is_writerless, digests)),
                     writer_nodes=self.world.backup_writers.get((disk_name, url), ()),
                 )
                 self.send(result)

@@ -46,6 +46,17 @@ def test_only_the_skipped_backup_is_reported():
     assert wait_for_missing_steps(world, job_id) == (5,)
 
 
+@pytest.mark.parametrize(
+    ("node_count", "unmounted_indices"),
+    [(2, [0]), (2, [1]), (3, [0, 1]), (4, [0, 2]), (5, [0, 1, 2]), (8, range(6))],
+)
+def test_no_backup_that_another_host_finds_is_reported(node_count, unmounted_indices):
+    world, job_id = prepare_job(node_count)
+    world.local_backups = {f"node{index}": {} for index in unmounted_indices}
+    upgrade_job(world, job_id)
+    assert wait_for_missing_steps(world, job_id) == (5,)
+
+
 @pytest.mark.parametrize("silent_name", ["node0", "node1", "node2"])
 def test_a_skipped_backup_is_reported_although_one_host_does_not_answer(silent_name):
     world, job_id = prepare_job()

@@ -26,10 +26,12 @@ class BackupReport(msgspec.Struct, frozen=True):
     absent_steps: tuple[int, ...] = ()
     writer_nodes: tuple[str, ...] = ()
     step_digests: tuple[tuple[int, str], ...] = ()
+    writerless_steps: tuple[int, ...] = ()
 
 
-class _ManifestDigest(msgspec.Struct):
+class _ManifestSummary(msgspec.Struct):
     digest: str
+    writer_nodes: tuple[str, ...] = ()
 
 
 def publish_backup(
@@ -67,7 +69,7 @@ def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> 
     manifest = _find_manifest(request.url) if has_digest else None
     if manifest is not None and manifest.digest != request.digest:
         manifest = None
-    absent_steps, step_digests = [], []
+    absent_steps, step_digests, writerless_steps = [], [], []
     for step in request.checked_steps:
         on_progress(0)
         url = f"{posixpath.dirname(request.url)}/step-{step}"
@@ -76,12 +78,16 @@ def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> 
             absent_steps.append(step)
         elif not is_compared:
             with suppress(InputError):  # A bucket may be write-only.
-                if digest := _read_digest(url):
-                    step_digests.append((step, digest))
+                if (summary := _read_summary(url)) and summary.digest:
+                    step_digests.append((step, summary.digest))
+                    if not summary.writer_nodes:
+                        writerless_steps.append(step)
                 else:
                     absent_steps.append(step)
     writer_nodes = manifest.writer_nodes if manifest else ()
-    return BackupReport(tuple(absent_steps), writer_nodes, tuple(step_digests))
+    return BackupReport(
+        tuple(absent_steps), writer_nodes, tuple(step_digests), tuple(writerless_steps)
+    )
 
 
 def _check_destination(url: str) -> None:
@@ -108,10 +114,10 @@ def _find_manifest(url: str) -> Manifest | None:
     return None
 
 
-def _read_digest(url: str) -> str | None:
-    """Return the digest of the backup at `url`, or None if its manifest is malformed."""
+def _read_summary(url: str) -> _ManifestSummary | None:
+    """Return the digest and writer of the backup at `url`, or None if its manifest is malformed."""
     with suppress(msgspec.DecodeError, UnicodeDecodeError):
-        return msgspec.json.decode(read_file(f"{url}/{MANIFEST_NAME}"), type=_ManifestDigest).digest
+        return msgspec.json.decode(read_file(f"{url}/{MANIFEST_NAME}"), type=_ManifestSummary)
     return None
 
 

@@ -367,7 +367,8 @@ class CopyFinished(JobMessage, frozen=True, kw_only=True):
     The store received `moved_bytes` from other nodes. If the error is a lack of disk space,
     `stored_chunks` are those that are durable nevertheless. `absent_steps` are those of the
     `checked_steps` of a backup that have none. `writer_nodes` are those that the backup at the
-    request's path names. `step_digests` has the digest of each other backup that it could read.
+    request's path names. `step_digests` has the digest of each other backup that it could read, and
+    `writerless_steps` are those of them that name no writer.
     """
 
     copy_id: int
@@ -377,6 +378,7 @@ class CopyFinished(JobMessage, frozen=True, kw_only=True):
     absent_steps: tuple[int, ...] = ()
     writer_nodes: tuple[str, ...] = ()
     step_digests: tuple[tuple[int, str], ...] = ()
+    writerless_steps: tuple[int, ...] = ()
 
 
 class ChunksLost(Message, frozen=True, kw_only=True):

@@ -7,6 +7,8 @@ from soapstone.controller.membership import Membership
 
 # One host that does not find a backup may itself lack the mount.
 MAX_FAILED_CHECK_COUNT = 2
+# If more hosts lack a backup that names no writer, the one host that has it has a local copy.
+MAX_UNMOUNTED_HOST_COUNT = 2
 
 
 @dataclass
@@ -17,12 +19,14 @@ class BackupVisibility:
     any host has found `found_steps`, and one of `writer_hosts` lacks each of `absent_steps`.
     `failure_count` attempts of further hosts to write it have failed, and the next is due at
     `retry_at`. `writer_ids` are the `writer_nodes` of the copy that each host has reported.
+    The backups of `writerless_steps` name no writer.
     """
 
     writer_hosts: list[str] = field(default_factory=list)
     failed_hosts: set[str] = field(default_factory=set)
     found_steps: set[int] = field(default_factory=set)
     absent_steps: set[int] = field(default_factory=set)
+    writerless_steps: set[int] = field(default_factory=set)
     failure_count: int = 0
     retry_at: float = 0.0
     writer_ids: dict[str, Sequence[str]] = field(default_factory=dict)
@@ -41,6 +45,12 @@ class BackupVisibility:
         if not is_shared and host not in self.writer_hosts:
             self.writer_hosts.append(host)
         return is_shared
+
+    def list_local_steps(self) -> set[int]:
+        """Return the other backups that do not count, if no two hosts share this backup."""
+        if len(self.writer_hosts) > MAX_UNMOUNTED_HOST_COUNT + 1:
+            return self.absent_steps
+        return self.absent_steps - self.writerless_steps
 
     def list_remaining_hosts(self, membership: Membership) -> set[str]:
         """Return the connected hosts that have not written the backup."""

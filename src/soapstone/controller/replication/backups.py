@@ -137,7 +137,11 @@ class Backups:
         pin, self._active = self._active[2], None
         visibility = self._get_visibility(pin)
         visibility.found_steps |= set(self._checked_steps).difference(result.absent_steps)
-        if self._is_check_only and pin.stored.step in result.absent_steps:
+        visibility.writerless_steps.update(result.writerless_steps)
+        # A copy without a writer confirms nothing. A write adds the writer to its manifest.
+        if self._is_check_only and (
+            pin.stored.step in result.absent_steps or not result.writer_nodes
+        ):
             visibility.failed_hosts.add(self._last_host)
         elif is_url(self._url):
             self._complete_backup(pin, set())
@@ -158,7 +162,7 @@ class Backups:
         if visibility.list_remaining_hosts(membership) or visibility.is_awaiting_host(membership):
             return
         missing_steps = list_missing_steps(self._context.writer.desired.missing_backups)
-        visibility.found_steps -= visibility.absent_steps.intersection(missing_steps)
+        visibility.found_steps -= visibility.list_local_steps().intersection(missing_steps)
         hosts = set(visibility.writer_hosts)
         self._complete_backup(pin, hosts if len(hosts) > 1 else set())
 
