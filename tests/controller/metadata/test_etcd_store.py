@@ -8,7 +8,11 @@ import requests
 
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller.metadata.etcd_store import EtcdStore
-from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
+from soapstone.controller.metadata.store import (
+    MetadataUnavailableError,
+    RolledBackError,
+    Transaction,
+)
 from soapstone.controller.options import EtcdOptions
 from soapstone.spec.errors import InputError
 from tests.simulation.training import build_job
@@ -153,3 +157,9 @@ def test_a_read_records_the_id_of_the_etcd_cluster(etcd_options):
     call_until_available(store.read_value, "key")
     header = store.members[0].post_request("/cluster/member/list", {})["header"]
     assert store.mark.cluster_id == header["cluster_id"] != ""
+    store.mark.cluster_id = "before the restore"
+    for _ in range(2):
+        with pytest.raises(RolledBackError):
+            call_until_available(store.read_value, "key")
+    store.mark.accept_rollback()
+    call_until_available(store.read_value, "key")

@@ -36,6 +36,7 @@ from soapstone.controller.metadata.store import (
     MAX_OPERATIONS,
     MetadataUnavailableError,
     Outcome,
+    RolledBackError,
     Transaction,
 )
 from soapstone.controller.options import EtcdOptions
@@ -141,7 +142,11 @@ class EtcdStore(ChecksummedStore):
     def _access_keys(self, function: Callable[[EtcdMember], T]) -> T:
         """Like `_try_members`, for a `function` that needs etcd's majority."""
         result, member = self._try_members(lambda member: (function(member), member))
+        if self.mark.cluster_id not in ("", member.cluster_id):  # A snapshot was restored.
+            self.mark.is_rolled_back = True
         self.mark.cluster_id = member.cluster_id
+        if self.mark.is_rolled_back:
+            raise RolledBackError("the metadata was replaced by a snapshot")
         return result
 
     def _post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:

@@ -6,7 +6,7 @@ import threading
 class HighWaterMark:
     """`revision` is 0 while nothing is known. The store `is_rolled_back` once it has a lower one.
 
-    `cluster_id` is that of etcd's last response. A restored snapshot has another one.
+    `cluster_id` is that of etcd's last response. Another one also means a rollback.
     """
 
     def __init__(self) -> None:
