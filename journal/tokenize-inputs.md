@@ -17,6 +17,10 @@ and Parquet's unused columns are never read.
 | `compression.zstd` | Needs Python 3.14, or a backport that does not install there |
 | PyArrow, which Parquet needs anyway | Chosen. Tests show that it reads several frames and refuses a truncated one. |
 
+The first version used `bz2.open` and `lzma.open`. An independent test found that both take an error at the start of a later stream for trailing
+garbage: a file of three streams gave 1,000 of its 3,000 documents, with exit status 0. Their decompressors are now driven directly. Zeros between xz
+streams are valid padding, but are refused too, because a preallocated download looks the same.
+
 ## Resuming
 
 | Option | Why not |

@@ -170,3 +170,12 @@ def test_the_standard_input_is_read_unless_it_is_parquet():
     assert bytes(np.fromfile("a.bin", "uint16").tolist()) == DOCUMENTS
     options = {"input": encode_table("parquet"), "capture_output": True}
     assert b"from a pipe" in subprocess.run([*command, "--output=b.bin"], **options).stderr
+
+
+@pytest.mark.parametrize("offset", [0, 6, 15])
+@pytest.mark.parametrize("suffix", COMPRESSORS)
+def test_a_corrupt_later_stream_is_refused(suffix, offset):
+    stream = COMPRESSORS[suffix](LINES)
+    corrupt = stream[:offset] + bytes(len(stream) - offset - 1) + b"\1"
+    with pytest.raises(InputError, match="truncated or corrupt"):
+        tokenize_content({"a.jsonl": stream + corrupt + stream})

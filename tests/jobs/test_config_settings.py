@@ -169,3 +169,11 @@ def test_the_nesting_limit_applies_to_the_base_config(tmp_path):
     base_config = json.loads('{"a":' * 40 + "1" + "}" * 40)
     with pytest.raises(InputError, match=r"model\.base_config.*nested more than 32"):
         check_job_values(replace(job, model=replace(job.model, base_config=base_config)))
+
+
+def test_an_edit_replaces_a_kept_override_of_another_spelling(tmp_path):
+    path = write_job_file(tmp_path, steps=20)
+    source = resolve_job(path, ["model.overrides.rope_parameters.rope_theta=1e6"])
+    write_job_file(tmp_path, steps=20, model={"overrides": {"rope_theta": 5e5}})
+    config = resolve_job(path, origin=(source, 5)).model.config
+    assert config["rope_theta"] == 5e5 and "rope_parameters" not in config

@@ -11,6 +11,10 @@ from soapstone.operations.doctor import judge_disks
 def test_a_disk_that_was_nearly_full_at_the_start_is_reported(free_bytes, level):
     node = SimpleNamespace(name="a", disk_bytes=free_bytes)
     status = SimpleNamespace(
-        node=node, is_connected=True, free_disk_bytes=free_bytes, total_disk_bytes=1000
+        node=node,
+        is_connected=True,
+        free_disk_bytes=free_bytes,
+        total_disk_bytes=1000,
+        set_aside_paths=(),
     )
     assert [finding.level for finding in judge_disks([status])] == [level]

@@ -10,6 +10,7 @@ import sys
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -31,6 +32,38 @@ def _open_zstandard(stream: Any) -> Any:
     return pyarrow.CompressedInputStream(stream, "zstd")
 
 
+class _ConcatenatedStreams(io.RawIOBase):
+    """Decompresses all of `stream`. `bz2.open` and `lzma.open` end silently at a bad later part."""
+
+    def __init__(self, create_decompressor: Callable[[], Any], stream: Any) -> None:
+        self._create_decompressor = create_decompressor
+        self._decompressor = create_decompressor()
+        self._stream = stream
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while True:
+            compressed = b""
+            if self._decompressor.eof:
+                compressed = self._decompressor.unused_data or self._stream.read(_HEAD_BYTES)
+                if not compressed:
+                    return 0
+                self._decompressor = self._create_decompressor()
+            elif self._decompressor.needs_input:
+                compressed = self._stream.read(_READ_BYTES)
+                if not compressed:
+                    raise EOFError("it ends inside a stream")
+            if content := self._decompressor.decompress(compressed, len(buffer)):
+                buffer[: len(content)] = content
+                return len(content)
+
+
+def _open_streams(create_decompressor: Callable[[], Any], stream: Any) -> io.BufferedReader:
+    return io.BufferedReader(_ConcatenatedStreams(create_decompressor, stream))
+
+
 class _Compression(NamedTuple):
     name: str
     signature: bytes
@@ -40,8 +73,10 @@ class _Compression(NamedTuple):
 _COMPRESSIONS = (
     _Compression("gzip", rb"\x1f\x8b", gzip.open),
     _Compression("Zstandard", rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18", _open_zstandard),
-    _Compression("xz", rb"\xfd7zXZ", lzma.open),
-    _Compression("bzip2", rb"BZh\d1AY&SY", bz2.open),
+    _Compression(
+        "xz", rb"\xfd7zXZ", partial(_open_streams, partial(lzma.LZMADecompressor, lzma.FORMAT_XZ))
+    ),
+    _Compression("bzip2", rb"BZh\d1AY&SY", partial(_open_streams, bz2.BZ2Decompressor)),
 )
 
 

@@ -12,12 +12,14 @@ from typing import Any
 import xxhash
 from msgspec.structs import asdict, replace
 
+from soapstone.models.overrides import SPELLINGS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Invocation, Job, Optimizer
 from soapstone.spec.job_file import LENGTH_KEYS
 from soapstone.spec.settings import find_value, get_override_key
 
 _EXCLUSIVE_KEYS = (LENGTH_KEYS, ("data.paths", "data.sources"), ("model.config", "model.init_from"))
+_SPELLING_KEYS = [tuple(f"model.overrides.{path}" for path in paths) for paths in SPELLINGS]
 _ROTARY_PREFIXES = ("model.overrides.rope_", "model.overrides.rotary_emb_base")
 _POSITIONS_KEY = "model.overrides.max_position_embeddings"
 
@@ -35,7 +37,11 @@ def build_invocation(
     elif origin is not None:
         source = _get_source_invocation(table, *origin)
     candidates = _remove_replaced((*source.kept_overrides, *source.overrides))
-    keys = [*map(get_override_key, (*candidates, *overrides)), *LENGTH_KEYS]
+    keys = [
+        *map(get_override_key, (*candidates, *overrides)),
+        *LENGTH_KEYS,
+        *chain(*_SPELLING_KEYS),
+    ]
     keys += [key for key in chain(*_EXCLUSIVE_KEYS) if key not in source.file_hashes]
     hashes = {key: _hash_value(value) for key, value in _iterate_values(table)}
     hashes |= {key: value for key in keys if (value := _hash_setting(table, key))}
@@ -92,12 +98,12 @@ def _remove_replaced(overrides: Sequence[str]) -> tuple[str, ...]:
 
 
 def _is_replaced(override: str, later_overrides: Iterable[str]) -> bool:
-    """Return whether a later override sets the same key, a table above it or an exclusive key."""
+    """Return whether a later one sets any spelling of the key, its table or an exclusive key."""
     keys = set()
     for later in later_overrides:
         keys.add(key := get_override_key(later))
         if _has_value(override) and _has_value(later):
-            keys.update(*(group for group in _EXCLUSIVE_KEYS if key in group))
+            keys.update(*(group for group in (*_EXCLUSIVE_KEYS, *_SPELLING_KEYS) if key in group))
     return any(f"{get_override_key(override)}.".startswith((f"{k}.", f"{k}[")) for k in keys)
 
 

@@ -19,7 +19,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model
 from soapstone.spec.settings import format_setting
 
-_SPELLINGS = (
+SPELLINGS = (
     ("hidden_size", "n_embd"),
     ("num_hidden_layers", "n_layer"),
     ("num_attention_heads", "n_head"),
@@ -142,7 +142,7 @@ def _set_value(config: dict[str, Any], key: str, value: Any) -> None:
 
 def _set_other_spellings(config: dict[str, Any], override: dict[str, Any]) -> None:
     """Copy each value of `override` to the other spellings that `config` has."""
-    for paths in _SPELLINGS:
+    for paths in SPELLINGS:
         for source, source_key in _find_entries(override, paths):
             for table, key in _find_entries(config, paths):
                 table[key] = source[source_key]
