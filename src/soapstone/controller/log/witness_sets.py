@@ -76,7 +76,8 @@ class WitnessSelector:
             if item not in usable
         }
         kept = [item for item in current if item.replica_id not in state.retired_ids]
-        if self.roles is None and len(kept) >= min(quorum.COPY_COUNT, len(current)):
+        needed_host_count = min(quorum.COPY_COUNT, quorum.count_hosts(current))
+        if self.roles is None and quorum.count_hosts(kept) >= needed_host_count:
             self.desired = current
             return
         selected = {*kept, *(w for w in self.desired if w.name in self._peers and w not in current)}
