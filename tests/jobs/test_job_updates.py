@@ -13,6 +13,7 @@ from soapstone.client import Client, UpdateConflictError
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import Planning, Specification
+from soapstone.protocol.updates import ReadHistory
 from soapstone.spec.errors import InputError
 from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.support.controllers import TOKEN
@@ -174,3 +175,24 @@ def test_a_repeated_train_renames_a_finished_job(tmp_path):
     training = Training(tmp_path / "job.toml", directory, Mock(), Planning(), 0, False, None)
     training._submit_or_resume(client, status, rename_job(stored, "other"))
     client.update_job.assert_called_once_with("job-1", rename_job(stored, "other"))
+
+
+def test_a_threads_own_update_does_not_let_it_undo_an_earlier_one_of_another(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        Client(controller.address, TOKEN).modify_job(job_id, lambda old: rename_job(old, "other"))
+        client.modify_job(job_id, lambda old: rename_job(old, f"{old.job.name}-own"))
+        with pytest.raises(UpdateConflictError):
+            client.update_job(job_id, stale)
+        assert client.get_status(job_id).name == "other-own"
+
+
+def test_a_field_that_the_controller_sets_causes_no_conflict(tmp_path):
+    specification = Specification(build_tiny_job(tmp_path))
+    history = ReadHistory()
+    history.record_values(specification)
+    stored = replace(specification, job=replace(specification.job, irregular_kept_count=3))
+    history.record_values(stored)
+    assert history.prepare_update(rename_job(specification, "a"))(stored) == rename_job(stored, "a")

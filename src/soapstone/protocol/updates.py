@@ -16,6 +16,9 @@ from soapstone.spec.job import Checkpoint, Job, Resources
 _TABLE_TYPES = (Specification, Planning, Job, Checkpoint, Resources)
 """Each field of these is a key of its own."""
 
+_CONTROLLER_FIELDS = ("irregular_kept_count",)
+"""The controller sets these, so no caller has changed them."""
+
 _Key = tuple[str, ...]
 
 
@@ -30,6 +33,8 @@ class _KeyHistory:
     latest: int
     earlier: set[int] = field(default_factory=set)
     writer_id: int | None = None
+    # The values that `writer_id` has replaced since anyone else last wrote.
+    replaced: set[int] = field(default_factory=set)
 
 
 class ReadHistory:
@@ -63,7 +68,8 @@ class ReadHistory:
                 if hashes[key] != history.latest:
                     read_hashes[key] = history.latest
                     is_own = history.writer_id == threading.get_native_id()
-                    if hashes[key] in history.earlier and not is_own:
+                    undoes_own_update = is_own and hashes[key] in history.replaced
+                    if hashes[key] in history.earlier and not undoes_own_update:
                         raise _build_conflict(key)
 
         def apply_changes(stored: Specification) -> Specification:
@@ -81,6 +87,9 @@ class ReadHistory:
             for key, value in hashes.items():
                 history = self._keys.setdefault(key, _KeyHistory(value))
                 if value != history.latest:
+                    if writer_id != history.writer_id:
+                        history.replaced.clear()
+                    history.replaced.add(history.latest)
                     history.earlier.add(history.latest)
                     history.latest = value
                     history.writer_id = writer_id
@@ -90,7 +99,10 @@ def _list_values(table: msgspec.Struct, prefix: _Key = ()) -> dict[_Key, object]
     values: dict[_Key, object] = {}
     for name, value in msgspec.structs.asdict(table).items():
         key = (*prefix, name)
-        values |= _list_values(value, key) if isinstance(value, _TABLE_TYPES) else {key: value}
+        if isinstance(value, _TABLE_TYPES):
+            values |= _list_values(value, key)
+        elif name not in _CONTROLLER_FIELDS:
+            values[key] = value
     return values
 
 
