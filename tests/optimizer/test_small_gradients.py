@@ -72,7 +72,9 @@ def test_a_repeated_submission_finds_a_job_of_the_earlier_version(tmp_path):
     job = resolve_small_job(tmp_path)
     stored = replace(job, gradient_version=1)
     old, new = (Submission(Specification(item), "key") for item in (stored, job))
-    check_repetition(new, Mock(origin=None, submission_hash=hash_submission(old)), stored)
+    check_repetition(
+        new, Mock(job_id="job-1", origin=None, submission_hash=hash_submission(old)), stored
+    )
 
 
 def test_the_exponent_rises_again_and_only_the_first_step_is_repeated(tmp_path):
