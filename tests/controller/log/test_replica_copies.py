@@ -188,3 +188,18 @@ def test_witnesses_that_connect_just_after_a_takeover_are_not_replaced():
     assert cluster.log.state.witness_sets == witnesses
     cluster.run_for(5)
     assert {"spare0", "spare1"} < {item.name for item in cluster.log.get_status().witnesses}
+
+
+def test_hosts_that_were_replaced_one_at_a_time_are_not_needed_for_a_restore():
+    cluster = LogCluster(node_count=3)
+    for index in range(2):
+        cluster.disconnect_node(f"node{index}")
+        cluster.replicas[f"new{index}"] = create_replica(f"new{index}")
+        cluster.connect_node(f"new{index}")
+        cluster.log.update_nodes(NodeRoles(frozenset(cluster.connected_names)))
+        cluster.run_for(10)
+    cluster.write_entries({"jobs/last": b"acknowledged"})
+    cluster.store.entries = {}
+    cluster.take_over()
+    wait_for_service(cluster)
+    assert cluster.store.entries["jobs/last"] == b"acknowledged"

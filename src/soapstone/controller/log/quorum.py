@@ -12,6 +12,8 @@ from soapstone.protocol.witness import LogState, Position, Witness
 
 COPY_COUNT = 2
 WITNESS_COUNT = 5
+MIN_PRESENT_COUNT = 3
+"""With fewer present hosts, an absent witness stays, because its return may be needed."""
 
 
 class Preference(IntEnum):
@@ -128,6 +130,8 @@ def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
         witness, preference, _ = min(
             remaining, key=lambda item: (item.preference, rack_counts[item.witness.rack])
         )
+        if preference is Preference.ABSENT and len(present) >= MIN_PRESENT_COUNT:
+            break  # It would only raise the number of witnesses that a restore needs.
         copy_count = len(present if preference is Preference.AVOIDED else selected)
         if preference >= Preference.AVOIDED and copy_count >= COPY_COUNT:
             break
