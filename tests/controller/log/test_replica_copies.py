@@ -203,3 +203,17 @@ def test_hosts_that_were_replaced_one_at_a_time_are_not_needed_for_a_restore():
     cluster.take_over()
     wait_for_service(cluster)
     assert cluster.store.entries["jobs/last"] == b"acknowledged"
+
+
+def test_concurrent_copies_read_each_page_once(cluster):
+    reads = []
+    read_range = cluster.store.read_range
+    cluster.store.read_range = lambda *request: reads.append(request) or read_range(*request)
+    for name in ("new0", "new1"):
+        cluster.replicas[name] = create_replica(name)
+        cluster.connect_node(name)
+    cluster.log.update_nodes(NodeRoles(frozenset(cluster.replicas)))
+    for name in ("new0", "new1"):
+        wait_for_replica(cluster, name)
+    cursors = [after for prefix, after, _ in reads if prefix == ""]
+    assert len(cursors) == len(set(cursors)) > 2

@@ -6,6 +6,8 @@ from soapstone.controller.log.stored_log import StoredLog
 from soapstone.controller.metadata.store import DeposedError
 from soapstone.protocol.witness import Append, Change, LogState, Position, Progress, Promise
 
+MAX_SHARED_PAGES = 32
+
 
 class Replicator:
     """A copy's pages are read between transactions, and are sent in order with them.
@@ -19,9 +21,11 @@ class Replicator:
         self._stored = stored
         self._environment = environment
         self._retry_seconds = retry_seconds
+        self._pages: dict[tuple[Position, str], tuple[Change, str | None]] = {}
 
     def send_change(self, peer: Peer, previous: Position, state: LogState, change: Change) -> None:
         """Send the transaction from `previous` to `state`, if `peer` has been sent all before."""
+        self._pages.clear()
         if peer.sent is None and peer.is_working:
             peer.sent = peer.progress
         if peer.sent is not None and peer.sent.position == previous:
@@ -70,8 +74,14 @@ class Replicator:
             raise DeposedError(f"the metadata value of key {keys[0]!r} is corrupt")
 
     def _send_page(self, peer: Peer, previous: Progress | None, state: LogState) -> None:
-        change, last_key = self._stored.read_page((previous and previous.last_key) or "")
-        self.verify_reads(state)
+        """Concurrent copies share their reads, as do those of a migrated log's first witnesses."""
+        after = (previous and previous.last_key) or ""
+        if (state.position, after) not in self._pages:
+            page = self._stored.read_page(after)
+            self.verify_reads(state)
+            self._pages = dict([*self._pages.items()][1 - MAX_SHARED_PAGES :])
+            self._pages[state.position, after] = page
+        change, last_key = self._pages[state.position, after]
         self._send_append(peer, previous, state, change, last_key)
 
     def _send_append(

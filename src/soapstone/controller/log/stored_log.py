@@ -28,7 +28,7 @@ JOURNAL_LENGTH = 1024
 MAX_CATCH_UP_KEYS = 4096
 MAX_CATCH_UP_BYTES = 8 << 20
 MIN_READ_COUNT = 8
-MAX_READ_COUNT = 256
+MAX_READ_COUNT = 1024
 
 
 class Head(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -124,6 +124,7 @@ class StoredLog:
     def read_page(self, after: str) -> tuple[Change, str | None]:
         """Return the next entries after the key `after`, and their last key unless none follow."""
         limit = self._read_count
+        self._read_count = MIN_READ_COUNT  # In case this read of large values times out.
         entries = self.store.read_range("", after, limit)
         total_bytes = sum(len(value) for _, value in entries)
         fitting_count = len(entries) * MAX_PAGE_BYTES // max(1, total_bytes)
