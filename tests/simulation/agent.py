@@ -297,7 +297,8 @@ class Worker(Process):
             if peer is None or (peer.job_id, peer.generation) != (self.job_id, self.generation):
                 self.fail("peer", peer=name)
                 return
-            is_ready = peer.is_responsive and peer.applied_step >= step - 1
+            is_loaded = peer.applied_step is not None  # A repeated `StartWorker` may restart it.
+            is_ready = peer.is_responsive and is_loaded and peer.applied_step >= step - 1
             if not (is_ready and self._world.network.is_reachable(self.name, name)):
                 self.schedule(COMPUTE_SECONDS / 2, self._finish_computing)
                 return
