@@ -35,15 +35,19 @@ the simulator checks the same invariants on the real code, and a model would dri
 
 **A log may have no witness, or one.** The model began with a full set. A new cluster has no nodes, and `train` submits before they
 have started. Treating the first start as a special case needed a second protocol. Now the set starts empty and grows by ordinary
-changes, a set of n needs min(2, n) copies, and a restore needs max(1, n - 1) answers. MODEL_RESULT
+changes, a set of n needs min(2, n) copies, and a restore needs max(1, n - 1) answers.
+With these rules, shrinking sets and an override with one host, the model held in 2,621,447 states of 14 cases, and each removed part
+still gave a counterexample. It has no empty set, no provisional log and no second witness on a host. Only tests of the code cover those.
 
 **A new cluster is provisional.** An empty store with a new controller directory looks the same as lost metadata, until an old node
 connects. So the controller waits a second, and a later replica still replaces a log that has no replicated job. At first any job ended
-that state. One submission before the nodes had started then made the whole earlier cluster foreign.
+that state. One submission before the nodes had started then made the whole earlier cluster foreign. An independent check
+then lost a cluster whose first nodes to return were no witnesses, and one with accounts but no job. So log ids now sort by age, each node
+remembers the one that it first joined, and a provisional log waits for any older one.
 
 **Each state names the last released position.** The controller's directory was only evidence that something was rolled back. With
 that position it is a lower bound: a restore waits while all replicas that have answered are below it. That closes the three limits
-whenever the controller's directory survives. It also tells a lost release from a write that was merely in flight.
+whenever the directory of the controller that takes over has seen the lost release. It also tells a lost release from a write that was merely in flight.
 
 **Epochs are random, and start from the clock.** With a counter, two controllers on either side of an unnoticed rollback can use one
 position for different transactions, and a witness would append to the wrong history. The clock only makes a later term outrank an
@@ -60,6 +64,9 @@ point to their successors. Empty ones would count as retired, and the snapshot w
 
 **Selection was the part with bugs,** because the model leaves it open. The simulator found that draining one of three hosts while another
 was absent chose a set with one live member. And after a power loss, the three slower witnesses were each replaced by a whole copy.
+With two hosts, the death of one node stopped the cluster, so each host now has two witnesses and quorums count hosts. Keeping absent
+witnesses seemed free in a cluster of under five hosts, but two that had died long apart made the next restore need an override. They now
+leave while three hosts are present.
 
 ## Catching up
 
@@ -85,4 +92,28 @@ and controllers that wait for a migration would split the nodes among them.
 Transactions are serial, so they are batched, small ones first. One batch is in flight at a time. Writing the next to etcd during
 the witnesses' fsync was not built: it could hide only the shorter of the two, and reads would have to wait for a moving target.
 
-COST_RESULT
+`benchmarks/concurrent_commits.py` runs 40 jobs on emulated nodes with real replicas, and three etcd members. For the third release, the
+emulated nodes fsynced each `PrepareCommit`. These are three alternating runs on an idle 32-core AMD EPYC virtual machine:
+
+| | Third release | The log |
+|---|---|---|
+| Steps of 0 s: commits a second | 165, 152, 175 | 413, 384, 454 |
+| Their 99th percentile, ms | 331, 338, 331 | 164, 196, 159 |
+| Steps of 1 s (39 commits a second): 99th percentile, ms | 67, 90, 158 | 49, 38, 38 |
+
+The whole of `benchmarks/ended_jobs.py` did not end within a limit of 420 s for either version. So the archive of 50,000 jobs (300,000 keys, 143 MiB, no
+chunks) was built on SQLite and copied into etcd, and only that benchmark's failover ran, with one running job. These are three failovers of one
+cluster for each version, on four cores of a shared Zen 5. About 5 s of each detect the failure.
+
+| | Third release | The log |
+|---|---|---|
+| Listings after a failover, s | 5.7, 5.6, 5.1 | 5.5, 5.0, 5.6 |
+| A commit after it, s | 5.9, 5.7, 5.2 | 5.7, 5.2, 5.7 |
+| The first start on that archive, s | 7 | 57 |
+
+The first start is the cost of an upgrade: no write is released until the first witnesses have their copies. At first, each of four witnesses
+read its own pages of 256 keys, and on two cores they had about 100 MB each after six minutes. Copies now share pages of up to 1,024 keys. The
+two changes were not measured apart.
+
+The replacement is larger than its estimate of 1,500 lines: about 2,500, with the node's side. With the migration and sealed jobs, the source
+became 1,770 lines shorter, against a target of 2,500.
