@@ -70,3 +70,5 @@ last released state or none, while the real file may lag. The schedules avoid th
 definition of a limit would hide failures. `tests/known_issues/test_restore.py` shows that each limit does fail.
 
 After these fixes, 5,000 seeds had no violation: 11,065 restores, 477 overrides, 19,226 submissions and 1,355 verdicts, in 51 CPU-minutes on a Zen 5.
+A later run, with a further check that stores keep only listed steps and their links, reported one seed of 5,000. There a pinned step needs a chain
+of four gradients after a recovery, and the check allows three. Nothing is lost or leaked; whether the chain or the check is wrong is open.
