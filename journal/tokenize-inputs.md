@@ -35,3 +35,9 @@ unchanged, so a user can repair the file with the bad record, or add `--skip-inv
 a mixed corpus, one batch after it was stored, and compares all bytes.
 
 Shards need an output directory. Sharding `--output a.bin` by size would have broken every script that names that file.
+
+## Speed
+
+The aim was 90% of the tokenizers library's rate on 32 cores. At 400 MB the whole command reaches 69 to 77% for JSON Lines, 65 to 76% with gzip or
+Zstandard, 60 to 74% for tables and 52 to 62% with xz. Nothing was tuned yet. The likely causes are the start of 32 processes in a run of 10 s, and one
+process that decompresses, sends and writes everything. Neither was measured by itself, nor was memory at ten times the input.
