@@ -1,6 +1,7 @@
 """Deliberate bugs, which the launcher applies to real members to show that the checker can fail."""
 
 import asyncio
+import contextlib
 import os
 
 from msgspec.structs import replace
@@ -9,7 +10,6 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.election import Controller
 from soapstone.controller.job import partners
 from soapstone.controller.log.service import LogService
-from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import DeposedError
 from soapstone.data.schedule import SampleSchedule
 from soapstone.storage.ledger import Ledger
@@ -27,22 +27,22 @@ def commit_on_one_copy():
 
 
 def drop_fencing():
-    """Stores accept every generation, and job records are written without conditions or a term."""
+    """Stores accept every generation, and a deposed controller writes job records unconditionally.
 
-    def apply_unconditionally(original, store, transaction):
-        if any(key.startswith("jobs/") for key in transaction.puts):
-            transaction = replace(transaction, conditions={}, deleted_prefixes=())
-        return original(store, transaction)
+    It bypasses the log. Overwriting the log's position too would start a restore, which removes
+    the wrong row again, in a race with the clients that read it.
+    """
 
     def apply_despite_deposition(original, service, transaction):
-        try:
+        if not any(key.startswith("jobs/") for key in transaction.puts):
             return original(service, transaction)
-        except DeposedError:
-            return service.store.apply(transaction)
+        with contextlib.suppress(DeposedError):
+            if (outcome := original(service, transaction)).is_applied:
+                return outcome
+        return service.store.apply(replace(transaction, conditions={}, deleted_prefixes=()))
 
     wrap_function(LogService, "apply", apply_despite_deposition)
     Ledger.accepts_generation = lambda ledger, generation: True
-    wrap_function(EtcdStore, "apply", apply_unconditionally)
 
 
 def serve_status_from_memory():
