@@ -493,3 +493,5 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A wiped etcd member started under its old identity](wiped-etcd-member-starts.md)
 - [A wrong redo log counted as two copies](wrong-redo-log-counts-as-copies.md)
 - [During a `verify`, a wrong step lost its warning](wrong-step-exported-during-verify.md)
+- [A replica was set aside twice](replica-set-aside-twice.md)
+- [A frozen controller woke in its restored term, and showed an old step](frozen-controller-in-restored-term.md)

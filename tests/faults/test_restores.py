@@ -14,7 +14,7 @@ from tests.faults import checker, disks
 from tests.faults.cluster import TOKEN, Cluster
 from tests.faults.patches import get_disk_fault_path
 from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
-from tests.support.commands import run_command, wait_until
+from tests.support.commands import read_tree, run_command, wait_until
 from tests.support.jobs import build_tiny_job
 
 
@@ -97,6 +97,53 @@ def test_a_controller_that_starts_empty_gives_way_to_the_nodes_that_follow(launc
         for node in witnesses:
             node.start()
         assert list(client.list_users()) == ["ada"]
+
+
+def test_a_new_cluster_with_the_same_secret_leaves_the_earlier_one_whole(launcher, tmp_path):
+    """New hosts and empty metadata are a new cluster. The earlier nodes keep all of theirs."""
+    job = build_tiny_job(tmp_path, last_step=2)
+    with Cluster(launcher, tmp_path / "cluster", 4) as cluster:
+        client = cluster.client
+        (controller,) = cluster.controllers
+        old_nodes, new_nodes = cluster.nodes[:2], cluster.nodes[2:]
+
+        def restart_with_empty_metadata(nodes):
+            for member in cluster.members:
+                member.kill()
+            damage_metadata(controller, "lost")
+            for member in (controller, *nodes):
+                member.start()
+
+        def train_job(nodes):
+            cluster.wait_for_witnesses(nodes)
+            job_id = client.submit_job(job)
+            wait_until(lambda: client.get_status(job_id).is_final, RECOVERY_LIMIT_SECONDS)
+            return job_id
+
+        def read_old_files():
+            names = ("jobs", REPLICA_DIRECTORY_NAME)
+            return [read_tree(node.directory / name) for node in old_nodes for name in names]
+
+        for node in cluster.nodes:
+            node.kill()
+            shutil.rmtree(node.directory, ignore_errors=True)
+        restart_with_empty_metadata(old_nodes)
+        old_job_id = train_job(old_nodes)
+        history = client.get_history(old_job_id)
+        restart_with_empty_metadata(new_nodes)
+        train_job(new_nodes)
+        for node in old_nodes:
+            node.start()
+        wait_until(
+            lambda: sum("another cluster" in (n.problem or "") for n in client.list_nodes()) == 2
+        )
+        files = read_old_files()
+        train_job(new_nodes)
+        assert read_old_files() == files
+        restart_with_empty_metadata(old_nodes)
+        assert [status.job_id for status in client.list_jobs()] == [old_job_id]
+        assert client.get_history(old_job_id) == history
+        wait_until(lambda: client.get_status(old_job_id).copy_count == 2, RECOVERY_LIMIT_SECONDS)
 
 
 def test_recover_seals_the_jobs_and_continues_them_under_new_ids(launcher, tmp_path):

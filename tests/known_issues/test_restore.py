@@ -20,10 +20,6 @@ LIMITS = {
         f"nodes 2; {PAUSED_JOB}; kill 0 1; start 2 3; wait 1; retire 0 1; pin a; kill 2 3; "
         "restore; start 0 1"
     ),
-    "a_frozen_controller_wakes_in_its_restored_term": (
-        f"nodes 3; {PAUSED_JOB}; freeze_controller 10; take_over; wait 4; pin a; wait 4; "
-        "kill all; kill_controller; restore live"
-    ),
 }
 
 

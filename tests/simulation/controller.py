@@ -57,7 +57,8 @@ class SimulatedController(Process):
         is_serving = self.is_responsive and self.coordinator is not None
         if not is_serving or self._world.checker.log.is_provisional(self.log.state):
             return False
-        return Metadata(self._world.store).read_term() == self.term
+        is_stored = Metadata(self._world.store).read_term() == self.term
+        return is_stored and not self.log.has_missed_pulse
 
     def kill(self, is_silent=False):
         if not self.is_alive:
@@ -239,6 +240,7 @@ class SimulatedController(Process):
             self.coordinator.queue.update_registry()
         try:
             Metadata(self._world.store).write_pulse(self.term)
+            self.log.record_pulse(self.queue.now)
         except MetadataUnavailableError:
             pass
         except DeposedError:

@@ -20,6 +20,10 @@ TWO_TIMELINES = (
 )
 
 RESTORES = {
+    "a_frozen_controller_wakes_in_its_restored_term": (
+        "nodes 3; submit; train 3; pause; wait 5; snapshot; freeze_controller 10; take_over; "
+        "wait 4; pin a; wait 4; kill all; kill_controller; restore live; wait 10"
+    ),
     "kept_steps_and_pins": (
         "nodes 4; submit keep_every=5 keep_latest=2; train 7; snapshot; train 11; pin best 10; "
         "finish; restore unmarked; served; failover"

@@ -31,7 +31,7 @@ ENTRIES = {f"jobs/{index:03}": random.Random(index).randbytes(index * 5) for ind
 
 
 def build_state(sequence, epoch=1):
-    return LogState(log_id="log", position=Position(0, epoch, sequence))
+    return LogState(log_id="log", position=Position(0, epoch, sequence), epoch_ends=(Position(),))
 
 
 def build_copy(entries, sequence=1, epoch=1, **fields):
@@ -109,14 +109,20 @@ def test_a_page_ends_with_the_entry_that_reaches_the_limit(files):
 def test_an_interrupted_copy_leaves_the_replica_whole(files, directory, sets_aside):
     replica_id = read_status(files).replica_id
     files.handle_request(build_copy({"abandoned": b"1"}, 7, 2, last_key="b"))
-    first = build_copy({"a": b"1"}, 9, 2, last_key="a", sets_aside=sets_aside)
+    first = build_copy({"a": b"1"}, 9, 2, last_key="a")
+    first = replace(first, state=replace(first.state, log_id="other" if sets_aside else "log"))
     progress = files.handle_request(first).copy
     files.close()
     assert (read_status(files).state, read_entries(files)) == (build_state(1), ENTRIES)
     last = replace(first, previous=progress, change=Change({"b": b"2"}), last_key=None)
     status = files.handle_request(last)
-    assert (status.replica_id, status.state, status.copy) == (replica_id, build_state(9, 2), None)
+    assert (status.replica_id, status.state, status.copy) == (replica_id, first.state, None)
     assert read_entries(files) == {"a": b"1", "b": b"2"}
+    # A controller that has not seen that status yet repeats the copy, and continues it.
+    files.handle_request(replace(last, previous=None))
+    following = replace(first.state, position=Position(0, 2, 10))
+    append = replace(last, previous=Progress(first.state.position), state=following)
+    assert files.handle_request(append).state == following
     paths = list(directory.parent.glob("replica.diverged-*"))
     assert len(paths) == sets_aside
     for path in paths:

@@ -35,7 +35,7 @@ from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.history import read_rows
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
-from soapstone.controller.metadata.store import MAX_OPERATIONS
+from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
@@ -99,6 +99,9 @@ class ActiveController:
         call_once = self._threads.call_once
         self._stored_term = CoalescedRead(
             partial(call_once, CallKind.TERM_READ, metadata.read_term)
+        )
+        self._empty_write = CoalescedRead(
+            partial(call_once, CallKind.TERM_READ, log.apply, Transaction())
         )
         self.used_fraction = CoalescedRead(
             partial(asyncio.to_thread, metadata.store.read_used_fraction)
@@ -225,6 +228,8 @@ class ActiveController:
         """Raise `DeposedError` unless this controller is still the active one."""
         if await self._stored_term.read_value() != self._term:
             self._end_term(DeposedError(f"another controller has ended term {self._term.number}"))
+        elif self.options.etcd is not None and self._log.log.has_missed_pulse:
+            await self._empty_write.read_value()
         self._check_term()
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:

@@ -211,11 +211,13 @@ class Controller:
         logged_problem = log.status.problem
         while True:
             await asyncio.sleep((2 if self.active else 1) * options.timeouts.heartbeat_seconds)
+            started_at = time.monotonic()
             try:
                 async with asyncio.timeout(timeout_seconds):
                     await threads.repeat_call(CallKind.HEARTBEAT, self._metadata.write_pulse, term)
             except TimeoutError:
                 raise DeposedError("the metadata store is unreachable") from None
+            log.call_soon(log.log.record_pulse, started_at)
             if log.status.problem not in (None, logged_problem):
                 logger.warning("%s", log.status.problem)
             logged_problem = log.status.problem

@@ -102,8 +102,7 @@ class Append(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Apply `change` atomically to the entries that are at `previous`, which then are at `state`.
 
     Without `previous`, the change applies to a new, empty copy, which replaces an unfinished one.
-    A copy remains unfinished while `last_key` is set. Otherwise it replaces the replica, whose file
-    is kept for the operator if `sets_aside`.
+    A copy remains unfinished while `last_key` is set. Otherwise it replaces the replica.
     """
 
     epoch: int
@@ -111,7 +110,6 @@ class Append(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     state: LogState
     change: Change
     last_key: str | None = None
-    sets_aside: bool = False
 
     @property
     def is_copy(self) -> bool:
@@ -159,3 +157,15 @@ def is_contiguous(status: ReplicaStatus, request: Append) -> bool:
     if request.previous is None:
         return True
     return request.previous == (status.copy if request.is_copy else position and Progress(position))
+
+
+def has_other_history(replica: LogState | None, state: LogState) -> bool:
+    """Return whether `replica` may have released jobs or steps that `state` lacks."""
+    if replica is None or replica.is_provisional:
+        return False
+    if replica.log_id != state.log_id:
+        return True
+    released = replica.released
+    if released.epoch == state.position.epoch or released <= min(state.epoch_ends):
+        return False
+    return not any(end.epoch == released.epoch and released <= end for end in state.epoch_ends)

@@ -21,6 +21,7 @@ from soapstone.protocol.witness import (
     ReplicaStatus,
     ToWitness,
     decide_request,
+    has_other_history,
 )
 from soapstone.storage.envelope import pack_envelope, unpack_envelope
 from soapstone.storage.errors import CorruptDataError
@@ -81,7 +82,8 @@ class Replica:
 
     def write_status(self, status: ReplicaStatus, append: Append | None = None) -> None:
         """Commit `status` together with the change of `append`."""
-        if append is not None and append.sets_aside and append.last_key is None:
+        completes_copy = append is not None and append.is_copy and append.last_key is None
+        if completes_copy and status.state and has_other_history(self.status.state, status.state):
             self._set_aside()
         header = replace(self._header, status=status, write_count=self.write_count + 1)
         with self._connection as connection:

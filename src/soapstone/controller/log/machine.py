@@ -11,7 +11,7 @@ from soapstone.controller.log import quorum
 from soapstone.controller.log.batching import Request, changes_prefix, select_batch
 from soapstone.controller.log.peers import LogEnvironment, Peer, draw_later_number
 from soapstone.controller.log.problems import describe_release_problem, describe_takeover_problem
-from soapstone.controller.log.replication import Replicator, has_other_history
+from soapstone.controller.log.replication import Replicator
 from soapstone.controller.log.signature import renew_signature, sign_registry
 from soapstone.controller.log.stored_log import Head, StoredLog, add_journal_item
 from soapstone.controller.log.takeover import Evidence, Takeover, is_ahead
@@ -28,6 +28,7 @@ from soapstone.protocol.witness import (
     Position,
     Witness,
     WitnessHello,
+    has_other_history,
 )
 
 logger = logging.getLogger(__name__)
@@ -86,6 +87,25 @@ class MetadataLog:
         self._retired_ids: tuple[str, ...] = ()
         self._selected_at = -inf
         self._is_timeline_due = False
+        self._pulsed_at = environment.get_time()
+        self._probe: Request | None = None  # The write that follows a late pulse.
+
+    @property
+    def has_missed_pulse(self) -> bool:
+        """Whether another term may have begun and been undone by a restore. Thread-safe.
+
+        The store then still names this term, so only a released write can confirm it.
+        """
+        is_late = self._get_time() - self._pulsed_at > self._timeouts.silence_seconds
+        return is_late or (self._probe is not None and self._probe.outcome is None)
+
+    def record_pulse(self, started_at: float) -> None:
+        """Record that the store has applied a pulse that was sent at `started_at`."""
+        if self._get_time() - self._pulsed_at > self._timeouts.silence_seconds:
+            if self._probe is not None:
+                self.cancel(self._probe)
+            self._probe = self.submit(Transaction())
+        self._pulsed_at = started_at
 
     def submit(self, transaction: Transaction) -> Request:
         """Return the request that will have the outcome of `transaction`."""
@@ -331,7 +351,7 @@ class MetadataLog:
 
     def _is_diverged(self, peer: Peer) -> bool:
         assert self.state is not None
-        return not peer.is_foreign(self.state) and has_other_history(peer, self.state)
+        return not peer.is_foreign(self.state) and has_other_history(peer.status.state, self.state)
 
     def _describe_witness(self, witness: Witness) -> WitnessStatus:
         peer = self.peers.get(witness.name)

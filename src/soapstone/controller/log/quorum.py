@@ -109,14 +109,6 @@ def may_restore(state: LogState, fenced_ids: Collection[str]) -> bool:
     )
 
 
-def is_diverged(state: LogState, other: LogState) -> bool:
-    """Return whether `other` knows of a released transaction that the history of `state` lacks."""
-    released = other.released
-    if released.epoch == state.position.epoch or released <= min(state.epoch_ends):
-        return False
-    return not any(end.epoch == released.epoch and released <= end for end in state.epoch_ends)
-
-
 def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
     """Return up to `WITNESS_COUNT` witnesses on different hosts, spread evenly over racks.
 

@@ -1,6 +1,5 @@
 """Sends the log's transactions to witnesses, and brings those that have missed some up to date."""
 
-from soapstone.controller.log import quorum
 from soapstone.controller.log.peers import LogEnvironment, Peer
 from soapstone.controller.log.stored_log import StoredLog
 from soapstone.controller.metadata.store import DeposedError
@@ -101,14 +100,5 @@ class Replicator:
             state=state,
             change=change,
             last_key=last_key,
-            sets_aside=has_other_history(peer, state),
         )
         self._environment.send_to_witness(peer.hello.name, request)
-
-
-def has_other_history(peer: Peer, state: LogState) -> bool:
-    """Return whether the replica of `peer` may have released jobs or steps that `state` lacks."""
-    other = peer.status.state
-    if other is None or other.is_provisional:
-        return False
-    return other.log_id != state.log_id or quorum.is_diverged(state, other)
