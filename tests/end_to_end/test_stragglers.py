@@ -91,3 +91,5 @@ def test_a_run_writes_its_measured_and_predicted_timelines(tmp_path):
         assert 0 <= step["ts"] <= task["ts"] <= task["ts"] + task["dur"] <= step["ts"] + step["dur"]
     assert {e["name"] for e in tasks} >= {"forward 0", "input_gradient 0"}
     assert {e["name"] for e in predicted} >= {"forward 0", "input_gradient 0"}
+    waiting_nodes = {event["pid"] for event in measured if event["name"].startswith("wait: ")}
+    assert waiting_nodes and waiting_nodes <= set(steps)

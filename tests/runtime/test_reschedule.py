@@ -12,6 +12,7 @@ from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol.speed import Speed
 from soapstone.runtime import work_meter
 from soapstone.runtime.executor import TaskTiming
+from soapstone.runtime.monitor import Monitor
 from soapstone.spec.plan import Schedule
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
@@ -103,7 +104,7 @@ def test_a_running_step_reports_only_its_own_tasks(tmp_path, monkeypatch):
     monkeypatch.setattr(work_meter, "MIN_PARTIAL_SECONDS", 0.0)
     job = build_tiny_job(tmp_path)
     program = find_plan(job, build_cluster(1), "data").assembly.program
-    meter = work_meter.WorkMeter(job, program.lowering.get_templates(0), 1)
+    meter = work_meter.WorkMeter(job, program.lowering.get_templates(0), 1, Monitor())
     start_time = time.monotonic()
     meter.start_step(start_time, is_idle=False)
     earlier, own = (

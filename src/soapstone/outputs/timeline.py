@@ -9,8 +9,11 @@ from soapstone.planner.memory.fit import DoesNotFitError
 from soapstone.planner.planning import simulate_plan
 from soapstone.planner.report.timeline import build_predicted_trace
 from soapstone.protocol.api import MeasuredStep
-from soapstone.protocol.messages import Span
+from soapstone.protocol.messages import Span, WaitSpan
 from soapstone.spec.job import Job
+
+TASK_THREAD_ID = 0
+WAIT_THREAD_ID = 1
 
 MAX_PREDICTED_TASK_COUNT = 20_000
 """A larger plan takes seconds to simulate, which is left to `soapstone plan --timeline`."""
@@ -26,11 +29,12 @@ def build_measured_trace(measured: MeasuredStep) -> dict[str, Any]:
     for node, (name, spans) in enumerate(zip(measured.plan.nodes, measured.spans, strict=True)):
         events.append({"ph": "M", "name": "process_name", "pid": node, "args": {"name": name}})
         for span in spans:
-            start, stop = (
-                round((t - origin) * 1e6) for t in (span.start_seconds, span.stop_seconds)
-            )
-            event = {"ph": "X", "pid": node, "tid": 0, "ts": start, "dur": stop - start}
+            event = _build_event(span, origin, node, TASK_THREAD_ID)
             events.append(event | _describe_span(span, measured.step))
+    for node, waits in enumerate(measured.wait_spans):
+        for wait in waits:
+            event = _build_event(wait, origin, node, WAIT_THREAD_ID)
+            events.append(event | {"name": f"wait: {wait.reason}"})
     return {"traceEvents": events, "displayTimeUnit": "ms"}
 
 
@@ -43,6 +47,11 @@ def write_timelines(directory: OutputDirectory, job: Job, measured: MeasuredStep
     if task_count <= MAX_PREDICTED_TASK_COUNT:
         with suppress(DoesNotFitError):  # A node has joined again with less free disk.
             write_json(path, build_predicted_trace(simulate_plan(job, measured.cluster, plan)))
+
+
+def _build_event(span: Span | WaitSpan, origin: float, node: int, thread_id: int) -> dict[str, Any]:
+    start, stop = (round((t - origin) * 1e6) for t in (span.start_seconds, span.stop_seconds))
+    return {"ph": "X", "pid": node, "tid": thread_id, "ts": start, "dur": stop - start}
 
 
 def _describe_span(span: Span, step: int) -> dict[str, Any]:

@@ -5,7 +5,7 @@ import msgspec
 from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateLocation
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
-from soapstone.protocol.messages import Span
+from soapstone.protocol.messages import Span, WaitSpan
 from soapstone.protocol.record import (
     FINAL_STATES,
     InheritedSuspicion,
@@ -250,7 +250,8 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 class MeasuredStep(msgspec.Struct, frozen=True):
     """The `spans` of each of `plan.nodes` in `step`, and the `cluster` that `plan` assumed.
 
-    `calibrated` is that cluster at the speeds that were measured up to `step`.
+    `calibrated` is that cluster at the speeds that were measured up to `step`. `wait_spans` are
+    each node's longest waits.
     """
 
     step: int
@@ -258,6 +259,7 @@ class MeasuredStep(msgspec.Struct, frozen=True):
     cluster: Cluster
     spans: list[tuple[Span, ...]]
     calibrated: Cluster | None = None
+    wait_spans: list[tuple[WaitSpan, ...]] = []
 
 
 class CheckpointStatus(msgspec.Struct, frozen=True):

@@ -48,6 +48,7 @@ from soapstone.spec.cluster import Node
 from soapstone.spec.job import Ancestor
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Task
+from soapstone.spec.waits import WaitReason
 
 CHANNEL_LABEL = "controller"
 
@@ -470,9 +471,17 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     task_count: int = 1
 
 
+class WaitSpan(msgspec.Struct, frozen=True, array_like=True):
+    """A wait of a worker's executor, in the time of `Span`."""
+
+    start_seconds: float
+    stop_seconds: float
+    reason: WaitReason
+
+
 class StepWork(msgspec.Struct, frozen=True):
     """A worker's compute time in a step. At `Node.gflops_per_core` = 1 it should take
-    `gflop_per_core` seconds. All workers send `spans` in the same few steps.
+    `gflop_per_core` seconds. All workers send `spans` and `wait_spans` in the same few steps.
 
     For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
     worker's other threads used `background_seconds` and its host moved `network_gb`. Besides the
@@ -480,6 +489,9 @@ class StepWork(msgspec.Struct, frozen=True):
     `bfloat16_gflop_per_core` is the part of the work that `Node.bfloat16_speedup` shortens. A
     worker without tasks runs a probe, which gets `idle_cpu_share` of the time of its cores.
     `recomputation_count` sampled passes were computed twice, with equal results.
+
+    The step took `step_seconds` from barrier to barrier, `tail_seconds` of them after the worker's
+    last task. `wait_seconds` has all its waits, and `sent_bytes` its payloads by message type.
     """
 
     busy_seconds: float = 0.0
@@ -492,6 +504,11 @@ class StepWork(msgspec.Struct, frozen=True):
     bfloat16_gflop_per_core: float = 0.0
     idle_cpu_share: float | None = None
     recomputation_count: int = 0
+    step_seconds: float = 0.0
+    tail_seconds: float = 0.0
+    wait_seconds: dict[WaitReason, float] = {}
+    sent_bytes: dict[str, int] = {}
+    wait_spans: tuple[WaitSpan, ...] = ()
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):

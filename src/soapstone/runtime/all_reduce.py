@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.peers import OverflowNotice, PartialSums, Peers, TotalSums
+from soapstone.spec.waits import WaitReason
 
 FAN_OUT = 16
 
@@ -53,7 +54,7 @@ class AllReduce:
 
     def _receive_sums(self, message_type: type, count: int) -> list[list[int]]:
         key = (message_type, self._sequence)
-        self._monitor.wait_until(lambda: len(self._received[key]) == count)
+        self._monitor.wait_until(lambda: len(self._received[key]) == count, WaitReason.GRADIENTS)
         return self._received.pop(key)
 
     def _handle_sums(self, _: int, message: PartialSums | TotalSums) -> None:

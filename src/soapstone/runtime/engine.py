@@ -46,6 +46,7 @@ from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Plan
+from soapstone.spec.waits import WaitReason
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 
@@ -130,7 +131,7 @@ class Engine:
         self.import_exchange = ImportExchange(
             self._peers, self._monitor, self.graph, owners, self.state.chunks
         )
-        self._meter = WorkMeter(job, self._templates[Mode.TRAINING], len(plan.nodes))
+        self._meter = WorkMeter(job, self._templates[Mode.TRAINING], len(plan.nodes), self._monitor)
         self.work = StepWork()
         self._step_end_time: float | None = None
         self._hooks = StepHooks()
@@ -207,7 +208,8 @@ class Engine:
         target_tokens = batch.target_tokens
         if target_tokens is None:
             (target_tokens,) = self._all_reduce.sum_integers([totals.target_tokens])
-        self._hooks.before_overwrite()
+        with self._monitor.waits.record_wait(WaitReason.COMMIT):
+            self._hooks.before_overwrite()
         # The backward pass completes the last chunks first.
         collector = self._parameters.collector
         numbers = list(reversed(self.state.chunks))
@@ -245,7 +247,8 @@ class Engine:
             self._sum_over_nodes(build_totals(self.graph, PassResults()))
             self._step_end_time = None
             self.work = StepWork()
-        self._hooks.before_update()
+        with self._monitor.waits.record_wait(WaitReason.COMMIT):
+            self._hooks.before_update()
         self._reach_failpoint("engine.before_update", metrics.step)
         self._batches.pop(metrics.step, None)
         self._prepare_step_after(metrics.step)
@@ -258,10 +261,11 @@ class Engine:
     def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
         """Return the totals of one part of `Job.validation` for the weights of `step`."""
         results = PassResults()
-        for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
-            batch = self._loaders[Mode.VALIDATION].load_batch(sample_ids, self.assignment)
-            results.add_results(self._run_batch(step, scale, batch, Mode.VALIDATION))
-        totals, _ = self._sum_over_nodes(build_totals(self.graph, results))
+        with self._monitor.waits.record_wait(WaitReason.VALIDATION):
+            for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
+                batch = self._loaders[Mode.VALIDATION].load_batch(sample_ids, self.assignment)
+                results.add_results(self._run_batch(step, scale, batch, Mode.VALIDATION))
+            totals, _ = self._sum_over_nodes(build_totals(self.graph, results))
         self._verify_weights(totals)
         return totals
 
@@ -352,7 +356,8 @@ class Engine:
 
     def _get_batch(self, step: int) -> Batch | None:
         self._prefetch_batch(step)
-        return self._batches[step].result()
+        with self._monitor.waits.record_wait(WaitReason.SAMPLES):
+            return self._batches[step].result()
 
     def _prefetch_batch(self, step: int) -> None:
         job = self._job

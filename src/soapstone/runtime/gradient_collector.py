@@ -18,6 +18,7 @@ from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
 from soapstone.spec.errors import CorruptionError
+from soapstone.spec.waits import WaitReason
 
 
 class Payload(NamedTuple):
@@ -96,7 +97,8 @@ class GradientCollector:
         owned, key = self._owned[chunk], (step, chunk)
         expected = Coverage().add(step_coverage, owned.matrix.size * owned.term_count)
         self._monitor.wait_until(
-            lambda: self._coverage.get(key, Coverage()).block_count >= expected.block_count
+            lambda: self._coverage.get(key, Coverage()).block_count >= expected.block_count,
+            WaitReason.GRADIENTS,
         )
         if (coverage := self._coverage.pop(key)) != expected:
             raise RuntimeError(f"chunk {chunk} of step {step} has {coverage}, expected {expected}")

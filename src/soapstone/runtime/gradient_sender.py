@@ -29,6 +29,7 @@ from soapstone.runtime.peers import (
     Peers,
     get_byte_views,
 )
+from soapstone.spec.waits import WaitReason
 
 
 @dataclass
@@ -114,11 +115,11 @@ class GradientSender:
 
     def wait_for_flush(self, flush: int) -> None:
         """Block until the accumulator of `flush` can be reused."""
-        self._monitor.wait_until(lambda: flush not in self._pieces)
+        self._monitor.wait_until(lambda: flush not in self._pieces, WaitReason.GRADIENTS)
 
     def wait_for_all_flushes(self) -> None:
         """Block until all flushed accumulators can be reused."""
-        self._monitor.wait_until(lambda: not self._pieces)
+        self._monitor.wait_until(lambda: not self._pieces, WaitReason.GRADIENTS)
 
     def close(self) -> None:
         """End the packing thread, also if it waits for a buffer that a closed mesh never frees."""

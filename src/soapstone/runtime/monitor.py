@@ -2,17 +2,26 @@
 
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from queue import SimpleQueue
 
+from soapstone.runtime.wait_log import WaitLog
+from soapstone.spec.waits import WaitReason
+
 
 class Monitor:
-    """Guards the state that the executor shares with the I/O and gradient threads."""
+    """Guards the state that the executor shares with the I/O and gradient threads.
+
+    `sent_bytes` counts the payloads that the worker has sent to its peers, by message type.
+    """
 
     def __init__(self) -> None:
         self.lock = threading.Condition()
         self.progress_count = 0
         self.wait_seconds = 0.0
+        self.waits = WaitLog()
+        self.sent_bytes: Counter[str] = Counter()
         self.is_waiting = False
         self._error: BaseException | None = None
 
@@ -27,12 +36,15 @@ class Monitor:
         self._error = self._error or error
         self.notify()
 
-    def wait_until(self, predicate: Callable[[], object]) -> None:
-        """Block until `predicate` is true."""
+    def wait_until(
+        self, predicate: Callable[[], object], reason: WaitReason = WaitReason.OTHER
+    ) -> None:
+        """Block the executor until `predicate` is true, and record a wait for `reason`."""
         with self.lock:
             if self._error is None and not predicate():
                 start_time, self.is_waiting = time.perf_counter(), True
-                self.lock.wait_for(lambda: self._error or predicate())
+                with self.waits.record_wait(reason):
+                    self.lock.wait_for(lambda: self._error or predicate())
                 self.wait_seconds += time.perf_counter() - start_time
                 self.is_waiting = False
             if self._error is not None:

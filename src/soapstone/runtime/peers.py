@@ -26,10 +26,14 @@ class ActivationCredit(_Message):
 
 
 class ActivationData(_Message):
-    """The payload of `key`, and the `checksum` that it had in the sender's memory."""
+    """The payload of `key`, and the `checksum` that it had in the sender's memory.
+
+    The sender had it ready for `held_seconds` before the credit came.
+    """
 
     key: ChannelKey
     checksum: int
+    held_seconds: float = 0.0
 
 
 class WeightRequest(_Message):
@@ -184,6 +188,8 @@ class Peers:
         on_sent: Callable[[], None] | None = None,
     ) -> None:
         """Queue `message` for another node. `payload` must not change until `on_sent`."""
+        if payload:
+            self._monitor.sent_bytes[type(message).__name__] += sum(map(len, payload))
         self._mesh.send(peer, message.lane, msgspec.msgpack.encode(message), payload, on_sent)
 
     def close(self) -> None:

@@ -19,6 +19,7 @@ from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership, Piece
 from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
+from soapstone.spec.waits import WaitReason
 
 
 class Window(NamedTuple):
@@ -152,7 +153,7 @@ class WeightExchange:
                     checksum = self._get_checksum(fetch.step, key, FLOAT32)
                     fetch.copies.append(WeightCopy(target, checksum))
                     target[:] = source
-            self._monitor.wait_until(lambda: self.has_arrived(fetch))
+            self._monitor.wait_until(lambda: self.has_arrived(fetch), WaitReason.WEIGHTS)
             fetch.is_complete = True
             if fetch.copies:
                 name = "weights.resident" if fetch.is_resident else "weights.gathered"

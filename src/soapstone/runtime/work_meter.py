@@ -1,9 +1,10 @@
 """Describes a step's tasks for the controller: their expected work, and when they ran."""
 
+import heapq
 import os
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from math import ceil, inf
 from typing import NamedTuple
@@ -16,15 +17,19 @@ from soapstone.kernels.threadpool import pool
 from soapstone.planner.cost.rates import Work
 from soapstone.planner.cost.stage_profile import PhaseProfile
 from soapstone.program.instructions import Template
-from soapstone.protocol.messages import Span, StepWork
+from soapstone.protocol.messages import Span, StepWork, WaitSpan
 from soapstone.runtime.executor import TaskTiming
+from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.wait_log import WaitInterval, attribute_waits
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
+from soapstone.spec.waits import WaitReason
 
 MAX_SPAN_COUNT = 20_000
-"""About the most spans of one step on all nodes together."""
+"""About the most spans of tasks, and of waits, in one step on all nodes together."""
 
+MIN_WAIT_SPAN_SECONDS = 1e-3
 TRACE_INTERVAL_STEPS = 64
 MIN_PARTIAL_SECONDS = 1.0
 IDLE_PROBE_FRACTION, MAX_IDLE_PROBE_SECONDS = 0.2, 1.0
@@ -36,7 +41,11 @@ _HOST_CPU_COUNT = os.cpu_count() or 1
 class WorkMeter:
     """Applies the planner's cost model to the tasks of a node with `templates`, by stage."""
 
-    def __init__(self, job: Job, templates: Mapping[int, Template], node_count: int) -> None:
+    def __init__(
+        self, job: Job, templates: Mapping[int, Template], node_count: int, monitor: Monitor
+    ) -> None:
+        self._monitor = monitor
+        self._sent_bytes: Counter[str] = Counter()
         self._last_step, self._step_count = job.last_step, 0
         self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
         self._totals = _read_totals(threading.get_native_id())
@@ -81,9 +90,21 @@ class WorkMeter:
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
         previous, self._totals = self._totals, _read_totals(threading.get_native_id())
+        intervals = self._monitor.waits.pop_intervals()
+        waits = attribute_waits([w for w in intervals if w.start_time >= start_time], timings)
+        wait_seconds: dict[WaitReason, float] = defaultdict(float)
+        for wait in waits:
+            wait_seconds[wait.reason] += wait.stop_time - wait.start_time
+        earlier_bytes = self._sent_bytes
+        self._sent_bytes = Counter(dict(self._monitor.sent_bytes))
         return replace(
             self._measure_work(timings, previous, self._totals),
             spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
+            wait_spans=self._build_wait_spans(waits, stop_time) if is_traced else (),
+            step_seconds=stop_time - start_time,
+            tail_seconds=stop_time - (timings[-1].stop_time if timings else start_time),
+            wait_seconds=dict(wait_seconds),
+            sent_bytes=dict(self._sent_bytes - earlier_bytes),
             idle_cpu_share=self._idle_cpu_share,
         )
 
@@ -119,6 +140,17 @@ class WorkMeter:
             wait_seconds = sum(timing.wait_seconds for timing in group)
             spans.append(Span(start, stop, wait_seconds, group[0].task, len(group)))
         return tuple(spans)
+
+    def _build_wait_spans(
+        self, waits: Sequence[WaitInterval], stop_time: float
+    ) -> tuple[WaitSpan, ...]:
+        """Return the longest of `waits`, in order."""
+        longest = heapq.nlargest(self._max_span_count, waits, lambda w: w.stop_time - w.start_time)
+        return tuple(
+            WaitSpan(start - stop_time, stop - stop_time, reason)
+            for start, stop, reason in sorted(longest)
+            if stop - start >= MIN_WAIT_SPAN_SECONDS
+        )
 
 
 class _RunningStep(NamedTuple):

@@ -243,7 +243,8 @@ async def get_timeline(active: ActiveController, request: web.Request) -> api.Me
     spans = [traced.step.reports[name].work.spans for name in plan.nodes]
     cluster = scale_cluster(traced.cluster, traced.plan.speeds)
     calibrated = scale_cluster(traced.cluster, traced.speeds)
-    return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans, calibrated)
+    waits = [traced.step.reports[name].work.wait_spans for name in plan.nodes]
+    return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans, calibrated, waits)
 
 
 async def check_not_deleted(active: ActiveController, job_id: str) -> None:
