@@ -486,7 +486,7 @@ class StepWork(msgspec.Struct, frozen=True):
     For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
     worker's other threads used `background_seconds` and its host moved `network_gb`. Besides the
     executor's CPU time, the host's cores were busy or stolen for `host_seconds` on average.
-    `bfloat16_gflop_per_core` is the part of the work that `Node.bfloat16_speedup` shortens. A
+    The node's speedups shorten `bfloat16_gflop_per_core` and `int8_gflop_per_core` of the work. A
     worker without tasks runs a probe, which gets `idle_cpu_share` of the time of its cores.
     `recomputation_count` sampled passes were computed twice, with equal results.
 
@@ -502,6 +502,7 @@ class StepWork(msgspec.Struct, frozen=True):
     network_gb: float = 0.0
     host_seconds: float = 0.0
     bfloat16_gflop_per_core: float = 0.0
+    int8_gflop_per_core: float = 0.0
     idle_cpu_share: float | None = None
     recomputation_count: int = 0
     step_seconds: float = 0.0

@@ -118,15 +118,19 @@ class WorkMeter:
         # A tunnel's bytes appear on two interfaces, so the busiest one counts.
         byte_count = max((totals.interface_bytes - previous.interface_bytes).values(), default=0)
         busy_seconds = sum(timing.busy_seconds for timing in timings)
-        products = Work(work.product_seconds * (self._precision == Precision.BFLOAT16))
+        bfloat16_seconds = work.attention_seconds * (self._precision != Precision.FLOAT32)
+        bfloat16_seconds += work.product_seconds * (self._precision == Precision.BFLOAT16)
+        is_int8 = self._precision not in (Precision.FLOAT32, Precision.BFLOAT16)
+        cores = pool.get_thread_count()
         return StepWork(
             busy_seconds=busy_seconds,
             preempted_seconds=max(0.0, busy_seconds - sum(t.cpu_seconds for t in timings)),
             background_seconds=max(0.0, totals.background_seconds - previous.background_seconds),
             network_gb=byte_count / 1e9 / _HOST_CPU_COUNT,
             host_seconds=totals.host_seconds - previous.host_seconds,
-            gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
-            bfloat16_gflop_per_core=products.get_seconds(pool.get_thread_count(), 1.0),
+            gflop_per_core=work.get_gflop_per_core(cores),
+            bfloat16_gflop_per_core=Work(bfloat16_seconds).get_gflop_per_core(cores),
+            int8_gflop_per_core=Work(work.product_seconds * is_int8).get_gflop_per_core(cores),
         )
 
     def _build_spans(

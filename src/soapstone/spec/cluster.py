@@ -8,6 +8,7 @@ import msgspec
 from soapstone.spec.precision import Precision
 
 DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
+DEFAULT_MEMORY_GB_S = 400.0
 DEFAULT_IDLE_MEMORY_BYTES = 45 * 10**6
 CATALOG_ENTRY_BYTES = 600
 """What a store holds in memory for each chunk of each stored step."""
@@ -27,8 +28,9 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     set once the node has measured its links. `idle_memory_bytes` is what it uses without a worker,
     which is less where several nodes share a host's pages. `cross_rack_round_trip_ms` is set once
     it has measured against other racks, and `rack_uplink_gbit_s` if an uplink limited that rate.
-    `bfloat16_speedup` is the rate of bfloat16 products over `gflops_per_core`. `speed_deviation` is
-    the relative standard deviation of the node's speed in a step around `gflops_per_core`.
+    `bfloat16_speedup` and `int8_speedup` are the rates of those products over `gflops_per_core`.
+    `speed_deviation` is the relative standard deviation of the node's speed in a step around
+    `gflops_per_core`. `memory_gb_s` limits the memory traffic of all its cores together.
     """
 
     name: str
@@ -48,10 +50,17 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     rack_uplink_gbit_s: float | None = None
     bfloat16_speedup: float = 1.0
     speed_deviation: float = 0.0
+    int8_speedup: float = 1.0
+    memory_gb_s: float = DEFAULT_MEMORY_GB_S
 
     def get_product_speedup(self, precision: Precision) -> float:
         """Return the rate of matrix products in `precision`, over `gflops_per_core`."""
-        return {Precision.FLOAT32: 1.0, Precision.BFLOAT16: self.bfloat16_speedup}[precision]
+        speedups = {Precision.FLOAT32: 1.0, Precision.BFLOAT16: self.bfloat16_speedup}
+        return speedups.get(precision, self.int8_speedup)
+
+    def get_attention_speedup(self, precision: Precision) -> float:
+        """Return the same for attention, whose products are never narrower than bfloat16."""
+        return 1.0 if precision == Precision.FLOAT32 else self.bfloat16_speedup
 
 
 class Cluster(msgspec.Struct, frozen=True):

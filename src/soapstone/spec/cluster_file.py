@@ -8,7 +8,12 @@ from typing import Annotated
 
 import msgspec
 
-from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
+from soapstone.spec.cluster import (
+    DEFAULT_MEMORY_GB_S,
+    DEFAULT_NETWORK_CPU_SECONDS_PER_GB,
+    Cluster,
+    Node,
+)
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.settings import (
     PositiveInt,
@@ -28,6 +33,8 @@ _RATE_KEYS = (
     "disk_write_mb_s",
     "network_cpu_seconds_per_gb",
     "bfloat16_speedup",
+    "int8_speedup",
+    "memory_gb_s",
     "speed_deviation",
 )
 
@@ -46,6 +53,8 @@ class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
     nodes_per_host: PositiveInt = 1
     network_cpu_seconds_per_gb: Cost = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
     bfloat16_speedup: Rate = 1.0
+    int8_speedup: Rate = 1.0
+    memory_gb_s: Rate = DEFAULT_MEMORY_GB_S
     speed_deviation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
 
 

@@ -62,6 +62,7 @@ class NodeWork(NamedTuple):
     network_gb: float
     host_seconds: float
     bfloat16_gflop_per_core: float
+    int8_gflop_per_core: float
 
     @classmethod
     def sum_steps(cls, node: Node, seconds: float, steps: Sequence[StepWork]) -> "NodeWork":
@@ -101,6 +102,7 @@ class NodeWork(NamedTuple):
         cannot explain lowers the rate.
         """
         saved = self.bfloat16_gflop_per_core * (1 - 1 / self.node.bfloat16_speedup)
+        saved += self.int8_gflop_per_core * (1 - 1 / self.node.int8_speedup)
         gflops = (self.gflop_per_core - saved) / self.cpu_seconds
         return gflops * self.cpu_share / self.node.gflops_per_core
 

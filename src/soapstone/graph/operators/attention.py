@@ -81,7 +81,9 @@ class Attention(Operator):
         return Pass(
             Phase.FORWARD,
             run,
-            Cost("attention", 2 * self._get_product_flops(shard), 16.0 * len(tokens) * heads.size),
+            Cost(
+                "attention", 2 * self._get_product_flops(shard)[0], 16.0 * len(tokens) * heads.size
+            ),
             reads=(
                 build_access(query, tokens, heads),
                 self._build_group_access(key, range(tokens.stop), heads),
@@ -130,7 +132,8 @@ class Attention(Operator):
         # A query and a key in different shards cost 3 products on one shard and 4 on the other.
         is_cut = len(tokens) < shard.batch_tokens
         cut_fraction = max(0.0, 1 - len(tokens) / self._mean_sample_tokens) if is_cut else 0.0
-        flops = (5 + 2 * cut_fraction) * self._get_product_flops(shard)
+        query_flops, key_flops = self._get_product_flops(shard)
+        flops = 3 * query_flops + 4 * key_flops - (1 - cut_fraction) * (query_flops + key_flops)
         return Pass(
             Phase.INPUT_GRADIENT,
             run,
@@ -186,9 +189,21 @@ class Attention(Operator):
             subtree, path = subtree.children[path[0]], path[1:]
         return path
 
-    def _get_product_flops(self, shard: Shard) -> float:
-        """Return the FLOPs of one tile product over the shard, with samples of the mean length."""
+    def _get_product_flops(self, shard: Shard) -> tuple[float, float]:
+        """Return the FLOPs of one tile product over the shard's queries, and over its keys.
+
+        Samples have the mean length. Late queries and early keys of a sample have more pairs.
+        """
         length = self._mean_sample_tokens
         window = min(self._sliding_window or length, length)
-        mean_key_count = window - window * window / (2 * length) + _TILE_PADDING_KEYS
-        return 2.0 * len(shard.tokens) * shard.features[0].size * mean_key_count
+
+        def count_pairs(query_count: float) -> float:
+            sample_count, offset = divmod(query_count, length)
+            ramp = min(offset, window)
+            return sample_count * window * (length - window / 2) + ramp * (offset - ramp / 2)
+
+        start, stop, total = shard.tokens.start, shard.tokens.stop, shard.batch_tokens
+        padding = _TILE_PADDING_KEYS * len(shard.tokens)
+        query_pairs = count_pairs(stop) - count_pairs(start) + padding
+        key_pairs = count_pairs(total - start) - count_pairs(total - stop) + padding
+        return 2 * shard.features[0].size * query_pairs, 2 * shard.features[0].size * key_pairs

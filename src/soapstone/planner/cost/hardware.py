@@ -15,7 +15,13 @@ WORKER_BYTES = 175 * 10**6
 """An upper bound on a worker's memory without its arena, kernel scratch and programs."""
 
 _get_rates = attrgetter(
-    "cores", "gflops_per_core", "network_gbit_s", "network_cpu_seconds_per_gb", "bfloat16_speedup"
+    "cores",
+    "gflops_per_core",
+    "network_gbit_s",
+    "network_cpu_seconds_per_gb",
+    "bfloat16_speedup",
+    "int8_speedup",
+    "memory_gb_s",
 )
 
 Usage = defaultdict[int, float]
@@ -73,7 +79,7 @@ class Hardware:
         self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
         self.nic_byte_seconds = [8e-9 / node.network_gbit_s for node in self.nodes]
         self.message_seconds = [self.scale_seconds(i, MESSAGE_SECONDS) for i in range(len(self))]
-        self.product_speedups = [node.get_product_speedup(precision) for node in self.nodes]
+        self.precision = precision
         self.speed_deviation = median(node.speed_deviation for node in self.nodes)
         disk_rates: dict[int, list[float]] = defaultdict(list)
         for node, resources in zip(self.nodes, self.node_resources, strict=True):
@@ -87,8 +93,7 @@ class Hardware:
 
     def get_seconds(self, node: int, work: Work) -> float:
         """Return the time that `node` takes for `work`."""
-        spec = self.nodes[node]
-        return work.get_seconds(spec.cores, spec.gflops_per_core, self.product_speedups[node])
+        return work.get_seconds(self.nodes[node], self.precision)
 
     def scale_seconds(self, node: int, reference_seconds: float) -> float:
         """Return the time of one thread of `node` for `reference_seconds` of a reference core."""

@@ -72,9 +72,7 @@ class OperatorCosts:
 
     def get_seconds(self, work: rates.Work) -> float:
         """Return the time of `work` on the reference node."""
-        node = self.reference
-        speedup = node.get_product_speedup(self._job.precision)
-        return work.get_seconds(node.cores, node.gflops_per_core, speedup)
+        return work.get_seconds(self.reference, self._job.precision)
 
     def get_stage_cost(self, start: int, splits: tuple[Split, ...], tokens: int) -> StageCost:
         """Return the cost of the operators from number `start` on, without stage boundaries."""

@@ -4,9 +4,12 @@ A node's times scale with its `gflops_per_core`. journal/simulator.md has the me
 """
 
 from math import log2
+from operator import add
 from typing import NamedTuple
 
 from soapstone.graph.operator import Cost
+from soapstone.spec.cluster import Node
+from soapstone.spec.precision import Precision
 
 REFERENCE_GFLOPS = 100.0
 
@@ -90,30 +93,39 @@ def get_gradient_format(is_packed: bool) -> GradientFormat:
 class Work(NamedTuple):
     """Time that all cores share, time of the executor thread alone, and the kernel calls.
 
-    `product_seconds` is the part of `parallel_seconds` in matrix products, at the float32 rate.
+    `product_seconds` and `attention_seconds` are the parts of `parallel_seconds` that narrower
+    operands shorten, at the float32 rate. The kernels read and write `memory_bytes`.
     """
 
     parallel_seconds: float = 0.0
     serial_seconds: float = 0.0
     kernel_count: int = 0
     product_seconds: float = 0.0
+    attention_seconds: float = 0.0
+    memory_bytes: float = 0.0
 
     def add(self, other: "Work") -> "Work":
         """Return the sum of both."""
-        return Work(self[0] + other[0], self[1] + other[1], self[2] + other[2], self[3] + other[3])
+        return Work._make(map(add, self, other))
 
     def scale_rows(self, fill: float) -> "Work":
         """Return the work of the same calls on `fill` times as many tokens."""
-        return Work(fill * self[0], self[1], self[2], fill * self[3])
+        return Work(fill * self[0], self[1], self[2], *(fill * value for value in self[3:]))
 
-    def get_seconds(
-        self, cores: int, gflops_per_core: float, product_speedup: float = 1.0
-    ) -> float:
-        """Return the time on a node whose products are `product_speedup` times as fast."""
-        shared_seconds = self.parallel_seconds - self.product_seconds * (1 - 1 / product_speedup)
-        wake_seconds = self.kernel_count * THREAD_WAKE_SECONDS * log2(cores)
-        seconds = shared_seconds / cores + self.serial_seconds + wake_seconds
-        return seconds * REFERENCE_GFLOPS / gflops_per_core
+    def get_seconds(self, node: Node, precision: Precision) -> float:
+        """Return the time on `node`, whose memory bandwidth may limit the shared part."""
+        scale = REFERENCE_GFLOPS / node.gflops_per_core
+        shared = self.parallel_seconds
+        shared -= self.product_seconds * (1 - 1 / node.get_product_speedup(precision))
+        shared -= self.attention_seconds * (1 - 1 / node.get_attention_speedup(precision))
+        serial = self.serial_seconds + self.kernel_count * THREAD_WAKE_SECONDS * log2(node.cores)
+        memory_seconds = self.memory_bytes / (node.memory_gb_s * 1e9)
+        return max(scale * shared / node.cores, memory_seconds) + scale * serial
+
+    def get_gflop_per_core(self, cores: int) -> float:
+        """Return the float32 time on `cores` cores of 1 GFLOP/s."""
+        serial = self.serial_seconds + self.kernel_count * THREAD_WAKE_SECONDS * log2(cores)
+        return REFERENCE_GFLOPS * (self.parallel_seconds / cores + serial)
 
 
 def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
@@ -122,10 +134,13 @@ def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     seconds = fill * cost.flops / (efficiency * REFERENCE_GFLOPS * 1e9)
     memory_seconds = fill * exposed_fraction * cost.memory_bytes * MEMORY_SECONDS_PER_BYTE
     call_seconds = INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS
-    return Work(seconds + memory_seconds, call_seconds, 1, product_fraction * seconds)
+    shortened = product_fraction * seconds
+    parts = (0.0, shortened) if cost.kind == "attention" else (shortened, 0.0)
+    return Work(seconds + memory_seconds, call_seconds, 1, *parts, fill * cost.memory_bytes)
 
 
 def get_memory_work(byte_count: float, kernel_count: int = 1) -> Work:
     """Return the work of `kernel_count` calls that read or write `byte_count` bytes in all."""
     serial_seconds = kernel_count * (INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS)
-    return Work(byte_count * MEMORY_SECONDS_PER_BYTE, serial_seconds, kernel_count)
+    seconds = byte_count * MEMORY_SECONDS_PER_BYTE
+    return Work(seconds, serial_seconds, kernel_count, memory_bytes=byte_count)

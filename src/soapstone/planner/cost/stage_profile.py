@@ -110,7 +110,7 @@ class PhaseProfile:
         if isinstance(instruction, Compute):
             work = rates.get_kernel_work(instruction.work.cost, self._fill)
             is_repeated = instruction.work.phase == Phase.FORWARD and self._phase != Phase.FORWARD
-            kernel_work = Work(work.parallel_seconds, product_seconds=work.product_seconds)
+            kernel_work = work._replace(serial_seconds=0.0, kernel_count=0)
             if is_repeated:
                 self.recomputed_work = self.recomputed_work.add(kernel_work)
             else:

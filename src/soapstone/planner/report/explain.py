@@ -139,13 +139,14 @@ def measure_time_fractions(
     """Return where the cores' time goes in `simulation`."""
     hardware, nodes = problem.hardware, range(len(problem.hardware))
     useful = recomputed = executor = optimizer = 0.0
-    speedup = max(hardware.product_speedups)
+    fastest = max(nodes, key=hardware.get_gflops)
     for stage, route, profiles in zip(
         assembly.strategy.stages, assembly.program.schedule.routes, assembly.profiles, strict=True
     ):
         for profile in profiles:
-            useful += len(route) * profile.useful_work.get_seconds(1, 1.0, speedup)
-            recomputed += len(route) * profile.recomputed_work.get_seconds(1, 1.0, speedup)
+            scale = len(route) * hardware.get_gflops(fastest)
+            useful += scale * hardware.get_seconds(fastest, profile.useful_work)
+            recomputed += scale * hardware.get_seconds(fastest, profile.recomputed_work)
             executor += sum(
                 count * hardware.get_seconds(node, work) * hardware.get_gflops(node)
                 for replica, count in Counter(route).items()
