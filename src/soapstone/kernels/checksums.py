@@ -18,6 +18,7 @@ from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matri
 from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
+from soapstone.kernels.simd.widening import multiply_widening
 from soapstone.kernels.threadpool.pool import kernel
 
 _ITEM_ELEMENTS = 16384
@@ -57,7 +58,31 @@ def get_checksum_terms(values: Any, index: int, count: int) -> Any:
     """Return the int64 terms of the first `count` float32 `values`, from element `index` on."""
     lanes = simd.get_lane_indices(np.uint32)
     factors = simd.select(lanes < count, lanes * 2 + (2 * index + 1), 0)
-    return simd.convert(np.int64, simd.bitcast(np.uint32, values)) * simd.convert(np.int64, factors)
+    return multiply_widening(simd.bitcast(np.uint32, values), factors)
+
+
+@inline_function
+def sum_row_terms(address: int, byte_count: int, index: int) -> Any:
+    """Return the int64 terms of the bytes at `address`, as 32-bit words from number `index` on.
+
+    An incomplete last word is padded with zeros.
+    """
+    terms = simd.broadcast(np.int64, 0)
+    factors = simd.get_lane_indices(np.uint32) * 2 + (2 * index + 1)
+    stop = address + (byte_count & -4 * LANE_COUNT)
+    while address < stop:
+        terms += multiply_widening(simd.load(np.uint32, address), factors)
+        factors += 2 * LANE_COUNT
+        address += 4 * LANE_COUNT
+    remainder = byte_count % (4 * LANE_COUNT)
+    if remainder:
+        words = simd.load_masked(np.uint32, stop, remainder >> 2)
+        is_last = simd.get_lane_indices(np.int32) == remainder >> 2
+        for offset in range(remainder & -4, remainder):
+            bits = np.int64(simd.load_scalar(np.uint8, stop + offset)) << 8 * (offset & 3)
+            words = simd.select(is_last, words | bits, words)
+        terms += multiply_widening(words, factors)
+    return terms
 
 
 @inline_function

@@ -3,10 +3,8 @@
 import numpy as np
 
 from soapstone.kernels import simd
-from soapstone.kernels.checksums import add_checksum_terms, get_checksum_terms
-from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.checksums import add_checksum_terms, sum_row_terms
 from soapstone.kernels.jit.compiler import Int64Array, Int64Matrix
-from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.threadpool.pool import kernel
 
 
@@ -25,13 +23,9 @@ def add_view_checksums(
         base = pool_addresses[terms[index, 0]] + terms[index, 1]
         stride_bytes, width_bytes = terms[index, 2], terms[index, 3]
         buffer_row, start_row = rows[terms[index, 4]], rows[terms[index, 5]]
-        row_count, word_count = rows[terms[index, 6]] - start_row, width_bytes // 4
+        row_count, word_count = rows[terms[index, 6]] - start_row, (width_bytes + 3) >> 2
         total = simd.broadcast(np.int64, 0)
         for row in range(row_count * item // item_count, row_count * (item + 1) // item_count):
             address = base + (start_row - buffer_row + row) * stride_bytes
-            for column in range(0, word_count, LANE_COUNT):
-                words = load_columns(address, column, word_count)
-                total += get_checksum_terms(words, row * word_count + column, word_count - column)
-            if width_bytes % 4:  # The last of an odd number of bfloat16 values.
-                total += np.int64(simd.load_scalar(np.uint16, address + 4 * word_count))
+            total += sum_row_terms(address, width_bytes, row * word_count)
         add_checksum_terms(checksums, terms[index, 7], total * terms[index, 8])

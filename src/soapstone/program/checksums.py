@@ -72,8 +72,11 @@ class _Emitter:
             before.append(_Term(instruction.view, SENT_CHECKSUM_INDEX, 1))
         if isinstance(instruction, Compute | Combine | Send):
             after = [*reversed(written), *after]
+            operands = [*_list_reads(instruction), *_list_writes(instruction)]
             return replace(
-                instruction, before=self._build_checksum(before), after=self._build_checksum(after)
+                instruction,
+                before=self._build_checksum(before, operands),
+                after=self._build_checksum(after, operands),
             )
         return instruction
 
@@ -99,13 +102,15 @@ class _Emitter:
         self._writers.append(writer)
         return term
 
-    def _build_checksum(self, terms: list[_Term]) -> Checksum | None:
+    def _build_checksum(self, terms: list[_Term], operands: list[View]) -> Checksum | None:
         if not terms:
             return None
         element_count = sum(term.view.region.element_count for term in terms)
         row_count = max(term.view.region.row_count for term in terms)
         item_count = max(1, min(row_count, element_count // _ITEM_ELEMENTS))
-        return Checksum(np.array(list(map(self._build_view_term, terms)), np.int64), item_count)
+        table = np.array(list(map(self._build_view_term, terms)), np.int64)
+        operand_indices = tuple(_find_operand(term.view, operands) for term in terms)
+        return Checksum(table, operand_indices, item_count)
 
     def _build_view_term(self, term: _Term) -> ViewTerm:
         buffer, region = term.view
@@ -125,6 +130,12 @@ class _Emitter:
             term.checksum_index,
             term.sign,
         )
+
+
+def _find_operand(view: View, operands: list[View]) -> int | None:
+    """Return the index of `view` in `operands`, if no other operand lies in its buffer."""
+    is_only_one = [operand for operand in operands if operand.buffer is view.buffer] == [view]
+    return operands.index(view) if is_only_one else None
 
 
 def _list_reads(instruction: Instruction) -> Sequence[View]:

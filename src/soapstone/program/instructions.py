@@ -77,9 +77,13 @@ class Checksum:
 
     It runs immediately `before` or `after` the instruction that carries it, so that no wait lies
     between the two, and also if that instruction's kernels are skipped.
+
+    A kernel may compute a term instead if its view is the instruction's only operand in its buffer.
+    `operand_indices` then has that operand's index among the reads followed by the writes.
     """
 
     terms: NDArray[np.int64]
+    operand_indices: tuple[int | None, ...]
     item_count: int
 
 

@@ -118,7 +118,7 @@ class Engine:
             self._monitor,
             self._all_reduce,
             self.checks,
-            self._activation_check.sums,
+            self._activation_check,
         )
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {

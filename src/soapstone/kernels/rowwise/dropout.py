@@ -4,7 +4,12 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array
+from soapstone.kernels.fused_checksums import (
+    add_checksums_after,
+    add_checksums_before,
+    claim_checksums,
+)
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.random import derive_key, generate_bits, get_drop_threshold
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
@@ -19,6 +24,7 @@ from soapstone.kernels.threadpool.pool import kernel
 def _drop_elements(
     item: int,
     scratch: int,
+    checksums: Int64Matrix,
     output: Float32Matrix,
     source: Float32Matrix,
     threshold: int,
@@ -30,7 +36,9 @@ def _drop_elements(
     first_feature: int,
 ) -> None:
     width = output.shape[1]
-    for row in get_item_rows(item, output.shape):
+    rows = get_item_rows(item, output.shape)
+    add_checksums_before(checksums, scratch, rows)
+    for row in rows:
         sample_key = derive_key(derive_key(key, epochs[row]), sample_indices[row])
         token_key = derive_key(sample_key, positions[row])
         for column in range(0, width, LANE_COUNT):
@@ -38,6 +46,7 @@ def _drop_elements(
             values = load_columns(simd.get_row_address(source, row), column, width) * scale
             values = simd.select(generate_bits(token_key, features) < threshold, 0.0, values)
             store_columns(simd.get_row_address(output, row), column, width, values)
+    add_checksums_after(checksums, scratch, rows)
 
 
 def apply_dropout(
@@ -58,6 +67,7 @@ def apply_dropout(
         raise ValueError(f"expected identities of {len(source)} rows, got lengths {lengths}")
     threshold, scale = get_drop_threshold(probability), 1.0 / (1.0 - probability)
     item_count = count_row_items(output, source)
+    checksums = claim_checksums(output, source)
     _drop_elements.run(
-        item_count, output, source, threshold, scale, key, *identities, first_feature
+        item_count, checksums, output, source, threshold, scale, key, *identities, first_feature
     )

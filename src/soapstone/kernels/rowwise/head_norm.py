@@ -11,6 +11,11 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import add_checksum_terms, get_accumulator_checksum
 from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.fused_checksums import (
+    add_checksums_after,
+    add_checksums_before,
+    claim_checksums,
+)
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import (
     Float32Array,
@@ -48,6 +53,7 @@ def _compute_head_scale(head: int, size: int, epsilon: np.float32) -> Any:
 def _normalize_rows(
     item: int,
     scratch: int,
+    checksums: Int64Matrix,
     output: Float32Matrix,
     source: Float32Matrix,
     weight: Float32Array,
@@ -55,7 +61,9 @@ def _normalize_rows(
     epsilon: np.float32,
 ) -> None:
     size = len(weight)
-    for row in get_item_rows(item, source.shape):
+    rows = get_item_rows(item, source.shape)
+    add_checksums_before(checksums, scratch, rows)
+    for row in rows:
         for offset in range(0, 4 * source.shape[1], 4 * size):
             head = simd.get_row_address(source, row) + offset
             scale = _compute_head_scale(head, size, epsilon)
@@ -64,6 +72,7 @@ def _normalize_rows(
                 values = load_columns(head, column, size) * scale
                 values *= load_weights(weight, column, has_unit_offset)
                 store_columns(simd.get_row_address(output, row) + offset, column, size, values)
+    add_checksums_after(checksums, scratch, rows)
 
 
 @kernel
@@ -148,7 +157,8 @@ def normalize_heads(
     _count_heads(source, len(weight))
     vector = get_vector(weight, len(weight))
     item_count = count_row_items(output, source)
-    _normalize_rows.run(item_count, output, source, vector, has_unit_offset, epsilon)
+    checksums = claim_checksums(output, source)
+    _normalize_rows.run(item_count, checksums, output, source, vector, has_unit_offset, epsilon)
 
 
 def compute_head_norm_gradients(

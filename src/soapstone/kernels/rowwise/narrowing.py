@@ -11,7 +11,12 @@ from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.compiler import Float32Matrix
+from soapstone.kernels.fused_checksums import (
+    add_checksums_after,
+    add_checksums_before,
+    claim_checksums,
+)
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Matrix
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
@@ -25,9 +30,13 @@ BFloat16Matrix = Annotated[NDArray[np.uint16], types.uint16[:, :]]
 
 
 @kernel
-def _narrow_rows(item: int, scratch: int, target: BFloat16Matrix, source: Float32Matrix) -> None:
+def _narrow_rows(
+    item: int, scratch: int, checksums: Int64Matrix, target: BFloat16Matrix, source: Float32Matrix
+) -> None:
     width = source.shape[1]
-    for row in get_item_rows(item, source.shape):
+    rows = get_item_rows(item, source.shape)
+    add_checksums_before(checksums, scratch, rows)
+    for row in rows:
         for column in range(0, width, LANE_COUNT):
             values = load_columns(simd.get_row_address(source, row), column, width)
             halves = simd.convert(
@@ -38,12 +47,17 @@ def _narrow_rows(item: int, scratch: int, target: BFloat16Matrix, source: Float3
                 simd.store(address, halves)
             else:
                 simd.store_masked(address, halves, width - column)
+    add_checksums_after(checksums, scratch, rows)
 
 
 @kernel
-def _widen_rows(item: int, scratch: int, target: Float32Matrix, source: BFloat16Matrix) -> None:
+def _widen_rows(
+    item: int, scratch: int, checksums: Int64Matrix, target: Float32Matrix, source: BFloat16Matrix
+) -> None:
     width = source.shape[1]
-    for row in get_item_rows(item, source.shape):
+    rows = get_item_rows(item, source.shape)
+    add_checksums_before(checksums, scratch, rows)
+    for row in rows:
         for column in range(0, width, LANE_COUNT):
             address = simd.get_row_address(source, row) + 2 * column
             if column + LANE_COUNT <= width:
@@ -52,6 +66,7 @@ def _widen_rows(item: int, scratch: int, target: Float32Matrix, source: BFloat16
                 halves = simd.load_masked(np.uint16, address, width - column)
             values = simd.bitcast(np.float32, simd.convert(np.uint32, halves) << 16)
             store_columns(simd.get_row_address(target, row), column, width, values)
+    add_checksums_after(checksums, scratch, rows)
 
 
 def convert_matrix(
@@ -65,7 +80,8 @@ def convert_matrix(
     With `is_serial` any thread may call this, and `source` may be `get_upper_half(target)`.
     """
     rows = _narrow_rows if target.dtype == np.uint16 else _widen_rows
-    (rows.run_serial if is_serial else rows.run)(count_row_items(target, source), target, source)
+    run = rows.run_serial if is_serial else rows.run
+    run(count_row_items(target, source), claim_checksums(target, source), target, source)
 
 
 def get_upper_half(matrix: Float32Matrix) -> BFloat16Matrix:

@@ -9,6 +9,9 @@ from soapstone.graph.batch import PassContext
 from soapstone.kernels.threadpool.pool import Launch
 from soapstone.program.instructions import Compute
 
+RESULT_FAILPOINT = "pass.computed"
+"""The failpoint at which tests make the results of a pass wrong."""
+
 
 class PassArrays(NamedTuple):
     """The arguments of `Pass.run` after the context."""

@@ -18,7 +18,12 @@ from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Operator, Pass
 from soapstone.kernels.threadpool import pool
 from soapstone.program.layout import align_size
-from soapstone.runtime.integrity.check import IntegrityCheck, PassArrays, PassCall
+from soapstone.runtime.integrity.check import (
+    RESULT_FAILPOINT,
+    IntegrityCheck,
+    PassArrays,
+    PassCall,
+)
 from soapstone.runtime.integrity.cores import diagnose_mismatch
 from soapstone.runtime.integrity.slices import (
     PassSlice,
@@ -34,7 +39,6 @@ _SECONDS_PER_ATTEMPT = 0.002
 """A pass gets one attempt to choose a slice for this much unspent time."""
 
 MAX_ATTEMPT_COUNT = 32
-_FAILPOINT = "pass.computed"
 
 
 class _Scratch:
@@ -136,7 +140,7 @@ class RecomputationCheck(IntegrityCheck):
             return launches
         operator = self._graph.operators[call.compute.operator]
         work = call.compute.work
-        if has_failpoint(_FAILPOINT):
+        if has_failpoint(RESULT_FAILPOINT):
             launches = [*launches, partial(_reach_failpoint, operator, work, call.get_arrays())]
         has_array_result = work.writes or work.is_gradient
         if not (has_array_result and (attempt_count := self._draw_attempt_count())):
@@ -208,7 +212,7 @@ def _reach_failpoint(
     operator: Operator, work: Pass, arrays: PassArrays, is_repetition: bool = False
 ) -> int:
     reach_failpoint(
-        _FAILPOINT,
+        RESULT_FAILPOINT,
         arrays=arrays.writes,
         accumulators=arrays.accumulators,
         operator=operator.name,

@@ -1,0 +1,71 @@
+"""Kernels compute the checksums that they claim, unless a later launch may access the operand."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from soapstone.kernels.fused_checksums import STRIPE_COUNT, Offer, record_with_offers
+from soapstone.kernels.matmul.products import multiply
+from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix
+from soapstone.kernels.rowwise.narrowing import convert_matrix
+from soapstone.kernels.threadpool.pool import submit_launch
+from tests.support.checksums import compute_view_checksum, run_with_checksums
+
+
+def draw_matrix(row_count, column_count):
+    values = np.random.default_rng(column_count).random((row_count, column_count + 5), np.float32)
+    return values[:, 2:-3]
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (101, 67), (200, 1100)])
+def test_product_sums_its_output(shape):
+    output, left, right = (
+        draw_matrix(*shape),
+        draw_matrix(shape[0], 700),
+        draw_matrix(700, shape[1]),
+    )
+    tree = np.array([0, 350, 700]), np.array([0, 1])
+    call = partial(multiply, output, left, right, *tree, transpose_right=False)
+    assert run_with_checksums(call, [output, left]) == [compute_view_checksum(output), None]
+
+
+@pytest.mark.parametrize("column_count", [1, 31, 33, 48])
+def test_rows_may_end_inside_a_word(column_count):
+    source = draw_matrix(300, column_count)
+    target = np.empty(source.shape, np.uint16)
+    checksums = run_with_checksums(partial(convert_matrix, target, source), [target, source])
+    assert checksums == [compute_view_checksum(target), compute_view_checksum(source)]
+
+
+def test_overwritten_input_is_summed_before_the_write():
+    left, right = draw_matrix(300, 50), draw_matrix(300, 50)
+    expected = compute_view_checksum(left)
+    sums = np.zeros(STRIPE_COUNT, np.int64)
+    offers = {id(left): [Offer(sums.ctypes.data, 8, -1, True)]}
+    (launch,), accepted = record_with_offers(partial(add_matrices, left[:], left, right), offers)
+    launch()
+    assert accepted == {(id(left), True)}
+    assert -sums.sum() == expected
+
+
+def test_only_the_last_kernel_that_accesses_an_operand_sums_it():
+    source, first, second = (draw_matrix(300, 50) for _ in range(3))
+
+    def call_kernels():
+        copy_matrix(source, first)
+        add_matrices(second[:100], source[:100], source[:100])
+        copy_matrix(first, second)
+
+    checksums = run_with_checksums(call_kernels, [source, first, second])
+    assert checksums == [None, compute_view_checksum(first), compute_view_checksum(second)]
+
+
+def test_claim_lapses_before_a_python_launch():
+    source, target = draw_matrix(3, 5), draw_matrix(3, 5)
+
+    def call_kernels():
+        copy_matrix(source, target)
+        submit_launch(lambda: 0)
+
+    assert run_with_checksums(call_kernels, [source, target]) == [None, None]
