@@ -6,6 +6,7 @@ It runs each operator whole, with the cluster's kernels and optimizer, and knows
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,16 +16,20 @@ from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId, SampleSchedule
 from soapstone.graph.batch import MicroBatch, PassContext, PassResults, Sample, get_block_limit
 from soapstone.graph.dimension import TreePath, count_merges
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.graph import Chunk, Graph
+from soapstone.graph.grid import GradientGrid
 from soapstone.graph.operator import Access, Matrix, Operator, Pass
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.rowwise.combine import combine_tree
+from soapstone.kernels.rowwise.narrowing import round_matrix
 from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
+from soapstone.optimizer.grid import compute_row_multipliers
 from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
@@ -43,6 +48,7 @@ MICRO_BATCH_TOKENS = 4096
 
 _MIN_HUGE_PAGE_ALLOCATION_BYTES = 1 << 20
 _HUGE_PAGE_BYTES = 2 << 20
+_LINE_BYTES = 64
 _PARAMETER_BYTES = {Mode.TRAINING: 24, Mode.VALIDATION: 4}
 """Training adds two moments, the float32 gradient and its int64 accumulator to the weights."""
 
@@ -66,18 +72,27 @@ def _round_to_pages(byte_count: int) -> int:
     return byte_count if is_small else -(-byte_count // _HUGE_PAGE_BYTES) * _HUGE_PAGE_BYTES
 
 
-def _allocate_parameter_arrays(graph: Graph, dtype: DTypeLike) -> ParameterArrays:
+def _allocate_parameter_arrays(encodings: Mapping[Parameter, Encoding]) -> ParameterArrays:
     """All arrays share one allocation, because each allocation rounds up to a huge page."""
-    sizes = [-(-p.region.element_count // LANE_COUNT) * LANE_COUNT for p in graph.parameters]
-    parts = np.split(_allocate_zeros((1, sum(sizes)), dtype)[0], np.cumsum(sizes)[:-1])
+    sizes = [parameter.region.get_size_bytes(item) for parameter, item in encodings.items()]
+    offsets = [0, *accumulate(-(-size // _LINE_BYTES) * _LINE_BYTES for size in sizes)]
+    memory = _allocate_zeros((1, offsets.pop()), np.uint8)
     return {
-        parameter: part[: parameter.region.element_count].reshape(parameter.rows.size, -1)
-        for parameter, part in zip(graph.parameters, parts, strict=True)
+        parameter: np.ndarray(
+            (parameter.rows.size, parameter.region.column_count), encoding.dtype, memory, offset
+        )
+        for (parameter, encoding), offset in zip(encodings.items(), offsets, strict=True)
     }
 
 
 def _get_chunk_view(arrays: ParameterArrays, chunk: Chunk) -> NDArray[Any]:
     return arrays[chunk.parameter][chunk.region.row_start : chunk.region.row_stop].reshape(-1)
+
+
+def _round_values(tensor: Tensor, values: Matrix) -> None:
+    """Round the complete `values` of a bfloat16 `tensor`, which the reference stores as float32."""
+    if tensor.encoding is BFLOAT16:
+        round_matrix(values)
 
 
 class _Call(NamedTuple):
@@ -144,6 +159,9 @@ class _GraphWalker:
             *writes,
             *(self._accumulators[shard.parameter] for shard in work.accumulators),
         )
+        for write, path, values in zip(work.writes, paths, writes, strict=True):
+            if not path:
+                _round_values(write.tensor, values)
         if inspector:
             inspector.check_pass(context, work, call.tokens, reads, writes)
 
@@ -163,17 +181,19 @@ class _GraphWalker:
             sources = [terms[path][:row_count] for path in paths]
             merge_counts = np.array([count_merges(path) for path in paths], np.int64)
             combine_tree(total[:row_count], sources, merge_counts, "sum")
+            _round_values(tensor, total[:row_count])
             self._release_buffers(tensor)
             self._terms[tensor][()] = total
 
     def _acquire_buffer(self, tensor: Tensor) -> Matrix:
         shape = (self._max_rows, tensor.features.size)
-        buffers = self._free_buffers[shape, tensor.encoding]
-        return buffers.pop() if buffers else _allocate_zeros(shape, tensor.encoding.dtype)
+        dtype = (FLOAT32 if tensor.encoding is BFLOAT16 else tensor.encoding).dtype
+        buffers = self._free_buffers[shape, dtype]
+        return buffers.pop() if buffers else _allocate_zeros(shape, dtype)
 
     def _release_buffers(self, tensor: Tensor) -> None:
         for buffer in self._terms.pop(tensor, {}).values():
-            self._free_buffers[buffer.shape, tensor.encoding].append(buffer)
+            self._free_buffers[buffer.shape, buffer.dtype].append(buffer)
 
 
 class _BufferMeter(_GraphWalker):
@@ -258,7 +278,8 @@ class ReferenceTrainer:
         mode = Mode.TRAINING if load_weights is None else Mode.VALIDATION
         self._max_rows = choose_max_rows(job, graph, thread_count, memory_bytes, mode)
         pool.start_threads(thread_count)
-        fields = [_allocate_parameter_arrays(graph, np.float32) for _ in ChunkState._fields]
+        float_encodings = dict.fromkeys(graph.parameters, FLOAT32)
+        fields = [_allocate_parameter_arrays(float_encodings) for _ in ChunkState._fields]
         self.states = [
             ChunkState(*(_get_chunk_view(arrays, chunk) for arrays in fields))
             for chunk in graph.chunks
@@ -267,8 +288,15 @@ class ReferenceTrainer:
             self._fill_states(states)
         else:
             load_weights(graph, {n: state.weights for n, state in enumerate(self.states)})
-        gradients = _allocate_parameter_arrays(graph, np.float32)
-        accumulators = _allocate_parameter_arrays(graph, np.int64)
+        gradients = _allocate_parameter_arrays(float_encodings)
+        accumulators = _allocate_parameter_arrays(
+            {parameter: parameter.accumulator_encoding for parameter in graph.parameters}
+        )
+        self._multipliers = {
+            parameter: np.empty(parameter.rows.size, np.float32)
+            for parameter in graph.parameters
+            if parameter.is_quantized
+        }
         self.gradients = [_get_chunk_view(gradients, chunk) for chunk in graph.chunks]
         self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
         self._square_sums: dict[Chunk, int] = {}
@@ -288,18 +316,19 @@ class ReferenceTrainer:
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
+        accumulators = [self._prepare_accumulator(step, chunk) for chunk in self.graph.chunks]
         totals = self._run_batches(step, scale, [self._schedule.get_step(step)], Mode.TRAINING)
         chunks = []
         for chunk in self.graph.chunks:
             if scale.keeps_gradient(chunk.parameter):
                 gradient = self.gradients[chunk.number]
                 refined = np.empty_like(gradient)
-                sums = [(refined, self._accumulators[chunk.number])]
+                sums = [(refined, accumulators[chunk.number])]
                 adamw.convert_gradients(sums, totals.target_tokens, scale.exponent)
                 gradient[:] = adamw.merge_refined_gradient(gradient, refined, scale.tolerance)
             else:
                 chunks.append(chunk)
-        arrays = ((self.gradients[c.number], self._accumulators[c.number]) for c in chunks)
+        arrays = ((self.gradients[c.number], accumulators[c.number]) for c in chunks)
         square_sums = adamw.convert_gradients(arrays, totals.target_tokens, scale.exponent)
         self._square_sums.update(zip(chunks, square_sums, strict=True))
         chunk_sums = list(self._square_sums.items())
@@ -331,6 +360,16 @@ class ReferenceTrainer:
         with ThreadPoolExecutor(self._thread_count) as executor:
             return format_digest(sum(executor.map(hash_states, range(self._thread_count))))
 
+    def _prepare_accumulator(self, step: int, chunk: Chunk) -> NDArray[Any] | adamw.GridSums:
+        """Return the accumulator of `chunk`, with its multipliers for `step` if it has any."""
+        number, parameter, region = chunk
+        if not parameter.is_quantized:
+            return self._accumulators[number]
+        multipliers = self._multipliers[parameter][region.row_start : region.row_stop]
+        moment = self.states[number].second_moment
+        compute_row_multipliers(self._job, step, chunk, moment, multipliers)
+        return adamw.GridSums(self._accumulators[number], multipliers)
+
     def _fill_states(self, sources: Iterable[ChunkState] | None) -> None:
         if sources is None:
             job = self._job
@@ -358,9 +397,10 @@ class ReferenceTrainer:
             lengths = reader.get_input_counts(sample_ids)
             block_count = sum(-(-length // job.token_block) for length in lengths)
             block_limit = get_block_limit(block_count, self.graph.max_use_count)
+            grid = GradientGrid(self._multipliers, self.graph.use_counts, block_count)
             for group in _group_samples(lengths, self._max_rows):
                 batch = MicroBatch(reader.read_samples(sample_ids[group]), job.token_block)
-                context = PassContext(batch, job.seed, mode, block_limit, scale.factor)
+                context = PassContext(batch, job.seed, mode, block_limit, scale.factor, grid)
                 self._walker.run_micro_batch(context, inspector)
                 results.add_results(context)
                 if context.overflow:

@@ -15,7 +15,6 @@ from soapstone.graph.totals import Total
 from soapstone.kernels import simd
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array
 from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
-from soapstone.kernels.rowwise.narrowing import convert_matrix
 from soapstone.kernels.threadpool.pool import kernel, submit_launch
 from soapstone.spec.plan import Phase
 
@@ -81,9 +80,7 @@ class LinearGate(Operator):
         self.output = Tensor(name, source.features)
         self.totals = (Total("positive_gates", 1, lambda sums, count: sums[0] / count),)
         self._gate = Tensor(f"{name}.gate", build_uncut_dimension("gate", 1))
-        self._weight_terms = Tensor(f"{name}.weight_terms", source.features)
-        self._narrow_terms = Tensor(f"{name}.narrow_terms", source.features, encoding=BFLOAT16)
-        self._wide_terms = Tensor(f"{name}.wide_terms", source.features)
+        self._weight_terms = Tensor(f"{name}.weight_terms", source.features, encoding=BFLOAT16)
 
     def list_passes(self, shard):
         tokens, (features,) = shard.tokens, shard.features
@@ -98,8 +95,6 @@ class LinearGate(Operator):
             )
         )
         gate, gate_gradient = (build_access(t, tokens) for t in (self._gate, self._gate.gradient))
-        narrow_terms = build_access(self._narrow_terms, tokens, features)
-        wide_terms = build_access(self._wide_terms, tokens, features)
         weight = (ParameterShard(self.parameters[0], Region(features.start, features.stop, 0, 1)),)
         cost = Cost("rowwise", 2.0 * len(tokens) * features.size, 8.0 * len(tokens) * features.size)
 
@@ -124,9 +119,6 @@ class LinearGate(Operator):
 
         def compute_gradients(_, *arrays):
             _compute_gradients.run(len(arrays[0]), *arrays)
-
-        def convert_terms(_, values, result):
-            convert_matrix(result, values)
 
         def accumulate(context, values, sums):
             blocks = context.batch.get_block_boundaries(tokens)
@@ -153,7 +145,5 @@ class LinearGate(Operator):
                 weights=weight,
                 writes=(source_gradient, terms),
             ),
-            build_pass(backward, convert_terms, (terms,), writes=(narrow_terms,)),
-            build_pass(Phase.WEIGHT_GRADIENT, convert_terms, (narrow_terms,), writes=(wide_terms,)),
-            build_pass(Phase.WEIGHT_GRADIENT, accumulate, (wide_terms,), accumulators=weight),
+            build_pass(Phase.WEIGHT_GRADIENT, accumulate, (terms,), accumulators=weight),
         ]

@@ -11,12 +11,16 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from soapstone.graph.grid import GradientGrid
 from soapstone.graph.tensor import Parameter
 from soapstone.graph.totals import Total
 from soapstone.kernels.constants import OVERFLOW_MASK
 from soapstone.spec.mode import Mode
 
 Indices = NDArray[np.int64]
+
+_KEY_STRIDE = 0x2545F4914F6CDD1D
+"""The difference between the keys of consecutive tokens. It changes both 32-bit halves."""
 
 
 class Sample(NamedTuple):
@@ -32,6 +36,11 @@ class Sample(NamedTuple):
     tokens: NDArray[np.integer]
     token_mask: NDArray[np.bool_] | None = None
     document_starts: Indices | None = None
+
+    def compute_key(self) -> int:
+        """Return a signed 64-bit hash of `epoch` and `sample_index`."""
+        digest = xxhash.xxh3_64_digest(f"{self.epoch}/{self.sample_index}".encode())
+        return int.from_bytes(digest, "big", signed=True)
 
     def compute_checksum(self) -> int:
         """Return a hash of all arrays."""
@@ -49,7 +58,9 @@ class MicroBatch:
     are always token-block boundaries. `loss_mask` is 1 in the rows whose target counts, else 0.
 
     `positions` count from the start of a sample, and identify a token. The model instead sees
-    `document_positions`, which start again at each of `document_boundaries`.
+    `document_positions`, which start again at each of `document_boundaries`. `token_keys` are
+    hashes of each token's epoch, sample and position. `leading_rows` have the first token of each
+    document, and the copies of it that follow directly.
     """
 
     def __init__(self, samples: Sequence[Sample], token_block: int) -> None:
@@ -78,6 +89,10 @@ class MicroBatch:
         self.document_boundaries: Indices = np.append(np.flatnonzero(is_first), self.row_count)
         first_rows = np.repeat(self.document_boundaries[:-1], np.diff(self.document_boundaries))
         self.document_positions: Indices = np.arange(self.row_count) - first_rows
+        change_counts = np.cumsum(self.inputs != self.inputs[first_rows])
+        self.leading_rows: Indices = np.flatnonzero(change_counts == change_counts[first_rows])
+        sample_keys = np.array([sample.compute_key() for sample in samples], np.int64)
+        self.token_keys: Indices = np.repeat(sample_keys, lengths) + self.positions * _KEY_STRIDE
         block_starts = np.flatnonzero(self.positions % token_block == 0)
         self.block_boundaries: Indices = np.append(block_starts, self.row_count)
         self._boundary_list: list[int] = self.block_boundaries.tolist()
@@ -111,6 +126,17 @@ class MicroBatch:
         """Return the block boundaries within `get_rows(tokens)`, relative to its first row."""
         first, last = self.get_block(tokens.start), self.get_block(tokens.stop)
         return self.block_boundaries[first : last + 1] - self._boundary_list[first]
+
+    def get_leading_rows(self, tokens: range) -> Indices:
+        """Return the `leading_rows` within `get_rows(tokens)`, relative to its first row."""
+        rows = self.get_rows(tokens)
+        first, stop = self.leading_rows.searchsorted((rows.start, rows.stop))
+        return self.leading_rows[first:stop] - rows.start
+
+    def get_block_keys(self, tokens: range) -> Indices:
+        """Return the key of the first token of each block within `get_rows(tokens)`."""
+        first, stop = self.get_block(tokens.start), self.get_block(tokens.stop)
+        return self.token_keys[self.block_boundaries[first:stop]]
 
     def get_block(self, budget_row: int) -> int:
         """Return the index of `get_row(budget_row)` in `block_boundaries`."""
@@ -162,7 +188,7 @@ class PassContext(PassResults):
     """What a pass needs besides its arrays, and the results of the passes so far.
 
     `block_limit` bounds the magnitude of one token block's fixed-point gradient. The logit gradient
-    is multiplied by `gradient_scale`.
+    is multiplied by `gradient_scale`. Only the gradients of quantized parameters need `grid`.
     """
 
     batch: MicroBatch
@@ -170,6 +196,7 @@ class PassContext(PassResults):
     mode: Mode
     block_limit: float
     gradient_scale: float = 1.0
+    grid: GradientGrid | None = None
 
 
 def get_block_limit(block_count: int, max_use_count: int) -> float:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.spec.precision import Precision
 
@@ -32,5 +33,19 @@ BFLOAT16 = Encoding("bfloat16", np.dtype(np.uint16))
 FIXED_POINT = Encoding("fixed point", np.dtype(np.int64))
 """A sum over token blocks, scaled by 2 ** `FIXED_POINT_BITS`."""
 
-OPERAND_ENCODINGS = {Precision.FLOAT32: FLOAT32, Precision.BFLOAT16: BFLOAT16}
-"""The encoding to which the products of each precision round their operands."""
+GRID = Encoding("grid", np.dtype(np.int32))
+"""A sum over token blocks, scaled by a power of two for each row (`graph/grid.py`)."""
+
+OPERAND_ENCODINGS = {
+    Precision.FLOAT32: FLOAT32,
+    Precision.BFLOAT16: BFLOAT16,
+    Precision.INT8: BFLOAT16,
+}
+"""The encoding to which the products of each precision first round their operands."""
+
+
+def decode_values(items: NDArray[Any]) -> NDArray[Any]:
+    """Return `items` as float32 if they are in `BFLOAT16`, and otherwise unchanged."""
+    if items.dtype != BFLOAT16.dtype:
+        return items
+    return (items.astype(np.uint32) << 16).view(np.float32)

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.dimension import Dimension, Subtree, TreePath
-from soapstone.graph.encoding import Encoding
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.tensor import Parameter, Region, Tensor
 from soapstone.graph.totals import Total
 from soapstone.spec.plan import Phase
@@ -58,11 +58,13 @@ class Cost(NamedTuple):
 class Pass:
     """One kernel call: `run(context, *reads, *weights, *writes, *accumulators)`.
 
-    Arrays are 2-D, with unit column stride, the actual rows of their regions and the type of their
-    tensor's encoding. A pass overwrites all of each write and adds to its accumulators. It is
-    skipped if its shard has no actual rows.
+    Arrays are 2-D, with unit column stride and the actual rows of their regions. A pass overwrites
+    all of each write and adds to its accumulators. It is skipped if its shard has no actual rows.
     It changes no read, except its first with `modifies_first_read`. That tensor must be private to
     the operator, and no other shard may read it.
+
+    The array of a bfloat16 tensor is float32, and the caller converts it. With `supports_bfloat16`,
+    each such array may instead be in `BFLOAT16`, and the pass rounds what it writes there.
 
     With `allows_in_place`, any write may be given the memory of any read of the same region. With
     `is_identity`, each write is a copy of the only read, so programs share its buffer instead.
@@ -87,7 +89,13 @@ class Pass:
     allows_in_place: bool = False
     is_identity: bool = False
     modifies_first_read: bool = False
+    supports_bfloat16: bool = False
     term_count: int = 1
+
+    def get_encoding(self, tensor: Tensor, path: TreePath = ()) -> Encoding:
+        """Return the encoding in which a program gives the pass the subtree `path` of `tensor`."""
+        is_widened = tensor.encoding is BFLOAT16 and (path or not self.supports_bfloat16)
+        return FLOAT32 if is_widened else tensor.encoding
 
 
 def build_access(tensor: Tensor, tokens: range, features: Subtree | None = None) -> Access:

@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 from functools import cached_property
-from typing import ClassVar, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 from soapstone.graph.dimension import Dimension
-from soapstone.graph.encoding import FLOAT32, Encoding
+from soapstone.graph.encoding import BFLOAT16, FIXED_POINT, FLOAT32, GRID, Encoding
 
 Reduction = Literal["sum", "max"]
 
@@ -56,9 +56,9 @@ class Region(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Tensor:
-    """An activation of shape (tokens, features), which passes read and write in `encoding`.
+    """An activation of shape (tokens, features), whose complete values are rounded to `encoding`.
 
-    `reduction` combines partial values, which only a float32 tensor can have.
+    `reduction` combines partial values. Those are not rounded, so a cut changes no bit.
     """
 
     name: str
@@ -68,8 +68,8 @@ class Tensor:
 
     @cached_property
     def gradient(self) -> "Tensor":
-        """The float32 gradient of the summed loss with respect to this tensor."""
-        return Tensor(f"{self.name}.gradient", self.features)
+        """The gradient of the summed loss with respect to this tensor, in the same encoding."""
+        return Tensor(f"{self.name}.gradient", self.features, encoding=self.encoding)
 
 
 @dataclass(frozen=True, eq=False)
@@ -79,6 +79,9 @@ class Parameter:
     `rows` is the dimension that plans usually cut (heads, intermediate features, vocabulary), so
     that chunks, which are bands of rows, lie inside one shard. Initial values are normal with
     `initial_mean` and `initial_deviation`, which may be 0.
+
+    With `is_quantized`, passes use only the nearest bfloat16 values, and round the gradient to a
+    grid instead of to fixed point.
     """
 
     name: str
@@ -86,7 +89,17 @@ class Parameter:
     columns: Dimension | None
     initial_mean: float
     initial_deviation: float
-    encoding: ClassVar[Encoding] = FLOAT32
+    is_quantized: bool = False
+
+    @property
+    def encoding(self) -> Encoding:
+        """The encoding of a copy of the weights. Passes also accept the float32 original."""
+        return BFLOAT16 if self.is_quantized else FLOAT32
+
+    @property
+    def accumulator_encoding(self) -> Encoding:
+        """The encoding of the sums of the gradient."""
+        return GRID if self.is_quantized else FIXED_POINT
 
     @cached_property
     def region(self) -> Region:

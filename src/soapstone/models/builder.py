@@ -11,6 +11,7 @@ from soapstone.graph.dimension import (
     build_head_dimension,
     build_uncut_dimension,
 )
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.operator import Operator
 from soapstone.graph.operators.activation import Activation, ActivationFunction
 from soapstone.graph.operators.add import Add
@@ -21,12 +22,18 @@ from soapstone.graph.operators.dropout import Dropout
 from soapstone.graph.operators.embedding import Embedding
 from soapstone.graph.operators.experts import Experts, ExpertWeights
 from soapstone.graph.operators.head_norm import HeadRmsNorm
-from soapstone.graph.operators.linear import Linear
+from soapstone.graph.operators.linear import Linear, get_output_features
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
 from soapstone.graph.operators.routing import BalancingLoss, ExpertGates, Router, SelectionCounts
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.precision import Precision
+
+_ATTENTION_PRECISIONS = {
+    Precision.FLOAT32: Precision.FLOAT32,
+    Precision.BFLOAT16: Precision.BFLOAT16,
+    Precision.INT8: Precision.BFLOAT16,
+}
 
 
 class BuildOptions(NamedTuple):
@@ -93,7 +100,13 @@ class GraphBuilder:
     ) -> Parameter:
         """Return the weight of the operator `name`, whose columns are the hidden dimension."""
         deviation = self._initial_deviation if deviation is None else deviation
-        return Parameter(f"{name}.weight", rows, self.hidden, 0.0, deviation)
+        is_quantized = self._options.precision is Precision.INT8
+        return Parameter(f"{name}.weight", rows, self.hidden, 0.0, deviation, is_quantized)
+
+    def _get_encoding(self, features: Dimension) -> Encoding:
+        """Return the encoding of an activation: in int8 jobs bfloat16, except within attention."""
+        is_narrow = features in (self.hidden, self.intermediate)
+        return BFLOAT16 if is_narrow and self._options.precision is Precision.INT8 else FLOAT32
 
     def add_operator(self, operator: Operator) -> Tensor:
         """Append any operator that has an output."""
@@ -145,7 +158,8 @@ class GraphBuilder:
         return self._add_linear(name, source, weight, has_bias)
 
     def _add_linear(self, name: str, source: Tensor, weight: Parameter, has_bias: bool) -> Tensor:
-        product = self.add_operator(Linear(name, source, weight, self._options.precision))
+        encoding = self._get_encoding(get_output_features(source, weight))
+        product = self.add_operator(Linear(name, source, weight, self._options.precision, encoding))
         if not has_bias:
             return product
         return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))
@@ -170,7 +184,8 @@ class GraphBuilder:
         """Append a router, its part of the balancing loss, and the experts that it selects."""
         logit_rows, expert_rows = self._get_expert_dimensions(settings)
         router_name = f"{name}.router"
-        router = Router(router_name, source, self.create_matrix(router_name, logit_rows))
+        router_weight = replace(self.create_matrix(router_name, logit_rows), is_quantized=False)
+        router = Router(router_name, source, router_weight)
         logits = self.add_operator(router)
         if coefficient := settings.balancing_coefficient:
             earlier = self._selection_counts[-1] if self._selection_counts else None
@@ -239,7 +254,7 @@ class GraphBuilder:
             dropout=dropout,
             scale=scale,
             mean_sample_tokens=self._options.mean_sample_tokens,
-            precision=self._options.precision,
+            precision=_ATTENTION_PRECISIONS[self._options.precision],
         )
         return self.add_operator(attention)
 

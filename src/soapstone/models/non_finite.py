@@ -7,6 +7,7 @@ import numpy as np
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleSchedule, get_validation_sample
 from soapstone.graph.batch import PassContext
+from soapstone.graph.encoding import decode_values
 from soapstone.graph.operator import Matrix, Pass
 from soapstone.graph.tensor import Parameter
 from soapstone.models.registry import parse_architecture
@@ -35,6 +36,8 @@ class PassInspector:
         writes: Sequence[Matrix],
     ) -> None:
         """Raise GradientOverflowError if the result of `work` on `tokens` ends the step."""
+        reads = list(map(decode_values, reads))
+        writes = list(map(decode_values, writes))
         if self._scale.final_parameters is not None and work.accumulators:
             self._record_headroom(context, {shard.parameter for shard in work.accumulators}, reads)
         if work.weights and not work.is_gradient and not all(np.isfinite(w).all() for w in writes):

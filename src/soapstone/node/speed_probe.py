@@ -29,8 +29,9 @@ def measure_quickly() -> ComputeSpeed:
     """Measure one thread in short windows, of which other programs disturb the best one least."""
     from soapstone.kernels import peak
 
+    precisions = (Precision.FLOAT32, Precision.BFLOAT16)
     windows = [
-        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, precision=item) for item in Precision]
+        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, precision=item) for item in precisions]
         for _ in range(QUICK_WINDOW_COUNT)
     ]
     gflops, bfloat16_gflops = map(max, zip(*windows, strict=True))

@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 from soapstone.graph.graph import Chunk
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.elementary import compute_power
-from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw, convert_fixed_point
+from soapstone.kernels.rowwise.adamw import (
+    Coefficients,
+    apply_adamw,
+    convert_fixed_point,
+    convert_grid_sums,
+)
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.optimizer.state import ChunkState
@@ -39,8 +44,15 @@ class Update(NamedTuple):
         return self.vector if chunk.parameter.columns is None else self.matrix
 
 
+class GridSums(NamedTuple):
+    """The flat accumulator of a chunk of a quantized parameter, and the multiplier of each row."""
+
+    integers: NDArray[np.int32]
+    multipliers: NDArray[np.float32]
+
+
 def convert_gradients(
-    chunks: Iterable[tuple[NDArray[Any], ...]],
+    chunks: Iterable[tuple[Any, ...]],
     target_tokens: int,
     exponent: int = 0,
 ) -> list[int]:
@@ -49,13 +61,18 @@ def convert_gradients(
     The accumulators are scaled by 2 ** -`exponent`. Return each gradient's scaled sum of squares,
     which is a term of the `square_sum` of `build_metrics`. A third element of a chunk receives
     the checksums of `convert_fixed_point`. With `target_tokens` of 0, no update uses the result.
+    The accumulator of a quantized parameter is a `GridSums`, which `exponent` does not scale.
     """
-    scale = math.ldexp(1 / max(1, target_tokens), exponent - FIXED_POINT_BITS)
+    mean_scale = 1 / max(1, target_tokens)
+    scale = math.ldexp(mean_scale, exponent - FIXED_POINT_BITS)
     stream = LaunchStream()
     sums = []
     for gradient, accumulator, *checksums in chunks:
         with stream.capture_launches():
-            sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
+            if type(accumulator) is GridSums:
+                sums.append(convert_grid_sums(gradient, *accumulator, mean_scale, *checksums))
+            else:
+                sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
     stream.finish_launches()
     return list(map(scale_square_sum, sums))
 
@@ -117,8 +134,8 @@ def build_update(job: Job, metrics: StepMetrics) -> Update:
         second_decay=second_beta,
         second_rate=1.0 - second_beta,
         weight_scale=1.0,
-        step_size=learning_rate / _get_bias_correction(first_beta, metrics.step),
-        root_scale=1.0 / math.sqrt(_get_bias_correction(second_beta, metrics.step)),
+        step_size=learning_rate / get_bias_correction(first_beta, metrics.step),
+        root_scale=1.0 / math.sqrt(get_bias_correction(second_beta, metrics.step)),
         epsilon=max(settings.epsilon, _get_min_epsilon(job)),
     )
     matrix = vector._replace(weight_scale=1.0 - learning_rate * settings.weight_decay)
@@ -136,7 +153,8 @@ def _get_min_epsilon(job: Job) -> float:
     return math.sqrt(_MIN_NORMAL_FLOAT32 / (1.0 - job.optimizer.betas[1]))
 
 
-def _get_bias_correction(beta: float, step: int) -> float:
+def get_bias_correction(beta: float, step: int) -> float:
+    """Return the total weight of the gradients in a moment after `step`."""
     return 1.0 - float(compute_power(float(beta), float(step)))
 
 

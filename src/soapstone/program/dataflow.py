@@ -33,7 +33,11 @@ _COPY_TREE = np.zeros(1, np.int64)
 
 
 class _Piece(NamedTuple):
-    """The value of the subtree `path` for a region, and where it is."""
+    """The value of the subtree `path` for a region, and where it is.
+
+    A complete value has its tensor's encoding. A partial one is float32, unless it is the complete
+    value of another tensor.
+    """
 
     path: TreePath
     location: Location
@@ -72,9 +76,8 @@ class Dataflow:
         self, tensor: Tensor, path: TreePath, view: View, location: Location, phase: Phase
     ) -> None:
         """Record a written piece. Sibling pieces on one rank combine at once, to send less."""
-        if path and tensor.encoding is not FLOAT32:
-            raise ValueError(f"{tensor.name} has partial values in {tensor.encoding.name}")
         pieces = self._pieces[tensor]
+        instructions = self._get_template(location).phases[phase]
         while path:
             key = ((*path[:-1], 1 - path[-1]), location, view.region)
             sibling = next((p for p in pieces if (p.path, p.location, p.view.region) == key), None)
@@ -82,9 +85,18 @@ class Dataflow:
                 break
             pieces.remove(sibling)
             sources = [(path[-1:], view), (sibling.path[-1:], sibling.view)]
-            path, view = path[:-1], self.allocate_view(view.region, FLOAT32)
-            self._get_template(location).phases[phase] += _build_combines(tensor, view, sources)
+            path = path[:-1]
+            view = self.allocate_view(view.region, FLOAT32 if path else tensor.encoding)
+            instructions += _build_combines(tensor, view, sources)
+        if not path:
+            view = self.convert_view(view, tensor.encoding, instructions)
         pieces.append(_Piece(path, location, view))
+
+    def convert_view(self, view: View, encoding: Encoding, instructions: list[Instruction]) -> View:
+        """Return `view` if it has `encoding`. Otherwise append a copy to `instructions`."""
+        if view.buffer.encoding is encoding:
+            return view
+        return self._copy_view(view, Pool.SCRATCH, encoding, instructions)
 
     def resolve_read(
         self,
@@ -131,8 +143,9 @@ class Dataflow:
         """Return a view of `piece` on `location`, received into `target` where that is possible."""
         if piece.location == location:
             return piece.view
-        encoding = tensor.encoding if piece.path else self._graph.get_sent_encoding(tensor)
-        if encoding is tensor.encoding:
+        stored_encoding = piece.view.buffer.encoding
+        encoding = stored_encoding if piece.path else self._graph.get_sent_encoding(tensor)
+        if encoding is stored_encoding:
             return self._transfer_piece(piece, target, encoding, location, phase, pending)
         received = self._transfer_piece(piece, None, encoding, location, phase, pending)
         target = target or self.allocate_view(received.region, tensor.encoding)

@@ -1,15 +1,16 @@
 """Lowering of a graph and a strategy to one template for each rank of each stage."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
+from operator import attrgetter
 
-from soapstone.graph.encoding import FIXED_POINT, FLOAT32, Encoding
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard, Pass
-from soapstone.graph.tensor import Tensor
+from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.program.checksums import add_checksums
 from soapstone.program.dataflow import Dataflow, PendingInstructions
 from soapstone.program.instructions import (
@@ -153,12 +154,12 @@ class _Lowerer:
         weights = _build_uses(
             ((rank, shard) for rank, w in work for shard in w.weights),
             options.resident_weights,
-            FLOAT32,
+            attrgetter("encoding"),
         )
         accumulators = _build_uses(
             ((rank, shard) for rank, w in work for shard in w.accumulators),
             options.resident_accumulators,
-            FIXED_POINT,
+            attrgetter("accumulator_encoding"),
         )
         for (rank, shard), use in weights.items():
             if use.buffer:
@@ -192,38 +193,52 @@ class _Lowerer:
         for (shard, rank), work in shards:
             location = Location(stage, rank)
             reads = tuple(dataflow.resolve_read(r, location, phase, pending) for r in work.reads)
+            term_paths = self._graph.list_term_paths(self._graph.operators[operator], work)
+            writes = [
+                write._replace(path=term_path + write.path)
+                for write, term_path in zip(work.writes, term_paths, strict=True)
+            ]
             if work.is_identity:
-                results.append((location, work, reads * len(work.writes)))
+                results.append((location, writes, reads * len(writes)))
                 continue
+            reads = tuple(
+                dataflow.convert_view(view, work.get_encoding(read.tensor), pending[rank].before)
+                for read, view in zip(work.reads, reads, strict=True)
+            )
             compute = Compute(
                 operator,
                 work,
                 shard,
                 reads,
                 tuple(weights[rank, weight] for weight in work.weights),
-                tuple(dataflow.allocate_view(w.region, w.tensor.encoding) for w in work.writes),
+                tuple(
+                    dataflow.allocate_view(
+                        write.region, work.get_encoding(write.tensor, write.path)
+                    )
+                    for write in writes
+                ),
                 tuple(accumulators[rank, accumulator] for accumulator in work.accumulators),
             )
             pending[rank].before.append(compute)
-            results.append((location, work, compute.writes))
+            results.append((location, writes, compute.writes))
         for rank, instructions in pending.items():
             self._templates[stage][rank].phases[phase] += instructions.before + instructions.after
-        for location, work, views in results:
-            term_paths = self._graph.list_term_paths(self._graph.operators[operator], work)
-            for write, view, term_path in zip(work.writes, views, term_paths, strict=True):
-                dataflow.record_write(write.tensor, term_path + write.path, view, location, phase)
+        for location, writes, views in results:
+            for write, view in zip(writes, views, strict=True):
+                dataflow.record_write(write.tensor, write.path, view, location, phase)
 
 
 def _build_uses(
-    keys: Iterable[tuple[int, ParameterShard]], resident: bool, encoding: Encoding
+    keys: Iterable[tuple[int, ParameterShard]],
+    resident: bool,
+    get_encoding: Callable[[Parameter], Encoding],
 ) -> dict[tuple[int, ParameterShard], ParameterUse]:
+    def allocate_buffer(shard: ParameterShard) -> Buffer:
+        encoding = get_encoding(shard.parameter)
+        return Buffer(shard.region, encoding, shard.region.get_size_bytes(encoding))
+
     return {
-        (rank, shard): ParameterUse(
-            shard,
-            None
-            if resident
-            else Buffer(shard.region, encoding, shard.region.get_size_bytes(encoding)),
-        )
+        (rank, shard): ParameterUse(shard, None if resident else allocate_buffer(shard))
         for rank, shard in keys
     }
 

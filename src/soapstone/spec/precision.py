@@ -8,3 +8,4 @@ class Precision(StrEnum):
 
     FLOAT32 = "fp32"
     BFLOAT16 = "bf16"
+    INT8 = "int8"

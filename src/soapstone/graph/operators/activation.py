@@ -22,7 +22,7 @@ class Activation(Operator):
         if function not in FLOPS_PER_ELEMENT:
             raise ValueError(f"function={function!r} is not one of {list(FLOPS_PER_ELEMENT)}")
         self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
-        self.output = Tensor(name, source.features)
+        self.output = Tensor(name, source.features, encoding=source.encoding)
         self._function = function
 
     def list_passes(self, shard: Shard) -> list[Pass]:

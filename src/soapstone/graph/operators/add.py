@@ -17,7 +17,7 @@ class Add(Operator):
     def __init__(self, name: str, left: Tensor, right: Tensor) -> None:
         check_operands(left, right)
         self.name, self.inputs, self.dimensions = name, (left, right), (left.features,)
-        self.output = Tensor(name, left.features)
+        self.output = Tensor(name, left.features, encoding=left.encoding)
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the sum, and the copy of the output's gradient to both inputs."""

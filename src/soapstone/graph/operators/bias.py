@@ -16,7 +16,7 @@ class Bias(Operator):
         check_operands(source, bias)
         self.name, self.inputs, self.parameters = name, (source,), (bias,)
         self.dimensions = (source.features,)
-        self.output = Tensor(name, source.features)
+        self.output = Tensor(name, source.features, encoding=source.encoding)
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the sum, and one pass for both gradients."""

@@ -20,7 +20,7 @@ class Dropout(Operator):
         if not 0.0 <= probability < 1.0:
             raise ValueError(f"probability={probability} of {name} is not in [0, 1)")
         self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
-        self.output = Tensor(name, source.features)
+        self.output = Tensor(name, source.features, encoding=source.encoding)
         self._probability = probability
 
     def list_passes(self, shard: Shard) -> list[Pass]:

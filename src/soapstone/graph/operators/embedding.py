@@ -40,7 +40,7 @@ class Embedding(Operator):
             raise ValueError(f"{weight.name} is a vector, expected a matrix")
         self.name, self.inputs, self.parameters = name, (), (weight,)
         self.dimensions = (weight.rows, weight.columns)
-        self.output = Tensor(name, weight.columns)
+        self.output = Tensor(name, weight.columns, encoding=weight.encoding)
         self._lookup, self._token_block, self._padding_index = lookup, token_block, padding_index
 
     def list_passes(self, shard: Shard) -> list[Pass]:

@@ -1,7 +1,8 @@
 """The product of an activation and a weight matrix."""
 
 from soapstone.graph.batch import PassContext
-from soapstone.graph.encoding import OPERAND_ENCODINGS
+from soapstone.graph.dimension import Dimension
+from soapstone.graph.encoding import FLOAT32, OPERAND_ENCODINGS, Encoding
 from soapstone.graph.operator import (
     Accumulator,
     Cost,
@@ -17,6 +18,13 @@ from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
 
+def get_output_features(source: Tensor, weight: Parameter) -> Dimension:
+    """Return the dimension of the matrix `weight` that `source` does not have."""
+    if weight.columns is None or source.features not in (weight.rows, weight.columns):
+        raise ValueError(f"{weight.name} is not a matrix over {source.features.name!r}")
+    return weight.rows if weight.columns is source.features else weight.columns
+
+
 class Linear(Operator):
     """Project `source` through `weight`, either of whose dimensions is `source.features`.
 
@@ -25,13 +33,18 @@ class Linear(Operator):
 
     output: Tensor
 
-    def __init__(self, name: str, source: Tensor, weight: Parameter, precision: Precision) -> None:
-        if weight.columns is None or source.features not in (weight.rows, weight.columns):
-            raise ValueError(f"{weight.name} is not a matrix over {source.features.name!r}")
+    def __init__(
+        self,
+        name: str,
+        source: Tensor,
+        weight: Parameter,
+        precision: Precision,
+        output_encoding: Encoding = FLOAT32,
+    ) -> None:
+        output_features = get_output_features(source, weight)
         self._rows_are_outputs = weight.columns is source.features
-        output_features = weight.rows if self._rows_are_outputs else weight.columns
         self.name, self.inputs, self.parameters = name, (source,), (weight,)
-        self.output = Tensor(name, output_features)
+        self.output = Tensor(name, output_features, encoding=output_encoding)
         self.dimensions = (output_features, source.features)
         self._precision = precision
         operands = (source, weight, self.output.gradient)

@@ -30,7 +30,7 @@ class _Norm(Operator):
     ) -> None:
         check_operands(source, *parameters)
         self.name, self.inputs, self.parameters = name, (source,), parameters
-        self.output = Tensor(name, source.features)
+        self.output = Tensor(name, source.features, encoding=source.encoding)
         self._epsilon = epsilon
         self._padding_index: int | None = None
         self._max_kept_gradient = 0.0

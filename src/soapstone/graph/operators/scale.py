@@ -15,7 +15,7 @@ class Scale(Operator):
         self.name = name
         self.inputs = (source,)
         self.dimensions = (source.features,)
-        self.output = Tensor(name, source.features)
+        self.output = Tensor(name, source.features, encoding=source.encoding)
         self._factor = factor
 
     def list_passes(self, shard: Shard) -> list[Pass]:

@@ -7,7 +7,7 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import add_checksum_terms, get_checksum_terms
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.compiler import Float32Array, Float64Array, Int64Array
+from soapstone.kernels.jit.compiler import Float32Array, Float64Array, Int32Array, Int64Array
 from soapstone.kernels.rowwise.rows import load_columns, store_columns
 from soapstone.kernels.threadpool.pool import kernel
 
@@ -84,6 +84,58 @@ def _convert_segment(
     square_sums[item] = simd.sum_lanes(squares)
     add_checksum_terms(checksums, 0, integer_terms)
     add_checksum_terms(checksums, 1, gradient_terms)
+
+
+@kernel
+def _convert_grid_segment(
+    item: int,
+    scratch: int,
+    gradient: Float32Array,
+    accumulator: Int32Array,
+    multipliers: Float32Array,
+    square_sums: Float64Array,
+    checksums: Int64Array,
+    scale: float,
+) -> None:
+    start = item * _SEGMENT_ELEMENTS
+    stop = min(start + _SEGMENT_ELEMENTS, len(gradient))
+    width = len(gradient) // len(multipliers)
+    squares = simd.broadcast(np.float64, 0.0)
+    zeros = simd.broadcast(np.float32, 0.0)
+    integer_terms = gradient_terms = simd.broadcast(np.int64, 0)
+    for row in range(start // width, (stop + width - 1) // width):
+        row_scale = scale / np.float64(multipliers[row])
+        row_stop = min(stop, (row + 1) * width)
+        for index in range(max(start, row * width), row_stop, LANE_COUNT):
+            words = load_columns(simd.get_address(accumulator), index, row_stop)
+            store_columns(simd.get_address(accumulator), index, row_stop, zeros)
+            integers = simd.bitcast(np.int32, words)
+            values = simd.convert(np.float32, simd.convert(np.float64, integers) * row_scale)
+            store_columns(simd.get_address(gradient), index, row_stop, values)
+            wide_values = simd.convert(np.float64, values)
+            squares = simd.fma(wide_values, wide_values, squares)
+            integer_terms += simd.convert(np.int64, integers)
+            gradient_terms += get_checksum_terms(values, index, row_stop - index)
+    square_sums[item] = simd.sum_lanes(squares)
+    add_checksum_terms(checksums, 0, integer_terms)
+    add_checksum_terms(checksums, 1, gradient_terms)
+
+
+def convert_grid_sums(
+    gradient: Float32Array,
+    accumulator: Int32Array,
+    multipliers: Float32Array,
+    scale: float,
+    checksums: Int64Array | None = None,
+) -> Float64Array:
+    """Like `convert_fixed_point`, for a matrix whose rows are also divided by `multipliers`."""
+    checksums = _check_checksums(checksums, 2)
+    if len(gradient) % len(multipliers):
+        raise ValueError(f"{len(gradient)} elements are not {len(multipliers)} whole rows")
+    square_sums = np.empty(_count_segments(gradient, accumulator), np.float64)
+    arrays = (gradient, accumulator, multipliers, square_sums, checksums)
+    _convert_grid_segment.run(len(square_sums), *arrays, scale)
+    return square_sums
 
 
 def convert_fixed_point(

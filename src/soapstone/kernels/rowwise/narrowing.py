@@ -69,6 +69,21 @@ def _widen_rows(
     add_checksums_after(checksums, scratch, rows)
 
 
+@kernel
+def _round_rows(item: int, scratch: int, matrix: Float32Matrix) -> None:
+    width = matrix.shape[1]
+    for row in get_item_rows(item, matrix.shape):
+        address = simd.get_row_address(matrix, row)
+        for column in range(0, width, LANE_COUNT):
+            values = round_to_bfloat16(load_columns(address, column, width))
+            store_columns(address, column, width, values)
+
+
+def round_matrix(matrix: Float32Matrix) -> None:
+    """Replace each value of `matrix` by the nearest bfloat16 value."""
+    _round_rows.run(count_row_items(matrix), matrix)
+
+
 def convert_matrix(
     target: BFloat16Matrix | Float32Matrix,
     source: BFloat16Matrix | Float32Matrix,

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from numpy.typing import NDArray
 
 from soapstone.graph.batch import MicroBatch
-from soapstone.graph.encoding import FIXED_POINT
+from soapstone.graph.encoding import FIXED_POINT, FLOAT32
 from soapstone.graph.operator import Access, Operator, ParameterShard, Pass, Shard
 from soapstone.graph.tensor import Tensor
 from soapstone.program.layout import align_size
@@ -56,7 +56,7 @@ class PassSlice(NamedTuple):
     def count_scratch_bytes(self) -> int:
         """Return a bound on the memory for the slice's results and copied reads."""
         accesses = (*filter(self.needs_copy, self.work.reads), *self.work.writes)
-        sizes = [access.region.get_size_bytes(access.tensor.encoding) for access in accesses]
+        sizes = [access.region.get_size_bytes(FLOAT32) for access in accesses]
         sizes += [shard.region.get_size_bytes(FIXED_POINT) for shard in self.work.accumulators]
         return sum(map(align_size, sizes))
 

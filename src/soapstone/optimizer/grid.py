@@ -1,0 +1,62 @@
+"""The resolution of the gradient sums of quantized parameters, from Adam's second moment.
+
+AdamW divides a gradient by the root of that moment, so a rounding error that is a fixed fraction of
+the root changes every update equally little. journal/int8-gradients.md has the measurements.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.graph import Chunk
+from soapstone.graph.grid import get_term_limit
+from soapstone.kernels.rowwise.grid import GridSettings, compute_multipliers
+from soapstone.optimizer.adamw import get_bias_correction
+from soapstone.spec.job import Job
+
+_RELATIVE_SPACING = 1 / 16
+"""The largest spacing of a row's grid, over the root mean square of its blocks' gradients."""
+
+_MASKED_TARGET_FRACTION = 1 / 8
+"""The assumed share of unmasked targets in a job with loss masks, which is known too late."""
+
+_MIN_ROW_FRACTION = 2.0**-12
+"""A row's moment counts as at least this fraction of its chunk's mean."""
+
+_INITIAL_RANGE_BITS = 12
+"""Without a moment, a block's gradient of the summed loss saturates between 2,048 and 4,096."""
+
+
+def compute_row_multipliers(
+    job: Job,
+    step: int,
+    chunk: Chunk,
+    second_moment: NDArray[np.float32],
+    multipliers: NDArray[np.float32],
+    *,
+    is_serial: bool = False,
+) -> None:
+    """Write the reciprocal of the grid's spacing in `step`, for each row of `chunk`.
+
+    `second_moment` is the chunk's, after the previous step. With `is_serial`, any thread may call
+    this. Otherwise it launches kernels on the pool.
+    """
+    sample_count = max(1, len(job.get_positions(step)))
+    sample_tokens = job.data.mean_sample_tokens
+    block_count = sample_count * math.ceil(sample_tokens / job.token_block)
+    target_count = sample_count * sample_tokens
+    if job.data.has_masks:
+        target_count *= _MASKED_TARGET_FRACTION
+    # The moment is that of the mean over the targets of a sum of independent blocks.
+    spacing_factor = _RELATIVE_SPACING * target_count
+    square_factor = spacing_factor * spacing_factor / block_count
+    epsilon = job.optimizer.epsilon
+    settings = GridSettings(
+        square_factor=square_factor / get_bias_correction(job.optimizer.betas[1], max(1, step - 1)),
+        min_row_fraction=_MIN_ROW_FRACTION,
+        min_square=square_factor * epsilon * epsilon,
+        initial_multiplier=2.0 ** (get_term_limit(block_count).bit_length() - _INITIAL_RANGE_BITS),
+    )
+    moments = second_moment.reshape(chunk.region.row_count, -1)
+    compute_multipliers(multipliers, moments, settings, is_serial=is_serial)
