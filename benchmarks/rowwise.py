@@ -51,7 +51,7 @@ class BufferSet:
         """Restore the inputs, which kernels may have overwritten."""
         self.matrices[:] = values
         self.sums[:] = integers
-        self.packed_bytes = self.packed[: pack_integers(self.packed, self.sums[1])]
+        self.packed_bytes = self.packed[: pack_integers(self.packed, self.sums[1]).byte_count]
 
 
 def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callable[..., object]]]:

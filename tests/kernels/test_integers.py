@@ -24,9 +24,11 @@ def embed_matrix(matrix, padding):
 
 
 def pack_matrix(matrix):
-    capacity = get_max_packed_bytes(*matrix.shape)
+    capacity = get_max_packed_bytes(*matrix.shape, matrix.itemsize)
     packed = np.full(capacity + 64, SENTINEL, np.uint8)
-    byte_count = pack_integers(packed[:capacity], matrix)
+    expected_checksum = matrix.sum(dtype=np.int64)
+    byte_count, checksum = pack_integers(packed[:capacity], matrix)
+    assert checksum == expected_checksum
     assert (packed[byte_count:] == SENTINEL).all()
     return packed[:byte_count]
 
@@ -43,9 +45,11 @@ def test_add_integers(shape, padding):
 
 @pytest.mark.parametrize(("source_padding", "target_padding"), [(0, 0), (0, 3), (5, 0), (1, 2)])
 @pytest.mark.parametrize("shape", SHAPES)
-def test_round_trip_for_every_bit_width(shape, source_padding, target_padding):
-    for bit_width in range(1, 65):
-        values, initial = generate_integers(shape, bit_width), generate_integers(shape, 40, seed=1)
+@pytest.mark.parametrize("dtype", [np.int32, np.int64])
+def test_round_trip_for_every_bit_width(dtype, shape, source_padding, target_padding):
+    for bit_width in range(1, np.iinfo(dtype).bits + 1):
+        values = generate_integers(shape, bit_width).astype(dtype)
+        initial = generate_integers(shape, 40, seed=1).astype(dtype)
         source, source_margin = embed_matrix(values, source_padding)
         target, target_margin = embed_matrix(initial, target_padding)
         add_packed_integers(target, pack_matrix(source))
@@ -86,6 +90,11 @@ def test_truncated_or_extended_input_is_refused():
             add_packed_integers(values, data)
     with pytest.raises(ValueError, match="packed bytes"):
         add_packed_integers(values, np.uint8([64 + 5]))
+
+
+def test_an_int32_accumulator_refuses_wider_values():
+    with pytest.raises(ValueError, match="packed bytes"):
+        add_packed_integers(np.zeros((1, 64), np.int32), pack_matrix(np.full((1, 64), 1 << 31)))
 
 
 def test_corrupt_input_never_writes_outside_the_accumulator():

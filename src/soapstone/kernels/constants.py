@@ -28,6 +28,6 @@ PACKED_BLOCK_SIZE = 64
 """Consecutive integers that `integers.pack_integers` stores with one bit width."""
 
 
-def get_max_packed_bytes(row_count: int, column_count: int) -> int:
+def get_max_packed_bytes(row_count: int, column_count: int, item_bytes: int = 8) -> int:
     """Return the buffer size that `integers.pack_integers` needs for a matrix of this shape."""
-    return -(-row_count * column_count // PACKED_BLOCK_SIZE) * (1 + 8 * PACKED_BLOCK_SIZE)
+    return -(-row_count * column_count // PACKED_BLOCK_SIZE) * (1 + item_bytes * PACKED_BLOCK_SIZE)

@@ -196,7 +196,7 @@ def _run_sums() -> list[np.ndarray]:
     sums, received = np.zeros((2, 9, 75), np.int64)
     embedding.accumulate_rows(sums, total, indices, 0, _LIMIT)
     packed = np.zeros(get_max_packed_bytes(*sums.shape), np.uint8)
-    integers.add_packed_integers(received, packed[: integers.pack_integers(packed, sums)])
+    integers.add_packed_integers(received, packed[: integers.pack_integers(packed, sums)[0]])
     return [total, received]
 
 

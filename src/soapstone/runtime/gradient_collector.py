@@ -30,7 +30,7 @@ class Payload(NamedTuple):
     def add_to(self, piece: Accumulator) -> None:
         """Add the integers to `piece`, which has the shape that they were sent from."""
         if not self.is_packed:
-            add_integers(piece, self.data.view(np.int64).reshape(piece.shape))
+            add_integers(piece, self.data.view(piece.dtype).reshape(piece.shape))
             return
         try:
             add_packed_integers(piece, self.data)

@@ -2,10 +2,12 @@
 
 import threading
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 from queue import SimpleQueue
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -162,19 +164,29 @@ class GradientSender:
 
     def _send_piece(self, peer: int, credit: GradientCredit) -> None:
         piece = self._pieces[credit.offer][credit.chunk]
-        message = GradientData(credit.slot, self._routes.is_packed, compute_integer_checksum(piece))
-        self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), message.checksum)
-        if message.is_packed:
+        if self._routes.is_packed:
             if (buffer := self._free_buffers.get()) is None:
                 raise ConnectionError("the gradient sender is closed")
-            packed = buffer[: pack_integers(buffer, piece)]
-            reach_failpoint("gradient.sending", arrays=[packed])
-            self._peers.send(peer, message, [packed.data], partial(self._free_buffers.put, buffer))
+            byte_count, checksum = pack_integers(buffer, piece)
+            on_sent = partial(self._free_buffers.put, buffer)
+            self._send_data(peer, credit, buffer[:byte_count], checksum, on_sent)
             self._finish_piece(credit.offer, credit.chunk)
         else:
-            reach_failpoint("gradient.sending", arrays=[piece])
             on_sent = partial(self._packer.submit, partial(self._clear_piece, credit))
-            self._peers.send(peer, message, get_byte_views(piece), on_sent)
+            self._send_data(peer, credit, piece, compute_integer_checksum(piece), on_sent)
+
+    def _send_data(
+        self,
+        peer: int,
+        credit: GradientCredit,
+        data: NDArray[Any],
+        checksum: int,
+        on_sent: Callable[[], None],
+    ) -> None:
+        self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), checksum)
+        reach_failpoint("gradient.sending", arrays=[data])
+        message = GradientData(credit.slot, self._routes.is_packed, checksum)
+        self._peers.send(peer, message, get_byte_views(data), on_sent)
 
     def _clear_piece(self, credit: GradientCredit) -> None:
         self._pieces[credit.offer][credit.chunk].fill(0)

@@ -255,7 +255,9 @@ class _Worker:
         chunks = state.graph.chunks
         return {
             number: AppliedGradient(
-                state.gradients[number], state.update.get_coefficients(chunks[number])
+                state.gradients[number],
+                state.update.get_coefficients(chunks[number]),
+                unit=1 / metrics.target_tokens,
             )
             for number in self._snapshots.list_logged_chunks(metrics.step)
         }

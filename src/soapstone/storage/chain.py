@@ -18,7 +18,7 @@ class LoggedUpdate(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):
-    """One step of one chunk: a snapshot, or with an `update`, a float32 gradient."""
+    """One step of one chunk: a snapshot, or with an `update`, a gradient, which may be packed."""
 
     byte_count: NonNegativeInt
     checksum: str

@@ -1,5 +1,6 @@
 """Reproduces the state of a chunk from the bytes of its chain."""
 
+import io
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -7,7 +8,7 @@ import numpy as np
 
 from soapstone.optimizer.state import ChunkState
 from soapstone.storage.chain import Link, LoggedUpdate
-from soapstone.storage.segment import PIECE_BYTES
+from soapstone.storage.packed_gradients import iterate_records, read_gradient
 from soapstone.transport.frames import FrameError
 
 
@@ -16,9 +17,9 @@ def load_replay_kernel() -> None:
     from soapstone.kernels.rowwise.adamw import Coefficients
 
     update = LoggedUpdate((1.0,) * len(Coefficients._fields), "")
-    _apply_gradient(
-        ChunkState(*np.zeros((3, 1), np.float32)), update, lambda values: values.fill(0)
-    )
+    state = ChunkState(*np.zeros((3, 64), np.float32))
+    (record,) = iterate_records(state.weights, 1.0)
+    _apply_gradient(state, len(record), update, io.BytesIO(record).readinto)
 
 
 def replay_chain(state: ChunkState, links: Sequence[Link], fill: Callable[[Any], None]) -> None:
@@ -33,24 +34,26 @@ def replay_links(
     """Like `replay_chain`, but yield each link once `state` is its result."""
     part_bytes = state.weights.nbytes
     expected = [(len(state) * part_bytes, True)] + [(part_bytes, False)] * (len(links) - 1)
-    if (actual := [(link.byte_count, link.update is None) for link in links]) != expected:
+    # A packed gradient is shorter than its values.
+    if (actual := [(max(i.byte_count, part_bytes), i.update is None) for i in links]) != expected:
         raise FrameError(f"a chain has (bytes, is snapshot) {actual}, expected {expected}")
     for array in state:
         fill(array)
     for link in links:
         if link.update is not None:
-            _apply_gradient(state, link.update, fill)
+            _apply_gradient(state, link.byte_count, link.update, fill)
         yield link
 
 
-def _apply_gradient(state: ChunkState, update: LoggedUpdate, fill: Callable[[Any], None]) -> None:
+def _apply_gradient(
+    state: ChunkState, byte_count: int, update: LoggedUpdate, fill: Callable[[Any], Any]
+) -> None:
     """AdamW is elementwise, so applying a gradient in pieces gives the same bits."""
     # This imports Numba, which a process that reads only snapshots or copies chains never needs.
     from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 
-    buffer = np.empty(PIECE_BYTES // state.weights.itemsize, np.float32)
-    for start in range(0, len(state.weights), len(buffer)):
-        piece = ChunkState(*(array[start : start + len(buffer)] for array in state))
-        gradient = buffer[: len(piece.weights)]
-        fill(gradient)
+    start = 0
+    for gradient in read_gradient(len(state.weights), byte_count, fill):
+        piece = ChunkState(*(array[start : start + len(gradient)] for array in state))
         apply_adamw(*piece, gradient, Coefficients(*update.coefficients))
+        start += len(gradient)

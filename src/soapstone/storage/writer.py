@@ -15,6 +15,7 @@ from soapstone.spec.errors import CorruptionError
 from soapstone.storage import messages
 from soapstone.storage.chain import LoggedUpdate, compute_checksum
 from soapstone.storage.errors import StoreWriteError
+from soapstone.storage.packed_gradients import iterate_records, measure_link_bytes
 from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.address import Address
 from soapstone.transport.connection import Connection, open_connection
@@ -22,10 +23,14 @@ from soapstone.transport.frames import cast_to_bytes
 
 
 class AppliedGradient(NamedTuple):
-    """The gradient and the `Coefficients` that turned a chunk's previous state into its current."""
+    """The gradient and the `Coefficients` that turned a chunk's previous state into its current.
+
+    Any `unit` is correct. The link is short if `values` / `unit` have few significant bits.
+    """
 
     values: NDArray[np.float32]
     coefficients: tuple[float, ...]
+    unit: float = 1.0
 
 
 class StateWriter:
@@ -109,9 +114,10 @@ class StateWriter:
         )
         self._send_message(messages.WriteSegment(self._job_id, key, links, base_generation))
         checksums, digests = [], []
-        for number, _, update in map(astuple, links):
-            arrays = self._states[number] if update is None else [gradients[number].values]
-            checksums.append(compute_checksum(number, key.step, update, self._send_pieces(arrays)))
+        for link in links:
+            number, _, update = astuple(link)
+            pieces = self._send_pieces(self._iterate_buffers(link, gradients.get(number)))
+            checksums.append(compute_checksum(number, key.step, update, pieces))
             digests.append(checksums[-1] if update is None else update.digest)
         self._send_batch()
         self._verify_chunks([link.number for link in links])
@@ -145,10 +151,26 @@ class StateWriter:
         self.progress_count += 1
         digest = format_digest(hash_chunk(number, step, state))
         update = LoggedUpdate(tuple(map(float, gradient.coefficients)), digest)
-        return messages.NewLink(number, gradient.values.nbytes, update)
+        return messages.NewLink(number, measure_link_bytes(gradient.values, gradient.unit), update)
 
-    def _send_pieces(self, arrays: Iterable[NDArray[np.float32]]) -> Iterator[memoryview]:
-        for piece in _cut_pieces(arrays):
+    def _iterate_buffers(
+        self, link: messages.NewLink, gradient: AppliedGradient | None
+    ) -> Iterator[Any]:
+        """Yield the bytes of `link`. A gradient is packed again, so that none stays in memory."""
+        if gradient is None:
+            yield from self._states[link.number]
+        elif link.byte_count == gradient.values.nbytes:
+            yield gradient.values
+        else:
+            remaining_bytes = link.byte_count
+            for record in iterate_records(gradient.values, gradient.unit):
+                if (remaining_bytes := remaining_bytes - len(record)) >= 0:
+                    yield record
+            if remaining_bytes:
+                raise CorruptionError(f"the mean gradient of chunk {link.number} changed in memory")
+
+    def _send_pieces(self, buffers: Iterable[Any]) -> Iterator[memoryview]:
+        for piece in _cut_pieces(buffers):
             yield piece
             self._batch.append(piece)
             self._batch_bytes += len(piece)
@@ -198,9 +220,7 @@ class StateWriter:
         return None
 
 
-def _cut_pieces(arrays: Iterable[NDArray[np.float32]]) -> list[memoryview]:
-    return [
-        view[start : start + PIECE_BYTES]
-        for view in cast_to_bytes(arrays)
-        for start in range(0, len(view), PIECE_BYTES)
-    ]
+def _cut_pieces(buffers: Iterable[Any]) -> Iterator[memoryview]:
+    for buffer in buffers:
+        for view in cast_to_bytes([buffer]):
+            yield from (view[i : i + PIECE_BYTES] for i in range(0, len(view), PIECE_BYTES))

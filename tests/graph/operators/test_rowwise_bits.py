@@ -44,7 +44,7 @@ def run_optimizer():
     fill_normal(weights, -5, 3, 0.5, 0.02)
     integers = (generate_matrix(0, shape) * 2.0 ** np.arange(-9, 61)[:, None]).astype(np.int64) + 1
     packed = np.zeros(get_max_packed_bytes(*shape), np.uint8)
-    add_packed_integers(integers, packed[: pack_integers(packed, integers)])
+    add_packed_integers(integers, packed[: pack_integers(packed, integers).byte_count])
     square_sums = convert_fixed_point(gradient.ravel(), integers.ravel(), 1e-20)
     arrays = [array.ravel() for array in (weights, first_moment, second_moment, gradient)]
     for _ in range(2):

@@ -1,0 +1,139 @@
+"""Lossless conversion of mean gradients to the small integers that they were computed from.
+
+A mean gradient is float32(integer * power of two * `unit`), with the product in float64. Each block
+of 64 values gets one power of two, as the exponent byte of a float32. A block that has no such form
+gets `_RAW_EXPONENT`, and its integers are the values' bits. So any values are restored exactly.
+Both functions run on the calling thread.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT, PACKED_BLOCK_SIZE
+from soapstone.kernels.jit.compiler import Float32Array, Int32Array, UInt8Array, inline_function
+from soapstone.kernels.rowwise.rows import load_columns, store_columns
+from soapstone.kernels.threadpool.pool import kernel
+
+_RAW_EXPONENT = 0
+_MANTISSA_BITS = 23
+_NOISE_BITS = 3
+"""Rounding a value, 1 / `unit` and their product to float32 changes at most these low bits."""
+
+_MAX_INTEGER_BITS = 30
+_MAX_EXPONENT = 253
+_MAGNITUDE_MASK = 0x7FFFFFFF
+
+
+@inline_function
+def _load_multiples(values: Float32Array, index: int, inverse_unit: np.float32) -> Any:
+    """Return the bits of `values` / `unit` from `index` on, without the errors of rounding."""
+    quotients = load_columns(simd.get_address(values), index, len(values)) * inverse_unit
+    return (simd.bitcast(np.int32, quotients) + (1 << _NOISE_BITS - 1)) & -(1 << _NOISE_BITS)
+
+
+@inline_function
+def _find_exponent(values: Float32Array, start: int, inverse_unit: np.float32) -> int:
+    """Return the exponent of the lowest set bit of any multiple, if they all fit an int32."""
+    lowest = simd.broadcast(np.int32, _MAGNITUDE_MASK)
+    highest = simd.broadcast(np.int32, 0)
+    for index in range(start, start + PACKED_BLOCK_SIZE, LANE_COUNT):
+        bits = _load_multiples(values, index, inverse_unit) & _MAGNITUDE_MASK
+        has_mantissa = (bits & (1 << _MANTISSA_BITS) - 1) != 0
+        rest = simd.bitcast(np.float32, simd.select(has_mantissa, bits & (bits - 1), 0))
+        low_bits = simd.bitcast(np.int32, simd.bitcast(np.float32, bits) - rest) & _MAGNITUDE_MASK
+        lowest = simd.select(bits != 0, simd.minimum(lowest, low_bits), lowest)
+        highest = simd.maximum(highest, bits)
+    exponent: Any = -np.int64(simd.max_lanes(-lowest)) >> _MANTISSA_BITS
+    top_exponent = np.int64(simd.max_lanes(highest)) >> _MANTISSA_BITS
+    is_valid = exponent <= top_exponent <= min(exponent + _MAX_INTEGER_BITS - 1, _MAX_EXPONENT)
+    return exponent if is_valid else _RAW_EXPONENT
+
+
+@inline_function
+def _get_power(exponent: int) -> Any:
+    return simd.bitcast(np.float32, np.int32(exponent << _MANTISSA_BITS))
+
+
+@inline_function
+def _restore_vector(integers: Any, exponent: int, unit: float) -> Any:
+    if exponent == _RAW_EXPONENT:
+        return simd.bitcast(np.float32, integers)
+    scale = np.float64(_get_power(exponent)) * unit
+    return simd.convert(np.float32, simd.convert(np.float64, integers) * scale)
+
+
+@inline_function
+def _write_block(
+    integers: Int32Array, values: Float32Array, start: int, exponent: int, unit: float
+) -> bool:
+    """Write the block's integers for `exponent`, and return whether they restore its values."""
+    differences = simd.broadcast(np.int32, 0)
+    for index in range(start, start + PACKED_BLOCK_SIZE, LANE_COUNT):
+        bits = simd.bitcast(np.int32, load_columns(simd.get_address(values), index, len(values)))
+        results = bits
+        if exponent != _RAW_EXPONENT:
+            multiples = simd.bitcast(
+                np.float32, _load_multiples(values, index, np.float32(1 / unit))
+            )
+            results = simd.convert(np.int32, multiples * _get_power(_MAX_EXPONENT + 1 - exponent))
+        differences |= bits ^ simd.bitcast(np.int32, _restore_vector(results, exponent, unit))
+        simd.store_masked(simd.get_address(integers) + 4 * index, results, len(values) - index)
+    return not simd.any_lane(differences != 0)
+
+
+@kernel
+def _factor_blocks(
+    item: int,
+    scratch: int,
+    integers: Int32Array,
+    exponents: UInt8Array,
+    values: Float32Array,
+    unit: float,
+) -> None:
+    for block in range(len(exponents)):
+        start = block * PACKED_BLOCK_SIZE
+        exponent = _find_exponent(values, start, np.float32(1 / unit))
+        while not _write_block(integers, values, start, exponent, unit):
+            exponent = _RAW_EXPONENT
+        exponents[block] = exponent
+
+
+@kernel
+def _restore_blocks(
+    item: int,
+    scratch: int,
+    values: Float32Array,
+    integers: Int32Array,
+    exponents: UInt8Array,
+    unit: float,
+) -> None:
+    for index in range(0, len(values), LANE_COUNT):
+        vector = simd.load_masked(
+            np.int32, simd.get_address(integers) + 4 * index, len(values) - index
+        )
+        restored = _restore_vector(vector, np.int64(exponents[index // PACKED_BLOCK_SIZE]), unit)
+        store_columns(simd.get_address(values), index, len(values), restored)
+
+
+def _check_lengths(values: Float32Array, integers: Int32Array, exponents: UInt8Array) -> None:
+    expected = (len(values), -(-len(values) // PACKED_BLOCK_SIZE))
+    if (actual := (len(integers), len(exponents))) != expected:
+        raise ValueError(f"(integers, exponents) have lengths {actual}, expected {expected}")
+
+
+def factor_values(
+    integers: Int32Array, exponents: UInt8Array, values: Float32Array, unit: float
+) -> None:
+    """Write an integer for each of `values`, and an exponent for each block of them."""
+    _check_lengths(values, integers, exponents)
+    _factor_blocks.run_serial(1, integers, exponents, values, unit)
+
+
+def restore_values(
+    values: Float32Array, integers: Int32Array, exponents: UInt8Array, unit: float
+) -> None:
+    """Write the `values` for which `factor_values` gave `integers` and `exponents`."""
+    _check_lengths(values, integers, exponents)
+    _restore_blocks.run_serial(1, values, integers, exponents, unit)

@@ -1,0 +1,99 @@
+"""The bytes of a gradient in the redo log: its float32 values, or fewer bytes that restore them.
+
+A link that is shorter than its chunk's float32 values is packed. It is then one record for each
+`_RECORD_ELEMENTS` values: `_HEADER`, the exponents of `kernels/factoring.py`, and its integers in
+the format of `kernels/integers.py`. Only the functions import Numba, which most readers never need.
+"""
+
+import struct
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.kernels.constants import PACKED_BLOCK_SIZE, get_max_packed_bytes
+
+_RECORD_ELEMENTS = 1 << 17
+_HEADER = struct.Struct("<dI")
+"""The unit of the values, and the size of the packed integers."""
+
+_MAX_INTEGER_BYTES = get_max_packed_bytes(1, _RECORD_ELEMENTS, 4)
+_MAX_PACKED_FRACTION = 0.9
+"""Packing saves too little for its time above this part of the float32 size."""
+
+Gradient = NDArray[np.float32]
+
+
+def measure_link_bytes(values: Gradient, unit: float) -> int:
+    """Return the size of the link for `values`. Its first record shows whether packing pays."""
+    records = iterate_records(values, unit)
+    byte_count = len(next(records))
+    if byte_count > _MAX_PACKED_FRACTION * values[:_RECORD_ELEMENTS].nbytes:
+        return values.nbytes
+    return min(byte_count + sum(map(len, records)), values.nbytes)
+
+
+def iterate_records(values: Gradient, unit: float) -> Iterator[memoryview]:
+    """Yield the records of the packed link for `values`, each in memory of its own."""
+    from soapstone.kernels.factoring import factor_values
+    from soapstone.kernels.integers import pack_integers
+
+    for start in range(0, len(values), _RECORD_ELEMENTS):
+        part = values[start : start + _RECORD_ELEMENTS]
+        integer_offset = _HEADER.size + _count_blocks(len(part))
+        record = np.empty(integer_offset + get_max_packed_bytes(1, len(part), 4), np.uint8)
+        integers = np.empty(len(part), np.int32)
+        factor_values(integers, record[_HEADER.size : integer_offset], part, unit)
+        byte_count, _ = pack_integers(record[integer_offset:], integers.reshape(1, -1))
+        _HEADER.pack_into(record.data, 0, unit, byte_count)
+        yield record[: integer_offset + byte_count].data
+
+
+def read_gradient(
+    element_count: int, byte_count: int, fill: Callable[[Any], None]
+) -> Iterator[Gradient]:
+    """Yield consecutive parts of the gradient whose `byte_count` bytes `fill` puts into a buffer.
+
+    Each part is valid until the next. A malformed link is read whole, and yields fewer parts. The
+    state then has a wrong digest, as after any other change to a link.
+    """
+    buffer = np.empty(min(_RECORD_ELEMENTS, element_count), np.float32)
+    remaining_bytes = byte_count
+
+    def read_bytes(size: int) -> NDArray[np.uint8]:
+        nonlocal remaining_bytes
+        if size > min(remaining_bytes, _MAX_INTEGER_BYTES):
+            raise ValueError(f"a part of {size} bytes exceeds its limit")
+        remaining_bytes -= size
+        data = np.empty(size, np.uint8)
+        fill(data)
+        return data
+
+    with suppress(ValueError):
+        for start in range(0, element_count, _RECORD_ELEMENTS):
+            part = buffer[: element_count - start]
+            if byte_count == buffer.itemsize * element_count:
+                fill(part)
+                remaining_bytes -= part.nbytes
+            else:
+                _unpack_record(part, read_bytes)
+            yield part
+    while remaining_bytes:
+        read_bytes(min(remaining_bytes, _MAX_INTEGER_BYTES))
+
+
+def _unpack_record(values: Gradient, read_bytes: Callable[[int], NDArray[np.uint8]]) -> None:
+    from soapstone.kernels.factoring import restore_values
+    from soapstone.kernels.integers import add_packed_integers
+
+    head = read_bytes(_HEADER.size + _count_blocks(len(values)))
+    unit, byte_count = _HEADER.unpack_from(head.data)
+    integers = np.zeros(len(values), np.int32)
+    add_packed_integers(integers.reshape(1, -1), read_bytes(byte_count))
+    restore_values(values, integers, head[_HEADER.size :], unit)
+
+
+def _count_blocks(element_count: int) -> int:
+    return -(-element_count // PACKED_BLOCK_SIZE)
