@@ -13,16 +13,15 @@ import tempfile
 import time
 from itertools import pairwise
 from pathlib import Path
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleSchedule
 from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.planning import plan_job
-from soapstone.runtime.batches import BatchLoader
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
 from tests.support.commands import write_job_file
@@ -79,9 +78,7 @@ def time_first_batch(encoded_job: bytes, step: int) -> float:
     gc.collect()
     start_time = time.process_time()
     job = msgspec.msgpack.decode(encoded_job, type=Job)
-    loader = BatchLoader(job, Mode.TRAINING, SEQUENCE_LENGTH * job.global_batch_size, 1e3)
-    assignment = SimpleNamespace(micro_batch_count=1, expected_micro_batches={0})
-    loader.load_batch(SampleSchedule(job).get_step(step), assignment)
+    JobReader(job, Mode.TRAINING).read_samples(SampleSchedule(job).get_step(step))
     return time.process_time() - start_time
 
 

@@ -71,11 +71,11 @@ def test_sums_cross_two_levels_of_the_node_tree(tmp_path):
 
 
 def test_a_sample_that_is_counted_twice_stops_the_step(tmp_path, monkeypatch):
-    read_micro_batch = BatchLoader._read_micro_batch
+    build_micro_batch = BatchLoader._build_micro_batch
     monkeypatch.setattr(
         BatchLoader,
-        "_read_micro_batch",
-        lambda self, ids: read_micro_batch(self, [SampleId(0, 0, 0)] * len(ids)),
+        "_build_micro_batch",
+        lambda self, ids, samples: build_micro_batch(self, [SampleId(0, 0, 0)] * len(ids), samples),
     )
     job = build_tiny_job(tmp_path)
     with pytest.raises(RuntimeError, match=r"chunk \d+ of step 1 has Coverage"):

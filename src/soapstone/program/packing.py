@@ -3,15 +3,15 @@
 import heapq
 from collections.abc import Sequence
 
+import numpy as np
+
 from soapstone.graph.graph import Graph
 from soapstone.spec.job import Job
 
-_PREFETCHED_TOKENS = 32768
 
-
-def get_prefetch_count(token_budget: int) -> int:
-    """Return how many micro-batches of `token_budget` tokens a worker reads ahead, per step."""
-    return max(1, _PREFETCHED_TOKENS // token_budget)
+def get_token_dtype(job: Job) -> np.dtype[np.unsignedinteger]:
+    """Return the type in which workers send and hold the token ids of a step."""
+    return np.dtype(np.uint16 if job.data.vocabulary_size <= 1 << 16 else np.uint32)
 
 
 def get_attention_tokens(job: Job, graph: Graph) -> float:

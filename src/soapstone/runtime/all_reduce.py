@@ -10,15 +10,25 @@ from soapstone.spec.waits import WaitReason
 FAN_OUT = 16
 
 
+def list_children(node: int, node_count: int) -> range:
+    """Return the children of `node` in the tree of all nodes."""
+    first_child = FAN_OUT * node + 1
+    return range(first_child, min(first_child + FAN_OUT, node_count))
+
+
+def list_parents(node: int) -> list[int]:
+    """Return the parent of `node` in the tree of all nodes. The root has none."""
+    return [(node - 1) // FAN_OUT] if node else []
+
+
 class AllReduce:
     """Sums over a tree of nodes, so that no node's work grows with `node_count`."""
 
     def __init__(self, peers: Peers, monitor: Monitor, node_count: int) -> None:
         self._peers, self._monitor, self._sequence = peers, monitor, 0
-        first_child = FAN_OUT * peers.node + 1
-        self._children = range(first_child, min(first_child + FAN_OUT, node_count))
+        self._children = list_children(peers.node, node_count)
         self._received: dict[tuple[type, int], list[list[int]]] = defaultdict(list)
-        self._parents = [(peers.node - 1) // FAN_OUT] if peers.node else []
+        self._parents = list_parents(peers.node)
         self._overflow_sequence = 0
         peers.register(OverflowNotice, self._forward_notice)
         peers.register(PartialSums, self._handle_sums)

@@ -1,22 +1,26 @@
-"""The micro-batches that one node takes part in."""
+"""The samples of a step: one node reads each, and all nodes hold and pack them alike."""
 
-import threading
-from collections import OrderedDict
+import itertools
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import NamedTuple
+
+import msgspec
+import numpy as np
 
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId
 from soapstone.failpoints import reach_failpoint
-from soapstone.graph.batch import MicroBatch
-from soapstone.program.packing import get_prefetch_count, get_sample_cost, pack_samples
-from soapstone.program.policies.policy import Assignment
+from soapstone.graph.batch import MicroBatch, Sample
+from soapstone.program.packing import get_sample_cost, get_token_dtype, pack_samples
+from soapstone.runtime.all_gather import AllGather
 from soapstone.runtime.coverage import Coverage, get_step_coverage
+from soapstone.runtime.peers import GatherKey
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
+
+_CORRUPT_SAMPLE = "the tokens of a sample changed in memory"
 
 
 class FilledBatch(NamedTuple):
@@ -46,37 +50,30 @@ class Batch:
     read_micro_batch: Callable[[int], FilledBatch]
 
 
-class _Prefetcher:
-    """Keeps the next `window_size` micro-batches of `numbers` in memory.
+class _EncodedSample(msgspec.Struct, array_like=True, gc=False):
+    """The arrays of the sample at `position` of a batch, and the checksum of its `Sample`."""
 
-    The constructor reads the first ones, and `thread` the others.
-    """
+    position: int
+    checksum: int
+    tokens: memoryview
+    token_mask: memoryview | None
+    document_starts: memoryview | None
 
-    def __init__(
-        self,
-        read: Callable[[int], FilledBatch],
-        numbers: list[int],
-        window_size: int,
-        thread: ThreadPoolExecutor,
-    ) -> None:
-        self._read, self._thread = read, thread
-        self._unread = OrderedDict.fromkeys(numbers[window_size:])
-        self._futures = {number: Future[FilledBatch]() for number in numbers[:window_size]}
-        for number, future in self._futures.items():
-            future.set_result(read(number))
 
-    def pop_micro_batch(self, number: int) -> FilledBatch:
-        if (future := self._futures.pop(number, None)) is None:
-            self._unread.pop(number, None)
-            return self._read(number)
-        if self._unread:
-            next_number, _ = self._unread.popitem(last=False)
-            self._futures[next_number] = self._thread.submit(self._read, next_number)
-        return future.result()
+_DECODER = msgspec.msgpack.Decoder(list[_EncodedSample])
+
+
+@dataclass
+class PendingBatch:
+    """A batch of which this node has read its share. `samples` is set once all have arrived."""
+
+    key: GatherKey
+    sample_ids: Sequence[SampleId]
+    samples: list[_EncodedSample] | None = None
 
 
 class BatchLoader:
-    """Packs samples as every other node does, and reads those that this node needs."""
+    """Loads the batches of `mode`. All nodes start the same ones in the same order."""
 
     def __init__(
         self,
@@ -84,51 +81,91 @@ class BatchLoader:
         mode: Mode,
         token_budget: int,
         attention_tokens: float,
+        all_gather: AllGather,
     ) -> None:
         self._reader = JobReader(job, mode)
+        self._keys = ((mode.name, number) for number in itertools.count())
+        self._all_gather = all_gather
+        self._dtype = get_token_dtype(job)
         self._token_block = job.token_block
         self._token_budget = token_budget
         self._attention_tokens = attention_tokens
-        self._lock = threading.Lock()
-        self._thread = ThreadPoolExecutor(1, "micro-batch-reader")
         mean = job.data.mean_sample_tokens
         self._full_cost = token_budget / mean * get_sample_cost(mean, attention_tokens)
 
-    def load_batch(self, sample_ids: Sequence[SampleId], assignment: Assignment) -> Batch:
-        """Return the samples as `assignment` packs them, and start to read those it expects."""
-        with self._lock:
-            lengths = self._reader.get_input_counts(sample_ids)
-        count = assignment.micro_batch_count
-        packed = pack_samples(lengths, self._token_budget, count, self._attention_tokens)
+    def start_batch(self, sample_ids: Sequence[SampleId]) -> PendingBatch:
+        """Read this node's share of the samples, and send it to all others."""
+        positions = self._all_gather.select_share(len(sample_ids))
+        samples = [self._read_sample(position, sample_ids[position]) for position in positions]
+        batch = PendingBatch(next(self._keys), sample_ids)
+        self._all_gather.add_part(batch.key, msgspec.msgpack.encode(samples))
+        return batch
+
+    def wait_for_batch(self, batch: PendingBatch, micro_batch_count: int) -> Batch:
+        """Return the samples of all nodes, in a multiple of `micro_batch_count` micro-batches."""
+        samples = batch.samples = batch.samples or self._receive_samples(batch)
+        lengths = [len(sample.tokens) // self._dtype.itemsize - 1 for sample in samples]
+        packed = pack_samples(
+            lengths, self._token_budget, micro_batch_count, self._attention_tokens
+        )
 
         def read_micro_batch(number: int) -> FilledBatch:
             positions = packed[number]
-            tokens, checksum = self._read_micro_batch([sample_ids[index] for index in positions])
-            fill = self._compute_fill([lengths[index] for index in positions])
+            tokens, checksum = self._build_micro_batch(
+                [batch.sample_ids[position] for position in positions],
+                [samples[position] for position in positions],
+            )
+            fill = self._compute_fill([lengths[position] for position in positions])
             reach_failpoint("micro_batch.read", batch=tokens)
             return FilledBatch(tokens, fill, checksum)
 
         filled = [number for number, positions in enumerate(packed) if positions]
-        numbers = [n for n in filled if n % count in assignment.expected_micro_batches]
-        window_size = get_prefetch_count(self._token_budget)
-        prefetcher = _Prefetcher(read_micro_batch, numbers, window_size, self._thread)
-        coverage = get_step_coverage(sample_ids, lengths, self._token_block)
+        coverage = get_step_coverage(batch.sample_ids, lengths, self._token_block)
         target_tokens = None if self._reader.has_loss_masks else sum(lengths)
-        return Batch(target_tokens, coverage, filled, prefetcher.pop_micro_batch)
+        return Batch(target_tokens, coverage, filled, read_micro_batch)
 
     def _compute_fill(self, lengths: list[int]) -> float:
         return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost
 
-    def _read_micro_batch(self, sample_ids: list[SampleId]) -> tuple[MicroBatch, int]:
+    def _read_sample(self, position: int, sample_id: SampleId) -> _EncodedSample:
+        (sample,) = self._reader.read_samples([sample_id])
+        checksum = sample.compute_checksum()
+        reach_failpoint("samples.read", arrays=[sample.tokens])
+        arrays = sample.token_mask, sample.document_starts
+        mask, starts = (None if array is None else array.data for array in arrays)
+        tokens = sample.tokens.astype(self._dtype).data
+        return _EncodedSample(position, checksum, tokens, mask, starts)
+
+    def _receive_samples(self, batch: PendingBatch) -> list[_EncodedSample]:
+        parts = self._all_gather.pop_parts(batch.key)
+        reach_failpoint("samples.gathered", parts=parts)
+        try:
+            samples = [sample for part in parts for sample in _DECODER.decode(part)]
+        except msgspec.DecodeError as error:
+            raise CorruptionError(_CORRUPT_SAMPLE) from error
+        samples.sort(key=lambda sample: sample.position)
+        if [sample.position for sample in samples] != list(range(len(batch.sample_ids))):
+            raise CorruptionError(_CORRUPT_SAMPLE)
+        return samples
+
+    def _build_micro_batch(
+        self, sample_ids: list[SampleId], encoded: list[_EncodedSample]
+    ) -> tuple[MicroBatch, int]:
         """Return the micro-batch and its checksum. Until that exists, each sample has its own."""
-        samples, sample_checksums = [], []
-        for sample_id in sample_ids:
-            with self._lock:  # This step's samples and the next step's have separate threads.
-                samples += self._reader.read_samples([sample_id])
-            sample_checksums.append(samples[-1].compute_checksum())
-        reach_failpoint("samples.read", arrays=[sample.tokens for sample in samples])
+        samples = list(map(self._decode_sample, sample_ids, encoded))
         batch = MicroBatch(samples, self._token_block)
         checksum = batch.compute_checksum()
-        if [sample.compute_checksum() for sample in samples] != sample_checksums:
-            raise CorruptionError("the tokens of a sample changed in memory")
+        if [s.compute_checksum() for s in samples] != [item.checksum for item in encoded]:
+            raise CorruptionError(_CORRUPT_SAMPLE)
         return batch, checksum
+
+    def _decode_sample(self, sample_id: SampleId, encoded: _EncodedSample) -> Sample:
+        mask = encoded.token_mask
+        starts = encoded.document_starts
+        return Sample(
+            sample_id.epoch_key,
+            sample_id.index,
+            np.frombuffer(encoded.tokens, self._dtype).astype(np.int64),
+            None if mask is None else np.frombuffer(mask, bool),
+            None if starts is None else np.frombuffer(starts, np.int64),
+        )

@@ -25,10 +25,11 @@ from soapstone.program.packing import get_attention_tokens
 from soapstone.program.policies.policy import Assignment, AssignmentBuilder
 from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol.messages import StepWork
+from soapstone.runtime.all_gather import AllGather
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.arena import Arena, touch_arenas
 from soapstone.runtime.assignment_switch import AssignmentSwitch, Proposal
-from soapstone.runtime.batches import Batch, BatchLoader
+from soapstone.runtime.batches import Batch, BatchLoader, PendingBatch
 from soapstone.runtime.executor import Executor, PassSettings
 from soapstone.runtime.import_exchange import ImportExchange
 from soapstone.runtime.integrity.activations import ActivationCheck
@@ -121,13 +122,15 @@ class Engine:
             self._activation_check,
         )
         attention_tokens = get_attention_tokens(job, self.graph)
+        all_gather = AllGather(self._peers, self._monitor, len(plan.nodes))
+        token_budget = plan.strategy.micro_batch_tokens
         self._loaders = {
-            mode: BatchLoader(job, mode, plan.strategy.micro_batch_tokens, attention_tokens)
+            mode: BatchLoader(job, mode, token_budget, attention_tokens, all_gather)
             for mode in self._lowerings
         }
         self._sample_schedule = SampleSchedule(job)
         self._reader = ThreadPoolExecutor(1, "sample-reader")
-        self._batches: dict[int, Future[Batch | None]] = {}
+        self._batches: dict[int, Future[PendingBatch | None]] = {}
         self.import_exchange = ImportExchange(
             self._peers, self._monitor, self.graph, owners, self.state.chunks
         )
@@ -198,8 +201,7 @@ class Engine:
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in the owners' `state.gradients`. No chunk changes."""
         start_time = self._step_end_time or time.monotonic()
-        batch = self._get_batch(step)
-        assert batch is not None
+        batch = self._wait_for_batch(Mode.TRAINING, self._get_batch(step))
         self._prefetch_batch(step + 1)
         self._meter.start_step(start_time, is_idle=not self.assignment.expected_micro_batches)
         results = self._run_batch(step, scale, batch, Mode.TRAINING)
@@ -235,9 +237,7 @@ class Engine:
                 f"step {step} has a loss of {totals.target_tokens} targets, but its gradient "
                 f"was divided by {target_tokens}"
             )
-        if self._switch.apply_votes(proposal, votes):
-            while self._batches:
-                self._batches.popitem()[1].cancel()
+        self._switch.apply_votes(proposal, votes)
         return totals
 
     def apply_update(self, metrics: StepMetrics) -> None:
@@ -263,7 +263,8 @@ class Engine:
         results = PassResults()
         with self._monitor.waits.record_wait(WaitReason.VALIDATION):
             for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
-                batch = self._loaders[Mode.VALIDATION].load_batch(sample_ids, self.assignment)
+                pending = self._loaders[Mode.VALIDATION].start_batch(sample_ids)
+                batch = self._wait_for_batch(Mode.VALIDATION, pending)
                 results.add_results(self._run_batch(step, scale, batch, Mode.VALIDATION))
             totals, _ = self._sum_over_nodes(build_totals(self.graph, results))
         self._verify_weights(totals)
@@ -354,7 +355,11 @@ class Engine:
         if step < self._job.last_step or self._job.is_validation_step(step):
             self._parameters.fetch_resident_weights(step)
 
-    def _get_batch(self, step: int) -> Batch | None:
+    def _wait_for_batch(self, mode: Mode, pending: PendingBatch | None) -> Batch:
+        assert pending is not None
+        return self._loaders[mode].wait_for_batch(pending, self.assignment.micro_batch_count)
+
+    def _get_batch(self, step: int) -> PendingBatch | None:
         self._prefetch_batch(step)
         with self._monitor.waits.record_wait(WaitReason.SAMPLES):
             return self._batches[step].result()
@@ -362,9 +367,9 @@ class Engine:
     def _prefetch_batch(self, step: int) -> None:
         job = self._job
         if step <= job.last_step and step not in self._batches and step not in job.skip_steps:
-            self._batches[step] = self._reader.submit(self._load_batch, step, self.assignment)
+            self._batches[step] = self._reader.submit(self._start_batch, step)
 
-    def _load_batch(self, step: int, assignment: Assignment) -> Batch | None:
+    def _start_batch(self, step: int) -> PendingBatch | None:
         if sample_ids := self._sample_schedule.get_step(step):
-            return self._loaders[Mode.TRAINING].load_batch(sample_ids, assignment)
+            return self._loaders[Mode.TRAINING].start_batch(sample_ids)
         return None

@@ -14,6 +14,9 @@ from soapstone.transport.mesh import Mesh, MeshHandler
 ChannelKey = tuple[int, int, int]
 """The batch's sequence number, the micro-batch and the channel of an activation transfer."""
 
+GatherKey = tuple[str, int]
+"""What is gathered, and its number among the gathers of that kind."""
+
 
 class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
     lane: ClassVar[int] = 0
@@ -121,6 +124,15 @@ class TotalSums(_Message):
     values: list[str]
 
 
+class GatheredParts(_Message):
+    """Parts of `sizes` bytes: those of the subtree of `sender`, or all if that is the parent."""
+
+    lane = 1
+    key: GatherKey
+    sender: int
+    sizes: list[int]
+
+
 class OverflowNotice(_Message):
     """A node has seen an overflow, so the passes before the sums of `sequence` can be skipped."""
 
@@ -140,6 +152,7 @@ Message = (
     | PolicyData
     | PartialSums
     | TotalSums
+    | GatheredParts
     | OverflowNotice
 )
 _M = TypeVar("_M", bound=Message)

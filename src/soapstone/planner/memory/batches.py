@@ -5,12 +5,12 @@ from collections.abc import Sequence
 
 from soapstone.planner.workload import get_micro_batch_count
 from soapstone.program.actions import Action
-from soapstone.program.packing import get_prefetch_count
+from soapstone.program.packing import get_token_dtype
 from soapstone.spec.job import Job
 from soapstone.spec.step_sizes import StepSize
 
-_SAMPLE_BYTES = 500
-"""The ids, lengths and packing of a sample, for two steps. Each worker has those of all nodes."""
+_SAMPLE_BYTES = 1200
+"""The ids, views and packing of a sample, for two steps. Each worker has those of all nodes."""
 
 _BLOCK_BYTES = 80
 _TOKEN_BYTES = 64
@@ -24,9 +24,11 @@ _TIMING_BYTES = 300
 
 
 def estimate_step_bytes(job: Job, size: StepSize) -> int:
-    """Return the memory in which each worker describes the samples of steps of `size`."""
+    """Return the memory in which each worker holds the samples of steps of `size`."""
     block_count = size.sample_count + size.token_count / job.token_block
-    return int(size.sample_count * _SAMPLE_BYTES + block_count * _BLOCK_BYTES)
+    # Two steps are held, and a node's own share has two more copies while it is being read.
+    token_bytes = 4 * size.token_count * (get_token_dtype(job).itemsize + job.data.has_masks)
+    return int(size.sample_count * _SAMPLE_BYTES + block_count * _BLOCK_BYTES + token_bytes)
 
 
 def estimate_phase_bytes(job: Job) -> int:
@@ -51,7 +53,6 @@ def estimate_token_bytes(
     # A node can take over the micro-batches of its stages' other replicas.
     batch_count = get_micro_batch_count(job, budget_tokens)
     task_count = batch_count * len({(item.task.stage, item.task.phase) for item in actions})
-    prefetch_count = min(get_prefetch_count(budget_tokens), run_count * batch_count) * bool(actions)
-    token_count = (in_flight_count + 2 * prefetch_count) * budget_tokens
+    token_count = in_flight_count * budget_tokens
     token_bytes = _TOKEN_BYTES + _COVERAGE_BYTES // job.token_block
     return token_count * token_bytes + (run_count - 1) * task_count * _TIMING_BYTES
