@@ -31,7 +31,7 @@ def add_job_arguments(parser: argparse.ArgumentParser) -> None:
     add("--global-batch", type=int, default=32)
     add("--sequence-length", type=int, default=512)
     add("--steps", type=int, default=6)
-    add("--precision", choices=["fp32", "bf16"], default="fp32")
+    add("--precision", default="fp32", help="as in a job file")
 
 
 def parse_arguments() -> argparse.Namespace:

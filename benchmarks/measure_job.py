@@ -50,7 +50,9 @@ class Observer:
         self.status = client.get_status(job_id)
         self.restarts = [Restart(time.time(), self.status.step)]
         self.latencies = {"running": [], "restarting": []}
-        self.plans, self.timelines = {}, {}
+        self.plans = {}
+        self.timelines = {}
+        self.profiles = {}
         self.failed_request_count = 0
 
     def poll_status(self):
@@ -66,6 +68,8 @@ class Observer:
         except ClusterUnavailableError:
             self.failed_request_count += 1
             return
+        if profile := getattr(status, "profile", None):  # Earlier releases have none.
+            self.profiles[profile.step] = profile
         self.latencies["running" if status.state == "running" else "restarting"].append(latency)
         has_restarted = status.generation != previous.generation and not status.is_final
         if has_restarted and status.step != self.restarts[-1].step:
@@ -183,13 +187,31 @@ def write_details(directory, observer, rows):
     directory.mkdir(parents=True, exist_ok=True)
     values = {f"plan{generation}": plan for generation, plan in observer.plans.items()}
     values |= {f"timeline{step}": traced for step, traced in observer.timelines.items()}
-    values |= {"history": rows, "cluster": observer.client.get_cluster()}
+    values |= {
+        "profiles": observer.profiles,
+        "history": rows,
+        "cluster": observer.client.get_cluster(),
+    }
     for name, value in values.items():
         (directory / f"{name}.json").write_bytes(msgspec.json.encode(value))
 
 
-def wait_for_nodes(client, node_count):
+def follow_job(client, job_id, should_cancel):
+    """Return the observer of a job that has ended, or was cancelled at `should_cancel(status)`."""
+    observer = Observer(client, job_id)
+    while not observer.status.is_final:
+        if should_cancel(observer.status):
+            client.cancel_job(job_id)
+        time.sleep(POLL_SECONDS)
+        observer.poll_status()
+    return observer
+
+
+def wait_for_nodes(client, node_count, timeout_seconds=math.inf):
+    deadline = time.monotonic() + timeout_seconds
     while (joined_count := len(client.get_cluster().nodes)) < node_count:
+        if time.monotonic() > deadline:
+            raise SystemExit(f"{joined_count} of {node_count} nodes joined in {timeout_seconds} s")
         print(f"{joined_count} of {node_count} nodes have joined", file=sys.stderr, flush=True)
         time.sleep(2)
 
@@ -223,12 +245,10 @@ def main():
     print(f"submitted {job_id} in {time.monotonic() - submitted_at:.1f} s", file=sys.stderr)
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, lambda *_: is_stopped.set())
-    observer, deadline = Observer(client, job_id), time.monotonic() + arguments.seconds
-    while not observer.status.is_final:
-        if is_stopped.is_set() or time.monotonic() > deadline:
-            client.cancel_job(job_id)
-        time.sleep(POLL_SECONDS)
-        observer.poll_status()
+    deadline = time.monotonic() + arguments.seconds
+    observer = follow_job(
+        client, job_id, lambda _: is_stopped.is_set() or time.monotonic() > deadline
+    )
     rows = client.get_history(job_id)
     report = build_report(observer, rows, arguments.reference)
     print(json.dumps(report), flush=True)

@@ -102,12 +102,16 @@ def test_job_life_cycle(session, tmp_path):
     assert session.run(*submit).strip() == job_id
     session.wait_for_step(job_id, 2)
     assert [job["job_id"] for job in session.get_report("queue")] == [job_id]
+    wait_until(lambda: "of the cores' peak, predicted" in session.run("status", job_id))
+    profile = wait_until(lambda: session.get_report("status", job_id)["profile"])
+    assert profile["peak_fraction"] > 0 and profile["sent_bytes"]["StoredState"] > 0
+    assert profile["task_seconds"] < profile["step_seconds"]
     session.run("export", job_id, "--output", tmp_path / "model")
     AutoModelForCausalLM.from_pretrained(tmp_path / "model")
 
     session.run("pause", job_id)
     paused = session.get_report("status", job_id)
-    assert paused["state"] == "paused"
+    assert (paused["state"], paused["profile"]) == ("paused", None)
     session.run("update", job_id, "--set", "name=renamed", "--strategy", "pipeline")
     assert session.get_report("status", job_id)["step"] == paused["step"]
     session.run("resume", job_id)

@@ -49,6 +49,7 @@ def run_status(
         options.print_json(statuses if reference is None else statuses[0])
     else:
         _print_jobs(statuses)
+        _print_profiles(statuses, includes_normal=reference is not None)
 
 
 def _format_loss(row: HistoryRow) -> str:
@@ -149,6 +150,13 @@ def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:
     header = ("JOB", "NAME", "STATE", "STEP", "LOSS", "TOKENS/S", "ETA", "NODES", "REASON")
     print_table(header, map(_format_job, statuses))
+
+
+def _print_profiles(statuses: Iterable[JobStatus], includes_normal: bool) -> None:
+    """Print a line for each running job that is slower than predicted, or for each running job."""
+    for status in statuses:
+        if status.profile and (includes_normal or status.profile.slowdown):
+            print(f"{status.job_id}: {status.profile.describe()}")
 
 
 def _format_job(status: JobStatus) -> Sequence[str]:

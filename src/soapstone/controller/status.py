@@ -83,6 +83,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         loss=row.metrics.loss if row else None,
         tokens_per_second=recent.target_tokens / recent.seconds if recent.seconds > 0 else None,
         remaining_seconds=remaining_seconds,
+        profile=run.profile if run and state == "running" else None,
         plan_id=record.plan_id,
         nodes=run.outline.nodes if run else (),
         pending_backup_step=backup_pin.stored.step if backup_pin else None,

@@ -20,6 +20,8 @@ from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Ancestor, BlockChecksums, InitialState, Job
 from soapstone.spec.plan import Plan, StrategyName
+from soapstone.spec.units import format_seconds
+from soapstone.spec.waits import WaitReason
 
 API_PREFIX = "/api/v1"
 MAX_REQUEST_BYTES = 64 * 2**20
@@ -70,6 +72,29 @@ class KnownHashes(msgspec.Struct, frozen=True):
     blocks: BlockChecksums
 
 
+class StepProfile(msgspec.Struct, frozen=True, kw_only=True):
+    """Where the time of one step went. Seconds are means over the workers' cores."""
+
+    step: int
+    step_seconds: float  # From the previous step's barrier to its own.
+    predicted_seconds: float
+    peak_fraction: float  # The model's FLOP/s over the product rate that the nodes joined with.
+    slowdown: str | None  # Why the step took clearly longer than predicted, if it did.
+    task_seconds: float  # Compute in forward and backward tasks.
+    max_task_seconds: float  # The same for the busiest worker.
+    wait_seconds: dict[WaitReason, float]
+    sent_bytes: dict[str, int]  # From all workers to other nodes, by message type.
+
+    def describe(self) -> str:
+        """Return one line with the share of the peak, and the `slowdown`."""
+        text = (
+            f"step {self.step} took {format_seconds(self.step_seconds)} at "
+            f"{self.peak_fraction:.0%} of the cores' peak, predicted "
+            f"{format_seconds(self.predicted_seconds)}"
+        )
+        return f"{text}: {self.slowdown}" if self.slowdown else text
+
+
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A job as of a linearizable read. `step` is committed and never decreases.
 
@@ -86,7 +111,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
     `is_held` is true while a user has paused the job. A running job needs `remaining_seconds`
     more, within its time limit. That and `tokens_per_second` are averages over recent steps.
-    An ended job's rate is that of all its steps.
+    An ended job's rate is that of all its steps. `profile` is of a running job's last step.
 
     `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.
@@ -134,6 +159,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     inherited_suspicion: InheritedSuspicion | None = None
     successor_job_id: str | None = None
     remaining_seconds: float | None = None
+    profile: StepProfile | None = None
 
     @property
     def is_final(self) -> bool:

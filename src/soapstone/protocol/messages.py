@@ -492,6 +492,7 @@ class StepWork(msgspec.Struct, frozen=True):
 
     The step took `step_seconds` from barrier to barrier, `tail_seconds` of them after the worker's
     last task. `wait_seconds` has all its waits, and `sent_bytes` its payloads by message type.
+    `model_gflop` counts the matrix products and attention of its tasks, without recomputation.
     """
 
     busy_seconds: float = 0.0
@@ -507,6 +508,7 @@ class StepWork(msgspec.Struct, frozen=True):
     recomputation_count: int = 0
     step_seconds: float = 0.0
     tail_seconds: float = 0.0
+    model_gflop: float = 0.0
     wait_seconds: dict[WaitReason, float] = {}
     sent_bytes: dict[str, int] = {}
     wait_spans: tuple[WaitSpan, ...] = ()

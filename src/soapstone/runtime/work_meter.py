@@ -16,7 +16,7 @@ from soapstone.kernels import peak
 from soapstone.kernels.threadpool import pool
 from soapstone.planner.cost.rates import Work
 from soapstone.planner.cost.stage_profile import PhaseProfile
-from soapstone.program.instructions import Template
+from soapstone.program.instructions import Compute, Template
 from soapstone.protocol.messages import Span, StepWork, WaitSpan
 from soapstone.runtime.executor import TaskTiming
 from soapstone.runtime.monitor import Monitor
@@ -55,6 +55,11 @@ class WorkMeter:
         self._idle_cpu_share: float | None = None
         self._full_work = {
             (stage, phase): PhaseProfile([template], stage, phase, 1.0).work[0]
+            for stage, template in templates.items()
+            for phase in Phase
+        }
+        self._model_gflop = {
+            (stage, phase): _count_model_gflop(template, phase)
             for stage, template in templates.items()
             for phase in Phase
         }
@@ -103,6 +108,9 @@ class WorkMeter:
             wait_spans=self._build_wait_spans(waits, stop_time) if is_traced else (),
             step_seconds=stop_time - start_time,
             tail_seconds=stop_time - (timings[-1].stop_time if timings else start_time),
+            model_gflop=sum(
+                t.fill * self._model_gflop[t.task.stage, t.task.phase] for t in timings
+            ),
             wait_seconds=dict(wait_seconds),
             sent_bytes=dict(self._sent_bytes - earlier_bytes),
             idle_cpu_share=self._idle_cpu_share,
@@ -171,6 +179,15 @@ class _Totals(NamedTuple):
     background_seconds: float
     host_seconds: float
     interface_bytes: Counter[str]
+
+
+def _count_model_gflop(template: Template, phase: Phase) -> float:
+    passes = [item.work for item in template.phases.get(phase, ()) if isinstance(item, Compute)]
+    return 1e-9 * sum(
+        work.cost.flops
+        for work in passes
+        if work.cost.kind != "rowwise" and (work.phase == Phase.FORWARD) == (phase == Phase.FORWARD)
+    )
 
 
 def _measure_cpu_share(seconds: float) -> float:

@@ -140,6 +140,26 @@ def test_scroll_positions_and_the_selection_survive_a_refresh(page, site):
     assert page.evaluate("getSelection().toString()") == "12.7500"
 
 
+def test_a_job_shows_its_share_of_the_peak_and_the_cause_of_a_slowdown(page, site):
+    profile = api.StepProfile(
+        step=200,
+        step_seconds=10.0,
+        predicted_seconds=10.0,
+        peak_fraction=0.61,
+        slowdown=None,
+        task_seconds=8.0,
+        max_task_seconds=9.0,
+        wait_seconds={},
+        sent_bytes={},
+    )
+    site.jobs = [build_status("job0", profile=profile)]
+    site.open_view("jobs/job0")
+    site.refresh_view("at 61% of their peak")
+    expect(page.locator("main")).not_to_contain_text("Slower than predicted")
+    site.jobs = [build_status("job0", profile=replace(profile, slowdown=f"{MARKUP} is slow"))]
+    site.refresh_view(f"In step 200, {MARKUP} is slow.")
+
+
 def test_focus_and_clicks_survive_reordered_rows(page, site):
     site.jobs = [build_status(f"job{index}") for index in range(4)]
     site.open_view()

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job.step_profile import build_step_profile
 from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import schedule_backup
@@ -39,6 +40,13 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
     _record_workers(machine, run, step, stored.checkpoint.row)
     if not step.metrics.is_skipped:
         run.throughput.add_step(step.seconds, step.metrics.target_tokens)
+        run.profile = build_step_profile(
+            step,
+            machine.context.membership.known,
+            machine.plans.current.speeds if machine.plans.current else {},
+            run.outline.step_seconds,
+            machine.job.precision,
+        )
     key = StateKey(step.metrics.step, run.generation)
     machine.replicas.survey.add_step(key, run.holdings, run.placement)
     machine.show_state("running", None)

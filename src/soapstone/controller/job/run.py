@@ -12,6 +12,7 @@ from soapstone.controller.job.throughput import ThroughputWindow
 from soapstone.controller.replication.placement import build_placement
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
+from soapstone.protocol.api import StepProfile
 from soapstone.protocol.checkpoint import Address, StateKey, StateLocation
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.ranges import count_chunks, merge_ranges
@@ -50,6 +51,7 @@ class Run:
     the holders. `start_seconds` is the time that the workers took to load. `busy_seconds` is a
     moving average of each worker's compute time in a step. The first fault ends the run; the
     job then raises its generation. `step_bytes` is the size of a full step on each holder.
+    `profile` is that of the last step that trained.
     """
 
     def __init__(
@@ -66,6 +68,7 @@ class Run:
         self.peak_memory_bytes = 0
         self.start_seconds = 0.0
         self.busy_seconds: dict[str, float] = {}
+        self.profile: StepProfile | None = None
         self.throughput = ThroughputWindow()
         self._context = context
         self._holders = {

@@ -31,7 +31,7 @@ class SlowDiskDetector:
         """
         self._seconds += step_seconds
         self._step_count += 1
-        delays = _compute_write_delays(reports)
+        delays = compute_write_delays(reports)
         for name, seconds in delays.items():
             if seconds > max(MIN_DELAY_SECONDS, MIN_STORE_DELAY_FRACTION * step_seconds):
                 self._delay_seconds[name] = self._delay_seconds.get(name, 0.0) + seconds
@@ -60,7 +60,7 @@ def keeps_redundancy(nodes: Sequence[Node], omitted_names: Sequence[str]) -> boo
     return all(count(others) >= min(COPY_COUNT, count(nodes)) for count in counters)
 
 
-def _compute_write_delays(reports: Mapping[str, StepStored]) -> dict[str, float]:
+def compute_write_delays(reports: Mapping[str, StepStored]) -> dict[str, float]:
     """Return each holder's longest write beyond both the median write and the median rate's.
 
     Both holders write the same bytes, so even the writes of one owner can be compared.

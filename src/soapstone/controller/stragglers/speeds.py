@@ -83,7 +83,7 @@ class SpeedSampler:
         works = {n: NodeWork.sum_steps(nodes[n], self.seconds, s) for n, s in self._work.items()}
         recent = tracker.get_recent(works)
         cpu_speeds = _compute_cpu_speeds(works, len(nodes), recent, tracker.calibrator)
-        disk_delays, link_delays = self._find_store_delays()
+        disk_delays, link_delays = self.find_store_delays()
         return {
             name: Speed(
                 cpu,
@@ -100,7 +100,7 @@ class SpeedSampler:
         means = {name: fmean(shares) for name, shares in self._idle_shares.items()}
         return {name: mean / max(mean, share) for name, mean in means.items()}
 
-    def _find_store_delays(self) -> tuple[dict[str, float], dict[str, float]]:
+    def find_store_delays(self) -> tuple[dict[str, float], dict[str, float]]:
         """Return the excess seconds per byte of each node's disk, and of its link.
 
         A wait for the node's own store is its disk's. A wait for another store that the other's

@@ -32,6 +32,11 @@ async function fetchWaitCard(fetchJson, job) {
     createNote([job.reason, `priority ${job.priority}`].filter(Boolean).join(" · ")));
 }
 
+function createSlowdownCard({ profile }) {
+  if (!profile?.slowdown) return null;
+  return createCard("Slower than predicted", createElement("p", {}, `In step ${formatInteger(profile.step)}, ${profile.slowdown}.`));
+}
+
 function describeGradient({ loss, gradient_norm }) {
   return loss === null ? "the step was skipped" : `gradient norm ${formatCompact(gradient_norm)}`;
 }
@@ -41,11 +46,12 @@ function createFigures(job, predicted) {
   const isRunning = job.state === "running" && job.recomputation_state === null;
   const remainingSeconds = job.remaining_seconds;
   const remaining = Number.isFinite(remainingSeconds) ? `, ${formatSeconds(remainingSeconds)} left` : "";
+  const peak = job.profile ? `, at ${Math.round(100 * job.profile.peak_fraction)}% of their peak` : "";
   return createTiles([
     ["Step", formatInteger(job.step), `of ${formatInteger(job.last_step)}${remaining}`],
     ["Loss", formatLoss(job.loss), job.latest && describeGradient(job.latest.metrics)],
     ["Tokens per second", formatCompact(isRunning ? job.tokens_per_second : null),
-      isRunning ? job.latest && `on ${formatInteger(job.latest.node_count)} nodes` : "not training"],
+      isRunning ? job.latest && `on ${formatInteger(job.latest.node_count)} nodes${peak}` : "not training"],
     ["Last step", formatSeconds(seconds),
       predicted && `${formatRatio(seconds / predicted.step_seconds)} the predicted ${formatSeconds(predicted.step_seconds)}`],
     ["Peak memory", formatBytes(job.peak_memory_bytes || null), predicted && `predicted ${formatBytes(predicted.peak_memory_bytes)}`],
@@ -87,6 +93,7 @@ export async function buildJobView(fetchJson, jobId) {
         createElement("p", { class: "muted" }, createLabel(job.state), ` · ${details.join(" · ")}`)),
       createProblemCard(job),
       waitCard,
+      createSlowdownCard(job),
       createFigures(job, plan?.predicted),
       ...createCharts(curves, plan?.predicted),
       createPlanCard(plan),

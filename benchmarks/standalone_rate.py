@@ -1,0 +1,103 @@
+"""Measure a node's stand-alone rate: its tokens/s without traffic, optimizer or commit.
+
+cluster_efficiency.py runs one such process on the CPUs of each node. The engine trains
+`--layer-count` layers and the same fraction of the head's vocabulary, so the whole model is a
+multiple of that work, and a node of any size has the memory for it.
+
+The process prints an empty line when it is warm, and starts to measure after a line on standard
+input. It prints a JSON object of tokens/s by micro-batch size, and then computes until it is ended,
+so that slower nodes are measured under the same load.
+"""
+
+import argparse
+import gc
+import json
+import select
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+from benchmarks.step import create_engine, create_job, start_pool
+
+MICRO_BATCH_TOKENS = (512, 1024, 2048)
+STEP_TOKENS = 4096
+MAX_STEP_COUNT = 400
+VOCABULARY_ALIGNMENT = 64
+
+
+def write_reduced_config(options: argparse.Namespace, path: Path) -> float:
+    """Write the reduced model's config to `path`, and return the whole model's work over its."""
+    config = json.loads(options.config.read_text())
+    factor = max(1.0, config["num_hidden_layers"] / options.layer_count)
+    block_count = max(1, round(config["vocab_size"] / factor / VOCABULARY_ALIGNMENT))
+    config = {key: value for key, value in config.items() if not key.endswith("_token_id")}
+    config["num_hidden_layers"] = round(config["num_hidden_layers"] / factor)
+    config["vocab_size"] = block_count * VOCABULARY_ALIGNMENT
+    path.write_text(json.dumps(config))
+    return factor
+
+
+def iterate_token_seconds(options: argparse.Namespace, path: Path, tokens: int) -> Iterator[float]:
+    """Yield the time of the tasks for each token, step after step, in micro-batches of `tokens`."""
+    settings = argparse.Namespace(
+        model=path,
+        layers=None,
+        sequence_length=options.sequence_length,
+        precision=options.precision,
+        tokens=tokens,
+        micro_batches=max(1, STEP_TOKENS // tokens),
+        steps=MAX_STEP_COUNT,
+    )
+    job = create_job(settings, path.with_name("tokens.bin"))
+    while True:
+        with closing(create_engine(job, settings)) as engine:
+            for step in range(1, MAX_STEP_COUNT):
+                engine.run_step(step)
+                yield engine.work.busy_seconds / (settings.micro_batches * tokens)
+
+
+def measure_rate(steps: Iterator[float], seconds: float) -> float:
+    """Return the tokens/s of those `steps` that begin within `seconds`."""
+    deadline = time.monotonic() + seconds
+    samples = [next(steps)]
+    while time.monotonic() < deadline:
+        samples.append(next(steps))
+    return len(samples) / sum(samples)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("config", type=Path)
+    parser.add_argument("--sequence-length", type=int, default=512)
+    parser.add_argument("--precision", default="fp32")
+    parser.add_argument("--layer-count", type=int, default=2)
+    parser.add_argument("--seconds", type=float, default=5.0, help="for each micro-batch size")
+    parser.add_argument("--directory", type=Path, help="for temporary files")
+    options = parser.parse_args()
+    length = options.sequence_length
+    sizes = sorted({length * max(1, tokens // length) for tokens in MICRO_BATCH_TOKENS})
+    start_pool()
+    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        path = Path(directory, "config.json")
+        factor = write_reduced_config(options, path)
+        steps = iterate_token_seconds(options, path, sizes[0])
+        next(steps)
+        print(flush=True)
+        sys.stdin.readline()
+        rates = {}
+        for tokens in sizes:
+            if rates:
+                steps.close()
+                gc.collect()  # Frees the arena before the next one is allocated.
+                steps = iterate_token_seconds(options, path, tokens)
+            rates[tokens] = measure_rate(steps, options.seconds) / factor
+        print(json.dumps(rates), flush=True)
+        while not select.select([sys.stdin], [], [], 0)[0]:
+            next(steps)
+
+
+if __name__ == "__main__":
+    main()
