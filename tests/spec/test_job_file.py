@@ -68,7 +68,11 @@ def test_equivalent_spellings(tmp_path, text):
         ("512", "1.5", "data.sequence_length = 1.5: expected int"),
         ("512", "true", "data.sequence_length = true: expected int"),
         ("512", "2020-01-01", 'data.sequence_length = "2020-01-01": expected int'),
-        ("[training]", '[training]\nprecision = "fp16"', '"fp16": expected one of fp32, bf16'),
+        (
+            "[training]",
+            '[training]\nprecision = "fp16"',
+            '"fp16": expected one of fp32, bf16, int8',
+        ),
         ("sequence_length = 512", "", "required key data.sequence_length is missing"),
         ("steps = 1000", "", "exactly one of steps, tokens, epochs; found none"),
         ("seed = 1", "epochs = 2", "found steps = 1000 and epochs = 2"),

@@ -39,6 +39,7 @@ class Activation(Operator):
                 writes=[self.output],
                 flops_per_element=flops,
                 allows_in_place=True,
+                supports_bfloat16=True,
             ),
             build_rowwise_pass(
                 Phase.INPUT_GRADIENT,
@@ -49,6 +50,7 @@ class Activation(Operator):
                 writes=[tensor.gradient for tensor in self.inputs],
                 flops_per_element=1.5 * flops,
                 allows_in_place=True,
+                supports_bfloat16=True,
             ),
         ]
 

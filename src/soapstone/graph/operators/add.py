@@ -30,6 +30,7 @@ class Add(Operator):
             reads=self.inputs,
             writes=[self.output],
             allows_in_place=True,
+            supports_bfloat16=True,
         )
         backward = build_rowwise_pass(
             Phase.INPUT_GRADIENT,

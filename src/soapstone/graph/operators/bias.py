@@ -42,6 +42,7 @@ class Bias(Operator):
                 weights=self.parameters,
                 writes=[self.output],
                 allows_in_place=True,
+                supports_bfloat16=True,
             ),
             build_rowwise_pass(
                 Phase.INPUT_GRADIENT,
@@ -52,6 +53,7 @@ class Bias(Operator):
                 writes=[self.inputs[0].gradient],
                 accumulators=self.parameters,
                 allows_in_place=True,
+                supports_bfloat16=True,
             ),
         ]
 

@@ -78,6 +78,7 @@ class Embedding(Operator):
                 Cost("rowwise", element_count, 4.0 * element_count * (1.0 + row_fraction)),
                 weights=weight,
                 writes=(build_access(self.output, tokens, columns)._replace(path=rows.path),),
+                supports_bfloat16=True,
             ),
             Pass(
                 Phase.INPUT_GRADIENT,
@@ -86,5 +87,6 @@ class Embedding(Operator):
                 reads=(build_access(self.output.gradient, tokens, columns),),
                 accumulators=weight,
                 is_gradient=True,
+                supports_bfloat16=True,
             ),
         ]

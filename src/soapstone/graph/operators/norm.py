@@ -8,6 +8,7 @@ import numpy as np
 
 from soapstone.graph.batch import MicroBatch, PassContext
 from soapstone.graph.dimension import build_uncut_dimension
+from soapstone.graph.encoding import decode_values
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
 from soapstone.graph.tensor import Parameter, Tensor
@@ -96,6 +97,7 @@ class _Norm(Operator):
                 weights=self.parameters,
                 writes=[self.output],
                 flops_per_element=6.0,
+                supports_bfloat16=True,
             ),
             build_rowwise_pass(
                 Phase.INPUT_GRADIENT,
@@ -107,6 +109,7 @@ class _Norm(Operator):
                 writes=[source.gradient],
                 accumulators=self.parameters,
                 flops_per_element=16.0,
+                supports_bfloat16=True,
             ),
         ]
 
@@ -218,8 +221,9 @@ def _clear_padding(
     leading_rows = np.flatnonzero(is_leading[batch.get_rows(tokens)])
 
     def clear_rows() -> int:
-        zero_rows = leading_rows[~values[leading_rows].any(axis=1)]
-        gradient[zero_rows[~(np.abs(gradient[zero_rows]) < max_kept).all(axis=1)]] = 0
+        zero_rows = leading_rows[~decode_values(values[leading_rows]).any(axis=1)]
+        magnitudes = np.abs(decode_values(gradient[zero_rows]))
+        gradient[zero_rows[~(magnitudes < max_kept).all(axis=1)]] = 0
         return 0
 
     submit_launch(clear_rows)

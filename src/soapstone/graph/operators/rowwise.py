@@ -20,11 +20,14 @@ def build_rowwise_pass(
     accumulators: Sequence[Parameter] = (),
     flops_per_element: float = 1.0,
     allows_in_place: bool = False,
+    supports_bfloat16: bool = False,
 ) -> Pass:
     """Return a pass on the same `tokens` and `features` of each tensor and vector parameter."""
     region = Region(features.start, features.stop, 0, 1)
     element_count = len(tokens) * features.size
-    memory_bytes = 4.0 * element_count * (len(reads) + len(writes))
+    memory_bytes = sum(
+        t.encoding.get_size_bytes(len(tokens), features.size) for t in (*reads, *writes)
+    )
     return Pass(
         phase,
         run,
@@ -35,6 +38,7 @@ def build_rowwise_pass(
         accumulators=tuple(ParameterShard(parameter, region) for parameter in accumulators),
         is_gradient=phase != Phase.FORWARD,
         allows_in_place=allows_in_place,
+        supports_bfloat16=supports_bfloat16,
     )
 
 
@@ -44,6 +48,7 @@ def list_diagonal_passes(
     source: Tensor,
     output: Tensor,
     flops_per_element: float = 1.0,
+    supports_bfloat16: bool = False,
 ) -> list[Pass]:
     """Return the passes of an elementwise product with constants: `run` in both directions."""
     return [
@@ -56,6 +61,7 @@ def list_diagonal_passes(
             writes=[write],
             flops_per_element=flops_per_element,
             allows_in_place=True,
+            supports_bfloat16=supports_bfloat16,
         )
         for phase, read, write in (
             (Phase.FORWARD, source, output),

@@ -20,7 +20,9 @@ class Scale(Operator):
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the same product of the input and of the output's gradient."""
-        return list_diagonal_passes(self._run_product, shard, self.inputs[0], self.output)
+        return list_diagonal_passes(
+            self._run_product, shard, self.inputs[0], self.output, supports_bfloat16=True
+        )
 
     def _run_product(self, _: PassContext, values: Matrix, output: Matrix) -> None:
         from soapstone.kernels.rowwise.elementwise import scale_matrix

@@ -2,22 +2,22 @@
 
 import numpy as np
 
-from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.jit.compiler import FloatMatrix, Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
 from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix
 from soapstone.kernels.rowwise.rows import get_vector
 
 
-def add_bias(output: Float32Matrix, source: Float32Matrix, bias: Float32Matrix) -> None:
+def add_bias(output: FloatMatrix, source: FloatMatrix, bias: FloatMatrix) -> None:
     """Write `source` plus `bias`, of shape (columns, 1), to `output`."""
     vector = get_vector(bias, source.shape[1])
     add_matrices(output, source, np.broadcast_to(vector, source.shape))
 
 
 def compute_bias_gradients(
-    source_gradient: Float32Matrix,
+    source_gradient: FloatMatrix,
     sums: Int64Matrix,
-    gradient: Float32Matrix,
+    gradient: FloatMatrix,
     boundaries: Int64Array,
     limit: float,
 ) -> int:

@@ -6,12 +6,12 @@ from soapstone.kernels import simd
 from soapstone.kernels.checksums import add_checksum_terms, get_accumulator_checksum
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
-from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.jit.compiler import Float32Matrix, FloatMatrix, Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
-    load_columns,
-    store_columns,
+    load_values,
+    store_values,
 )
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 
@@ -20,8 +20,8 @@ from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 def _gather_rows(
     item: int,
     scratch: int,
-    output: Float32Matrix,
-    table: Float32Matrix,
+    output: FloatMatrix,
+    table: FloatMatrix,
     indices: Int64Array,
     first_index: int,
 ) -> None:
@@ -32,8 +32,8 @@ def _gather_rows(
             # The addition turns -0 and denormals into +0, as other shards' zeros would.
             values = simd.broadcast(np.float32, 0.0)
             if 0 <= table_row < table.shape[0]:
-                values += load_columns(simd.get_row_address(table, table_row), column, width)
-            store_columns(simd.get_row_address(output, row), column, width, values)
+                values += load_values(table, table_row, column)
+            store_values(output, row, column, values)
 
 
 @kernel
@@ -42,7 +42,7 @@ def _accumulate_rows(
     scratch: int,
     sums: Int64Matrix,
     checksum: Int64Array,
-    gradient: Float32Matrix,
+    gradient: FloatMatrix,
     indices: Int64Array,
     first_index: int,
     limit: float,
@@ -60,7 +60,7 @@ def _accumulate_rows(
         if has_padding and indices[row] == padding_index:
             continue
         for column in range(0, width, LANE_COUNT):
-            values = load_columns(simd.get_row_address(gradient, row), column, width)
+            values = load_values(gradient, row, column)
             address = simd.get_row_address(sums, table_row) + 8 * column
             lane_sums += simd.accumulate_fixed_point(address, values, limit, width - column)
             peaks = update_peaks(peaks, values)
@@ -76,7 +76,7 @@ def _check_shapes(tokens: Float32Matrix, indices: Int64Array, table_width: int) 
 
 
 def gather_rows(
-    output: Float32Matrix, table: Float32Matrix, indices: Int64Array, first_index: int
+    output: FloatMatrix, table: FloatMatrix, indices: Int64Array, first_index: int
 ) -> None:
     """Write row `indices[i] - first_index` of `table` to `output[i]`, or +0 if there is none."""
     _check_shapes(output, indices, table.shape[1])

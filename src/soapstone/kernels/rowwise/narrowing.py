@@ -11,12 +11,8 @@ from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.fused_checksums import (
-    add_checksums_after,
-    add_checksums_before,
-    claim_checksums,
-)
-from soapstone.kernels.jit.compiler import Float32Matrix, Int64Matrix
+from soapstone.kernels.jit.compiler import Float32Matrix
+from soapstone.kernels.rowwise.elementwise import copy_matrix
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
@@ -27,46 +23,6 @@ from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 from soapstone.kernels.threadpool.pool import kernel
 
 BFloat16Matrix = Annotated[NDArray[np.uint16], types.uint16[:, :]]
-
-
-@kernel
-def _narrow_rows(
-    item: int, scratch: int, checksums: Int64Matrix, target: BFloat16Matrix, source: Float32Matrix
-) -> None:
-    width = source.shape[1]
-    rows = get_item_rows(item, source.shape)
-    add_checksums_before(checksums, scratch, rows)
-    for row in rows:
-        for column in range(0, width, LANE_COUNT):
-            values = load_columns(simd.get_row_address(source, row), column, width)
-            halves = simd.convert(
-                np.uint16, simd.bitcast(np.uint32, round_to_bfloat16(values)) >> 16
-            )
-            address = simd.get_row_address(target, row) + 2 * column
-            if column + LANE_COUNT <= width:
-                simd.store(address, halves)
-            else:
-                simd.store_masked(address, halves, width - column)
-    add_checksums_after(checksums, scratch, rows)
-
-
-@kernel
-def _widen_rows(
-    item: int, scratch: int, checksums: Int64Matrix, target: Float32Matrix, source: BFloat16Matrix
-) -> None:
-    width = source.shape[1]
-    rows = get_item_rows(item, source.shape)
-    add_checksums_before(checksums, scratch, rows)
-    for row in rows:
-        for column in range(0, width, LANE_COUNT):
-            address = simd.get_row_address(source, row) + 2 * column
-            if column + LANE_COUNT <= width:
-                halves = simd.load(np.uint16, address)
-            else:
-                halves = simd.load_masked(np.uint16, address, width - column)
-            values = simd.bitcast(np.float32, simd.convert(np.uint32, halves) << 16)
-            store_columns(simd.get_row_address(target, row), column, width, values)
-    add_checksums_after(checksums, scratch, rows)
 
 
 @kernel
@@ -94,9 +50,7 @@ def convert_matrix(
 
     With `is_serial` any thread may call this, and `source` may be `get_upper_half(target)`.
     """
-    rows = _narrow_rows if target.dtype == np.uint16 else _widen_rows
-    run = rows.run_serial if is_serial else rows.run
-    run(count_row_items(target, source), claim_checksums(target, source), target, source)
+    copy_matrix(source, target, is_serial=is_serial)
 
 
 def get_upper_half(matrix: Float32Matrix) -> BFloat16Matrix:

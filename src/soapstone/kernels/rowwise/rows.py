@@ -1,4 +1,4 @@
-"""Work items that consist of whole rows, and vector access to the columns of a float32 row."""
+"""Work items that consist of whole rows, and vector access to the columns of a row."""
 
 from typing import Any
 
@@ -7,7 +7,8 @@ from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.compiler import inline_function
+from soapstone.kernels.jit.compiler import FloatMatrix, inline_function
+from soapstone.kernels.simd.bfloat16 import narrow_to_bfloat16
 
 _ITEM_ELEMENTS = 8192
 
@@ -53,3 +54,61 @@ def store_columns(address: int, column: int, column_stop: int, values: Any) -> N
         simd.store(address + 4 * column, values)
     else:
         simd.store_masked(address + 4 * column, values, column_stop - column)
+
+
+@inline_function
+def load_bfloat16_columns(address: int, column: int, column_stop: int) -> Any:
+    """Like `load_columns`, from a row of bfloat16 values."""
+    if column + LANE_COUNT <= column_stop:
+        halves = simd.load(np.uint16, address + 2 * column)
+    else:
+        halves = simd.load_masked(np.uint16, address + 2 * column, column_stop - column)
+    return simd.bitcast(np.float32, simd.convert(np.uint32, halves) << 16)
+
+
+@inline_function
+def store_bfloat16_columns(address: int, column: int, column_stop: int, values: Any) -> None:
+    """Like `store_columns`, rounded to a row of bfloat16 values."""
+    if column + LANE_COUNT <= column_stop:
+        simd.store(address + 2 * column, narrow_to_bfloat16(values))
+    else:
+        simd.store_masked(address + 2 * column, narrow_to_bfloat16(values), column_stop - column)
+
+
+@inline_function
+def is_bfloat16(matrix: FloatMatrix) -> bool:
+    """Return whether the elements of `matrix` are bfloat16, not float32."""
+    return matrix.strides[1] == 2
+
+
+@inline_function
+def load_values(matrix: FloatMatrix, row: int, column: int) -> Any:
+    """Load 16 values of `matrix` as float32. Those past its last column are +0."""
+    if is_bfloat16(matrix):
+        return load_bfloat16_columns(simd.get_row_address(matrix, row), column, matrix.shape[1])
+    return load_columns(simd.get_row_address(matrix, row), column, matrix.shape[1])
+
+
+@inline_function
+def store_values(matrix: FloatMatrix, row: int, column: int, values: Any) -> None:
+    """Store 16 float32 values in `matrix`, rounded to its type, up to its last column."""
+    if is_bfloat16(matrix):
+        store_bfloat16_columns(simd.get_row_address(matrix, row), column, matrix.shape[1], values)
+    else:
+        store_columns(simd.get_row_address(matrix, row), column, matrix.shape[1], values)
+
+
+@inline_function
+def prefetch_values(matrix: FloatMatrix, row: int, column: int) -> None:
+    """Prefetch the element of `matrix` at `row` and `column`, which need not exist."""
+    simd.prefetch(simd.get_row_address(matrix, row) + matrix.strides[1] * column)
+
+
+@inline_function
+def widen_row(matrix: FloatMatrix, row: int, buffer: int) -> int:
+    """Return the address of a row of `matrix` in float32: its own, or a copy at `buffer`."""
+    if not is_bfloat16(matrix):
+        return simd.get_row_address(matrix, row)
+    for column in range(0, matrix.shape[1], LANE_COUNT):
+        simd.store(buffer + 4 * column, load_values(matrix, row, column))
+    return buffer

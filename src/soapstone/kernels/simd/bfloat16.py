@@ -8,6 +8,7 @@ Other CPUs get the same bits from float32 words that hold rounded values.
 from typing import Any
 
 from llvmlite import ir
+from numba import types
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import LANE_COUNT
@@ -15,6 +16,7 @@ from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
     INT32,
+    Vector,
     emit_broadcast,
     emit_call,
     emit_math,
@@ -25,6 +27,7 @@ HAS_BFLOAT16_PAIRS = has_cpu_feature("avx512bf16")
 
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _WORDS = ir.VectorType(INT32, LANE_COUNT)
+_HALVES = ir.VectorType(ir.IntType(16), LANE_COUNT)
 
 
 class _BFloat16Type(ir.Type):
@@ -78,6 +81,21 @@ def round_to_bfloat16(typing: Any, vector: Any) -> Any:
         return emit_rounding(builder, values[0])
 
     return FLOAT32_VECTOR(FLOAT32_VECTOR), lower
+
+
+@intrinsic
+def narrow_to_bfloat16(typing: Any, vector: Any) -> Any:
+    """Return the upper halves of `round_to_bfloat16(vector)`, as uint16."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        if HAS_BFLOAT16_PAIRS:
+            name = "llvm.x86.avx512bf16.cvtneps2bf16.512"
+            result_type = ir.VectorType(_BFloat16Type(), LANE_COUNT)
+            return builder.bitcast(emit_call(builder, name, result_type, values), _HALVES)
+        words = builder.bitcast(emit_rounding(builder, values[0]), _WORDS)
+        return builder.trunc(builder.lshr(words, emit_broadcast(builder, INT32(16))), _HALVES)
+
+    return Vector(types.uint16)(FLOAT32_VECTOR), lower
 
 
 @intrinsic

@@ -309,6 +309,9 @@ class Kernel:
             for index, parameter in enumerate(self.parameter_types[2:])
             if isinstance(parameter, types.Array)
         ]
+        self._float_matrix_indices = [
+            index for index, *layout in self._array_parameters if layout == [np.uint8, 2]
+        ]
         self._launch: Callable[..., int] | None = None
 
     def load(self) -> Callable[..., int]:
@@ -350,14 +353,25 @@ class Kernel:
         self._check_arrays(arguments)
         if item_count <= 0:
             return lambda: 0
+        if self._float_matrix_indices:
+            arguments = self._erase_float_types(arguments)
         ticket_count = min(item_count, pool.thread_count)
         counts = item_count, ticket_count, 1 if is_ordered else ticket_count
         launch = functools.partial(self.load(), pool.control, *counts)
         return Job(self.name, pool, launch, arguments)
 
+    def _erase_float_types(self, arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+        """Return `arguments` with each `FloatMatrix` as bytes, whose column stride is its type."""
+        erased = list(arguments)
+        for index in self._float_matrix_indices:
+            erased[index] = arguments[index].view(np.uint8)[:, :: arguments[index].itemsize]
+        return tuple(erased)
+
     def _check_arrays(self, arguments: tuple[Any, ...]) -> None:
-        for index, dtype, dimension_count in self._array_parameters:
+        for index, declared_dtype, dimension_count in self._array_parameters:
             array = arguments[index]
+            is_float = index in self._float_matrix_indices and array.dtype.char in "fH"
+            dtype = array.dtype if is_float else declared_dtype
             if (
                 array.dtype != dtype
                 or array.ndim != dimension_count

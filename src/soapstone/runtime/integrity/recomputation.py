@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.failpoints import has_failpoint, reach_failpoint
+from soapstone.graph.encoding import decode_values
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Operator, Pass
 from soapstone.kernels.threadpool import pool
@@ -205,7 +206,9 @@ def _is_same_result(first: NDArray[Any], second: NDArray[Any]) -> bool:
     """Compare the bits, except those of two NaNs, which may depend on a kernel's tiling."""
     word_type = f"u{first.itemsize}"
     is_equal = first.view(word_type) == second.view(word_type)
-    return bool(is_equal.all() or (is_equal | np.isnan(first) & np.isnan(second)).all())
+    if is_equal.all():
+        return True
+    return bool((is_equal | np.isnan(decode_values(first)) & np.isnan(decode_values(second))).all())
 
 
 def _reach_failpoint(
