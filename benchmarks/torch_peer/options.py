@@ -26,7 +26,7 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
 
     add = parser.add_argument_group("parallelism").add_argument
     add("--stages", type=int, default=1, help="1F1B pipeline stages; the other ranks are replicas")
-    layouts = ["ddp", "zero", "fsdp2", "hsdp", "deepspeed"]
+    layouts = ["ddp", "zero", "fsdp2", "hsdp", "deepspeed", "shared"]
     add("--layout", choices=layouts, default="ddp", help="of the replicas; deepspeed is ZeRO-3")
     add("--reshard", action="store_true", help="fsdp2, hsdp: reshard after forward and backward")
     add("--micro-batch", type=int, default=2)
@@ -64,6 +64,9 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
         )
     if options.layout == "zero" and options.checkpoint in ("sync", "async"):
         parser.error(f"--layout zero does not support --checkpoint {options.checkpoint}")
-    if options.layout == "deepspeed" and (options.stages > 1 or options.checkpoint != "none"):
-        parser.error("--layout deepspeed supports neither --stages nor --checkpoint")
+    is_plain = options.stages == 1 and options.checkpoint == "none"
+    if options.layout in ("deepspeed", "shared") and not is_plain:
+        parser.error(f"--layout {options.layout} supports neither --stages nor --checkpoint")
+    if options.layout == "shared" and options.machine_count > 1:
+        parser.error(f"--layout shared needs one machine, got {options.machine_count}")
     return options

@@ -15,6 +15,7 @@ from transformers import AutoConfig
 
 from torch_peer.checkpoint import CHECKPOINTERS
 from torch_peer.options import parse_arguments
+from torch_peer.shared_trainer import SharedTrainer
 from torch_peer.trainer import Trainer
 
 ATTENTION_BACKWARD = "aten::_scaled_dot_product_flash_attention_for_cpu_backward"
@@ -59,6 +60,8 @@ def initialize_process(options: Namespace) -> None:
 
 def create_trainer(options: Namespace, config: Any) -> Any:
     """Return the trainer of `--layout`."""
+    if options.layout == "shared":
+        return SharedTrainer(options, config)
     if options.layout != "deepspeed":
         return Trainer(options, config)
     from torch_peer.deepspeed_trainer import DeepSpeedTrainer
