@@ -76,6 +76,10 @@ class Pass:
     outside the forward phase have it.
 
     `term_count` is this pass's part of `Operator.term_count`.
+
+    A pass without weights and writes may have `run_many(calls, *accumulators)`. It equals `run` for
+    each `(context, *reads)` of `calls`, but accesses the accumulators once. The contexts must
+    belong to one batch, and the first receives all results.
     """
 
     phase: Phase
@@ -91,6 +95,7 @@ class Pass:
     modifies_first_read: bool = False
     supports_bfloat16: bool = False
     term_count: int = 1
+    run_many: Callable[..., None] | None = None
 
     def get_encoding(self, tensor: Tensor, path: TreePath = ()) -> Encoding:
         """Return the encoding in which a program gives the pass the subtree `path` of `tensor`."""

@@ -10,6 +10,7 @@ from soapstone.kernels import integers
 from soapstone.kernels.attention import causal as attention
 from soapstone.kernels.constants import get_max_packed_bytes
 from soapstone.kernels.experts import activation as slot_activation
+from soapstone.kernels.experts import gradients as slot_gradients
 from soapstone.kernels.experts import products as slot_products
 from soapstone.kernels.experts import routing, slots
 from soapstone.kernels.matmul import products as matmul
@@ -174,9 +175,8 @@ def _run_experts(precision: Precision) -> list[np.ndarray]:
     output = np.zeros((40, 75), np.float32)
     slots.sum_slots(output, terms, gates, _TREE[1])
     sums = np.zeros(weights.shape, np.int64)
-    slot_products.accumulate_slot_products(
-        sums, gates, 2, product, source, _BLOCKS, _LIMIT, precision=precision
-    )
+    operands = slot_gradients.GradientOperands(gates, product, source, _BLOCKS)
+    slot_gradients.accumulate_slot_products(sums, [operands], 2, _LIMIT, precision=precision)
     return [gate_gradient, output, sums]
 
 

@@ -1,5 +1,6 @@
 """The gated MLPs of a mixture of experts, each applied to the tokens that selected it."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -25,6 +26,8 @@ from soapstone.graph.tensor import Parameter, Region, Tensor
 from soapstone.kernels.constants import EXPERT_BLOCK_ROWS
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
+
+_GradientCall = tuple[PassContext, Matrix, Matrix, Matrix]
 
 
 class ExpertWeights(NamedTuple):
@@ -278,18 +281,21 @@ class Experts(Operator):
         features, rows, columns = (shard if is_extended else self.extend_shard(shard)).features
         group = self._get_group(features)
 
-        def run(
-            context: PassContext, gates: Matrix, left: Matrix, right: Matrix, sums: Accumulator
-        ) -> None:
-            from soapstone.kernels.experts.products import accumulate_slot_products
+        def run_many(calls: Sequence[_GradientCall], sums: Accumulator) -> None:
+            from soapstone.kernels.experts.gradients import (
+                GradientOperands,
+                accumulate_slot_products,
+            )
 
+            context = calls[0][0]
+            batches = [
+                GradientOperands(*call[1:], call[0].batch.get_block_boundaries(shard.tokens))
+                for call in calls
+            ]
             context.headroom_mask |= accumulate_slot_products(
                 sums,
-                gates,
+                batches,
                 group.slot_count,
-                left,
-                right,
-                context.batch.get_block_boundaries(shard.tokens),
                 context.block_limit / self._chains_per_block,
                 first_row=rows.start - features.start,
                 precision=self._precision,
@@ -302,7 +308,7 @@ class Experts(Operator):
         memory_bytes = 4.0 * slot_elements + 16.0 * accumulator_elements
         return Pass(
             Phase.WEIGHT_GRADIENT,
-            run,
+            lambda *arguments: run_many([arguments[:-1]], arguments[-1]),
             Cost("accumulate", 2.0 * active_rows * columns.size, memory_bytes),
             reads=(
                 self._build_gate_access(shard),
@@ -311,4 +317,5 @@ class Experts(Operator):
             ),
             accumulators=(ParameterShard(weight, region),),
             is_gradient=True,
+            run_many=run_many,
         )

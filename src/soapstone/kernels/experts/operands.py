@@ -1,0 +1,166 @@
+"""Access to the rows of an expert's entries, which lie anywhere in float32 or bfloat16 matrices."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.fused_checksums import add_block_checksums
+from soapstone.kernels.jit.compiler import Int32Matrix, Int64Matrix, inline_function
+from soapstone.kernels.rowwise.rows import (
+    load_bfloat16_columns,
+    load_columns,
+    store_bfloat16_columns,
+    store_columns,
+)
+
+ROW, SLOT, BATCH = range(3)
+"""The columns of `Assignments.entries`. Rows are counted through all micro-batches."""
+
+_ADDRESS, _STRIDE, _SLOT_BYTES, _ELEMENT_BYTES = range(4)
+
+
+def describe_rows(matrices: Sequence[NDArray[Any]], slot_count: int | None) -> Int64Matrix:
+    """Return the layouts of one operand's matrices, which have no slots if `slot_count` is None.
+
+    There is one matrix for each micro-batch. The caller keeps them alive.
+    """
+    layouts = []
+    first_row = 0
+    for matrix in matrices:
+        stride, element_bytes = matrix.strides
+        if matrix.dtype not in (np.float32, np.uint16) or matrix.dtype != matrices[0].dtype:
+            raise TypeError(f"operands must all be float32 or all bfloat16, got {matrix.dtype}")
+        if element_bytes != matrix.itemsize and matrix.shape[1] > 1:
+            raise TypeError(f"operands must have unit column stride, got {matrix.strides}")
+        slot_bytes = matrix.shape[1] // slot_count * matrix.itemsize if slot_count else 0
+        address = matrix.ctypes.data - first_row * stride
+        layouts.append((address, stride, slot_bytes, matrix.itemsize))
+        first_row += len(matrix)
+    return np.array(layouts, np.int64)
+
+
+def describe_operands(*matrices: NDArray[Any]) -> Int64Matrix:
+    """Return the layouts of the operands of a row-wise kernel, for `get_row`."""
+    return np.concatenate([describe_rows([matrix], None) for matrix in matrices])
+
+
+def check_shape(name: str, matrix: NDArray[Any], shape: tuple[int, int]) -> None:
+    """Raise ValueError unless `matrix` has `shape`."""
+    if matrix.shape != shape:
+        raise ValueError(f"{name} has shape {matrix.shape}, expected {shape}")
+
+
+@inline_function
+def load_elements(row: tuple[int, int], column: int, column_stop: int) -> Any:
+    """Return `load_columns` of a `row`, which is an address and the bytes of an element."""
+    address, element_bytes = row
+    if element_bytes == 4:
+        return load_columns(address, column, column_stop)
+    return load_bfloat16_columns(address, column, column_stop)
+
+
+@inline_function
+def store_elements(row: tuple[int, int], column: int, column_stop: int, values: Any) -> None:
+    """Like `store_columns`, for a `row` as in `load_elements`."""
+    address, element_bytes = row
+    if element_bytes == 4:
+        store_columns(address, column, column_stop, values)
+    else:
+        store_bfloat16_columns(address, column, column_stop, values)
+
+
+@inline_function
+def copy_elements(target: tuple[int, int], source: tuple[int, int], column_count: int) -> None:
+    """Copy `column_count` values between two rows as in `load_elements`."""
+    for column in range(0, column_count, LANE_COUNT):
+        store_elements(target, column, column_count, load_elements(source, column, column_count))
+
+
+@inline_function
+def fill_elements(row: tuple[int, int], start: int, stop: int, value: float) -> None:
+    """Write `value` to the columns `start` to `stop` of a `row` as in `load_elements`."""
+    for column in range(start, stop, LANE_COUNT):
+        store_elements(row, column, stop, simd.broadcast(np.float32, value))
+
+
+@inline_function
+def get_row(layouts: Int64Matrix, operand: int, row: int) -> tuple[int, int]:
+    """Return the address of `row` of the matrix `operand` of `layouts`, and its element's bytes."""
+    address = layouts[operand, _ADDRESS] + row * layouts[operand, _STRIDE]
+    return address, layouts[operand, _ELEMENT_BYTES]
+
+
+@inline_function
+def round_up(value: int, unit: int) -> int:
+    """Return the first multiple of `unit` from `value` on."""
+    return -(-value // unit) * unit
+
+
+@inline_function
+def get_element_bytes(rows: Int64Matrix) -> int:
+    """Return 4 if the layouts `rows` describe float32 values, and 2 for bfloat16."""
+    return rows[0, _ELEMENT_BYTES]
+
+
+@inline_function
+def get_slot_offset(rows: Int64Matrix, entries: Int32Matrix, index: int, column: int) -> int:
+    """Return the bytes between the start of its row and `column` of the entry `index`."""
+    return entries[index, SLOT] * rows[0, _SLOT_BYTES] + column * rows[0, _ELEMENT_BYTES]
+
+
+@inline_function
+def get_entry_address(rows: Int64Matrix, entries: Int32Matrix, index: int, column: int) -> int:
+    """Return the address of `column` of the entry `index`."""
+    batch = entries[index, BATCH]
+    row = rows[batch, _ADDRESS] + entries[index, ROW] * rows[batch, _STRIDE]
+    return row + get_slot_offset(rows, entries, index, column)
+
+
+@inline_function
+def prefetch_entry(rows: Int64Matrix, entries: Int32Matrix, index: int, columns: range) -> None:
+    """Start to load `columns` of the entry `index`, if there is one."""
+    if index < len(entries):
+        address = get_entry_address(rows, entries, index, columns.start)
+        for offset in range(0, len(columns) * get_element_bytes(rows), 64):
+            simd.prefetch(address + offset)
+
+
+@inline_function
+def gather_entry(
+    target: int, rows: Int64Matrix, entries: Int32Matrix, index: int, columns: range
+) -> None:
+    """Store `columns` of the entry `index` as float32, with zeros up to a whole vector."""
+    address = get_entry_address(rows, entries, index, columns.start)
+    for column in range(0, len(columns), LANE_COUNT):
+        values = load_elements((address, get_element_bytes(rows)), column, len(columns))
+        simd.store(target + 4 * column, values)
+
+
+@inline_function
+def scatter_entry(
+    scratch: int, source: int, target: tuple[Any, Any, int], columns: range, checksums: Int64Matrix
+) -> None:
+    """Copy the floats at `source` to `columns` of an entry, and add to the claimed `checksums`.
+
+    `target` has the layouts, the entries and the entry's index.
+    """
+    rows, entries, index = target
+    address = get_entry_address(rows, entries, index, columns.start)
+    copy_elements((address, get_element_bytes(rows)), (source, 4), len(columns))
+    offsets = range(get_slot_offset(*target, columns.start), get_slot_offset(*target, columns.stop))
+    row = np.int64(entries[index, ROW])
+    add_block_checksums(checksums, scratch, range(row, row + 1), offsets)
+
+
+@inline_function
+def find_chain_stop(entries: Int32Matrix, first: int, boundaries: Any, max_length: int) -> int:
+    """Return the end of the up to `max_length` entries from `first` on in one token block."""
+    stop_row = boundaries[np.searchsorted(boundaries, entries[first, ROW], side="right")]
+    stop = first + 1
+    while stop < min(len(entries), first + max_length) and entries[stop, ROW] < stop_row:
+        stop += 1
+    return stop
