@@ -36,8 +36,8 @@ invalidated every entry. Now each leaf of 16 KiB is hashed with its offset as th
 leaves' modulo 2^32. One list of leaves gives every block size, and the job is no larger.
 
 This also prepares small verified reads. The leaves are the last bytes of the hash entry, 4 for each. A node can read a block's 1 KiB of them, check their sum
-against the job, and then read only the one or two leaves of a sample: about 24 KiB instead of 4 MiB. Without the entry it reads the block, as all
-nodes do today. A Merkle tree would do the same with one more hash for each level, and CRCs would need a combining step in Python.
+against the job, and then read only the one or two leaves of a sample: about 24 KiB instead of 4 MiB. [corpus-reads.md](corpus-reads.md) built that, with leaves of 4 KiB.
+ A Merkle tree would do the same with one more hash for each level, and CRCs would need a combining step in Python.
 
 ## Cheap checks first
 

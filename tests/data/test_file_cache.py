@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from soapstone.data import dataset, file_cache, files, fingerprints, freezing
+from soapstone.data import dataset, file_cache, files, fingerprints, freezing, sample_table
 from soapstone.data.block_checksums import hash_file, read_verified_range
 from soapstone.data.reader import SampleReader
 from soapstone.data.tokenize import tokenize_files
@@ -197,3 +197,45 @@ def test_a_block_with_swapped_leaves_is_refused(tmp_path):
     assert read_verified_range(file, blocks, 2 * LEAF_BYTES, file.size_bytes).endswith(b"\4end")
     with pytest.raises(DataChangedError):
         read_verified_range(file, blocks, 0, 1)
+
+
+def read_samples(site, data, step=97):
+    reader = SampleReader(data)
+    indices = [*range(0, data.sample_count, data.sample_count // step), data.sample_count - 1]
+    site.read_bytes = 0
+    return [reader.read_tokens(index).tolist() for index in indices]
+
+
+@pytest.mark.parametrize("packing", ["concatenate", "document"])
+@pytest.mark.parametrize("damage", ["deleted", "zeros", "truncated", "flipped"])
+def test_entries_make_reads_small_and_change_no_sample(site, monkeypatch, packing, damage):
+    monkeypatch.setattr(sample_table, "MIN_CORPUS_BYTES", 0)
+    data = site.resolve_job("ada", f"data.packing={packing}", "data.eos_token_id=0").data
+    expected = read_samples(site, data)
+    assert site.read_bytes < len(expected) * 2 * LEAF_BYTES
+    for path in (site.directory / "corpus/.soapstone").iterdir():
+        content = np.fromfile(path, np.uint8)
+        path.unlink()
+        if damage == "flipped":
+            content[::61] ^= 1
+        if damage != "deleted":
+            content[: len(content) // 2 if damage == "truncated" else None].tofile(path)
+        if damage == "zeros":
+            path.write_bytes(bytes(len(content)))
+    assert read_samples(site, data) == expected
+    assert site.read_bytes > len(expected) * 20 * LEAF_BYTES
+
+
+def test_entries_of_newer_content_do_not_verify_it_for_an_older_job(site, monkeypatch):
+    monkeypatch.setattr(sample_table, "MIN_CORPUS_BYTES", 0)
+    monkeypatch.setattr(fingerprints, "SMALL_BLOCK_BYTES", 0)  # No node hashes a whole file.
+    settings = "data.packing=document", "data.eos_token_id=0"
+    data = site.resolve_job("ada", *settings).data
+    index = data.sample_count // 7
+    url, offset = SampleReader(data).locate_sample(index)
+    tokens = np.fromfile(url, np.uint16)
+    tokens[offset + 2] = 0
+    tokens.tofile(url)
+    site.resolve_job("ada", *settings)
+    with pytest.raises(DataChangedError):
+        SampleReader(data).read_tokens(index)

@@ -4,6 +4,8 @@ A block's checksum is the sum of those of its leaves, modulo 2 ** 32. So one lis
 gives the blocks of any size, and a block's checksum verifies that list. See journal/hash-cache.md.
 """
 
+from collections.abc import Callable
+
 import msgspec
 import numpy as np
 import xxhash
@@ -97,6 +99,34 @@ def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, s
                 f"the content of {frozen.url} has changed since submission, in the "
                 f"{block_bytes} bytes from offset {index * block_bytes}"
             )
+    return content[start - offset : stop - offset]
+
+
+def read_by_leaves(
+    frozen: InputFile,
+    blocks: BlockChecksums,
+    start: int,
+    stop: int,
+    read_checksums: Callable[[range], bytes | None],
+) -> bytes | None:
+    """Return the bytes from `start` to `stop`, of which only the leaves are read and verified.
+
+    `read_checksums` supplies those of whole blocks' leaves, which `blocks` verify in turn. The
+    result is None if they are absent or anything differs; then the whole blocks must decide.
+    """
+    block_bytes = blocks.block_bytes
+    indices = range(start // block_bytes, -(-stop // block_bytes))
+    block_stop = min(indices.stop * block_bytes, frozen.size_bytes)
+    leaves = range(indices.start * block_bytes // LEAF_BYTES, -(-block_stop // LEAF_BYTES))
+    checksums = read_checksums(leaves)
+    expected = blocks.checksums[indices.start * CHECKSUM_BYTES : indices.stop * CHECKSUM_BYTES]
+    if checksums is None or _sum_leaves(checksums, block_bytes) != expected:
+        return None
+    offset = start // LEAF_BYTES * LEAF_BYTES
+    content = read_range(frozen.url, offset, min(stop + -stop % LEAF_BYTES, frozen.size_bytes))
+    position = (offset // LEAF_BYTES - leaves.start) * CHECKSUM_BYTES
+    if not checksums.startswith(_compute_leaf_checksums(content, offset), position):
+        return None
     return content[start - offset : stop - offset]
 
 

@@ -8,7 +8,8 @@ from statistics import fmean
 import numpy as np
 from msgspec.structs import replace
 
-from soapstone.data.documents import DocumentSummary, summarize_documents
+from soapstone.data import sample_table
+from soapstone.data.documents import DocumentSummary, scan_segments, summarize_documents
 from soapstone.data.file_cache import MIN_CACHED_CORPUS_BYTES, CacheEntry
 from soapstone.data.files import (
     BLOCK_BYTES,
@@ -215,8 +216,8 @@ def _summarize_files(
             f"{unindexed[0].url}; use Megatron or datatrove files"
         )
     segment_tokens = _choose_segment_tokens(sum(file.token_count for file in files))
-
-    uses_cache = sum(file.file.size_bytes for file in files) >= MIN_CACHED_CORPUS_BYTES
+    total_bytes = sum(file.file.size_bytes for file in files)
+    uses_cache = total_bytes >= MIN_CACHED_CORPUS_BYTES
 
     def summarize_file(item: tuple[SourceFiles, TokenFile]) -> DocumentSummary:
         source, file = item
@@ -224,9 +225,14 @@ def _summarize_files(
         states = [_get_content_state(part) for part in (file.file, file.index) if part]
         key = *settings, file.dtype, vocabulary_size
         entry = CacheEntry(file.file.url, DocumentSummary, key, states if uses_cache else [None])
+        tokens = TokenSource(file, vocabulary_size)
         if (summary := entry.read_value()) is None:
-            summary = summarize_documents(TokenSource(file, vocabulary_size), *settings)
+            summary = summarize_documents(tokens, *settings)
             entry.write_value(summary)
+        if total_bytes >= sample_table.MIN_CORPUS_BYTES:
+            table = sample_table.SampleTable(file, sequence_length, source.eos_token_id)
+            segments = scan_segments(tokens, source.eos_token_id, segment_tokens)
+            table.write_records(boundaries for _, boundaries in segments)
         return summary
 
     # After freeing a block of this size, glibc keeps smaller ones instead of unmapping them.

@@ -37,17 +37,31 @@ def count_samples(input_counts: Offsets, sequence_length: int) -> Offsets:
     return counts
 
 
+def get_sample_range(
+    document_start: Offsets, document_stop: Offsets, rank: Offsets, sequence_length: int
+) -> tuple[Offsets, Offsets]:
+    """Return the token offsets of sample number `rank` of a document. Arguments may be scalars."""
+    start = document_start + rank * sequence_length
+    return start, np.minimum(start + sequence_length + 1, document_stop)
+
+
+def scan_segments(
+    source: TokenSource, eos_token_id: int | None, segment_tokens: int
+) -> Iterator[tuple[int, Offsets]]:
+    """Yield the `stop` and the document boundaries of each segment of about `segment_tokens`."""
+    if source.index is None:
+        yield from _scan_eos_segments(source, eos_token_id, segment_tokens)
+    else:
+        yield from _scan_index_segments(source, segment_tokens)
+
+
 def summarize_documents(
     source: TokenSource, sequence_length: int, eos_token_id: int | None, segment_tokens: int
 ) -> DocumentSummary:
     """Scan the index or the tokens of `source`, in segments of about `segment_tokens`."""
     segments: list[Segment] = []
     input_count = max_inputs = document_count = 0
-    if source.index is None:
-        scan = _scan_eos_segments(source, eos_token_id, segment_tokens)
-    else:
-        scan = _scan_index_segments(source, segment_tokens)
-    for stop, boundaries in scan:
+    for stop, boundaries in scan_segments(source, eos_token_id, segment_tokens):
         inputs = count_inputs(boundaries)
         segments.append(Segment(stop, int(count_samples(inputs, sequence_length).sum())))
         document_count += len(inputs)

@@ -14,11 +14,12 @@ from typing import Generic, NamedTuple, TypeVar
 import msgspec
 import xxhash
 
-from soapstone.data.block_checksums import FileHashes, hash_file
+from soapstone.data.block_checksums import CHECKSUM_BYTES, FileHashes, hash_file
 from soapstone.data.files import FileStatus, read_status, refuse_unreadable_files
 from soapstone.data.parallel import map_files
 from soapstone.data.roots import is_url
 from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
+from soapstone.spec.job import LEAF_BYTES
 
 T = TypeVar("T")
 
@@ -30,7 +31,7 @@ MIN_CACHED_CORPUS_BYTES = 1 << 24
 _MIN_CACHED_FILE_BYTES = 1 << 18
 """Reading a smaller file's hashes would take as long as computing them."""
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 
 
 class CacheEntry(NamedTuple, Generic[T]):
@@ -47,7 +48,7 @@ class CacheEntry(NamedTuple, Generic[T]):
     def read_value(self) -> T | None:
         """Return the value, or None if it is absent, corrupt or outdated."""
         header = self._encode_states()
-        for path in self._iterate_paths():
+        for path in self.iterate_paths():
             if (payload := read_cache_file(path)) is not None and payload.startswith(header):
                 with suppress(msgspec.DecodeError):
                     return msgspec.msgpack.decode(payload[len(header) :], type=self.value_type)
@@ -56,10 +57,10 @@ class CacheEntry(NamedTuple, Generic[T]):
     def write_value(self, value: T) -> None:
         """Store `value` in the first writable location, if there is one."""
         payload = self._encode_states() + msgspec.msgpack.encode(value)
-        for path in self._iterate_paths():
+        for path in self.iterate_paths():
             is_shared = path.parent.name == CACHE_DIRECTORY_NAME
             if is_shared:
-                _create_shared_directory(path.parent)
+                create_shared_directory(path.parent)
             if write_cache_file(path, payload):
                 if is_shared:
                     with suppress(OSError):
@@ -69,19 +70,46 @@ class CacheEntry(NamedTuple, Generic[T]):
     def _encode_states(self) -> bytes:
         return xxhash.xxh3_128_digest(msgspec.msgpack.encode(self.states))
 
-    def _iterate_paths(self) -> Iterator[Path]:
+    def iterate_paths(self) -> Iterator[Path]:
+        """Yield the possible locations of the entry, the shared one first."""
         if None in self.states:
             return
         key = _FORMAT_VERSION, self.value_type.__name__, self.settings
         suffix = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(key))
-        if not is_url(self.url):
-            file = Path(self.url)
-            file = file.resolve() if file.is_symlink() else file
-            # In a sticky directory, such as /tmp, users could add entries for others' files.
-            if not file.parent.stat().st_mode & stat.S_ISVTX:
-                yield file.parent / CACHE_DIRECTORY_NAME / f"{file.name}.{suffix}"
+        if (shared_path := get_shared_path(self.url, suffix)) is not None:
+            yield shared_path
         name = xxhash.xxh3_128_hexdigest(os.fsencode(self.url))
         yield get_cache_root() / "token-files" / name[:2] / f"{name}.{suffix}"
+
+
+def get_shared_path(url: str, suffix: str) -> Path | None:
+    """Return the path of an entry beside the file `url`, or None if it can have none."""
+    if is_url(url):
+        return None
+    file = Path(url)
+    with suppress(OSError):
+        file = file.resolve() if file.is_symlink() else file
+        # In a sticky directory, such as /tmp, users could add entries for others' files.
+        if not file.parent.stat().st_mode & stat.S_ISVTX:
+            return file.parent / CACHE_DIRECTORY_NAME / f"{file.name}.{suffix}"
+    return None
+
+
+def read_cached_range(path: Path, offset: int, byte_count: int) -> bytes | None:
+    """Return unverified bytes of an entry, or None. A negative `offset` counts from its end."""
+    with suppress(OSError), path.open("rb", buffering=0) as file:
+        file.seek(offset, os.SEEK_END if offset < 0 else os.SEEK_SET)
+        if len(content := file.read(byte_count)) == byte_count:
+            return content
+    return None
+
+
+def read_leaf_checksums(url: str, status: FileStatus, leaves: range) -> bytes | None:
+    """Return the unverified checksums of `leaves` of the file `url`, which end its hash entry."""
+    offset = (leaves.start - -(-status.size_bytes // LEAF_BYTES)) * CHECKSUM_BYTES
+    paths = _get_hash_entry(url, status).iterate_paths()
+    contents = (read_cached_range(path, offset, len(leaves) * CHECKSUM_BYTES) for path in paths)
+    return next(filter(None, contents), None)
 
 
 def get_state(status: FileStatus) -> object:
@@ -116,7 +144,7 @@ def _get_hash_entry(url: str, status: FileStatus) -> CacheEntry[FileHashes]:
     return CacheEntry(url, FileHashes, (), [get_state(status) if is_cached else None])
 
 
-def _create_shared_directory(path: Path) -> None:
+def create_shared_directory(path: Path) -> None:
     """Give `path` the permissions of its parent, whatever the umask."""
     with suppress(OSError):
         path.mkdir()

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
+from functools import partial
 
 import xxhash
 from msgspec.structs import replace
@@ -11,8 +12,10 @@ from soapstone.data.block_checksums import (
     FileHashes,
     choose_block_bytes,
     hash_file,
+    read_by_leaves,
     read_verified_range,
 )
+from soapstone.data.file_cache import read_leaf_checksums
 from soapstone.data.files import (
     FileStatus,
     format_file_time,
@@ -201,7 +204,7 @@ class FrozenFile:
         for _ in range(_MAX_READ_ATTEMPTS):
             verified_status = self._verified_status or self._verify(read_status(self.url))
             try:
-                content = self._read_range(start, stop)
+                content = self._read_range(start, stop, verified_status)
             except DataUnavailableError:
                 self._verify(read_status(self.url))  # Tells truncated from unreachable.
                 raise
@@ -213,11 +216,16 @@ class FrozenFile:
             self._verify(status)
         raise DataUnavailableError(f"cannot read {self.url}: it is being written")
 
-    def _read_range(self, start: int, stop: int) -> bytes:
+    def _read_range(self, start: int, stop: int, status: FileStatus) -> bytes:
         """Verify the blocks at every read, because no status shows every change."""
-        if self.frozen.blocks is None or start == stop:
+        blocks = self.frozen.blocks
+        if blocks is None or start == stop:
             return read_range(self.url, start, stop)
-        return read_verified_range(self.frozen, self.frozen.blocks, start, stop)
+        if blocks.has_leaves and stop - start < blocks.block_bytes:
+            read_checksums = partial(read_leaf_checksums, self.url, status)
+            if content := read_by_leaves(self.frozen, blocks, start, stop, read_checksums):
+                return content
+        return read_verified_range(self.frozen, blocks, start, stop)
 
     def _verify(self, status: FileStatus) -> FileStatus:
         frozen = self.frozen

@@ -10,8 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.data.block_checksums import CHECKSUM_BYTES, SMALL_BLOCK_BYTES, choose_block_bytes
-from soapstone.data.documents import count_inputs, count_samples
+from soapstone.data.documents import count_inputs, count_samples, get_sample_range
 from soapstone.data.indexes import Offsets
+from soapstone.data.sample_table import SampleTable
 from soapstone.data.token_source import Tokens, TokenSource
 from soapstone.spec.errors import CorruptionError, DataChangedError, InputError
 from soapstone.spec.job import Dataset, Segment
@@ -47,6 +48,10 @@ class SegmentCache:
         self._byte_count = 0
         self._lock = Lock()
 
+    def has_table(self, key: Hashable) -> bool:
+        """Return whether the table of `key` is cached."""
+        return key in self._tables
+
     def get_table(self, key: Hashable, read_table: Callable[[], Offsets]) -> Offsets:
         """Return the table of `key`, which `read_table` supplies if it is not cached."""
         with self._lock:
@@ -74,7 +79,9 @@ class SampleReader:
         ]
         self._file_starts = list(accumulate((f.token_count for f in dataset.files), initial=0))
         self._segments: list[tuple[TokenSource, int, Segment]] = []
+        self._first_segments: dict[TokenSource, int] = {}
         for source in self._sources:
+            self._first_segments[source] = len(self._segments)
             start = 0
             for segment in source.token_file.segments:
                 self._segments.append((source, start, segment))
@@ -143,15 +150,22 @@ class SampleReader:
         """Return the file of a sample, and the offsets of its tokens in that file."""
         self._check_covered(index < self._segment_starts[-1])
         number = bisect_right(self._segment_starts, index) - 1
+        source = self._segments[number][0]
+        length = self._dataset.sequence_length
+        if not self._cache.has_table((id(self), number)):
+            table = SampleTable(source.token_file, length, self._dataset.eos_token_id)
+            first_sample = self._segment_starts[self._first_segments[source]]
+            if offsets := table.locate_sample(index - first_sample):
+                return source, *offsets
         boundaries, first_samples, parities = self._get_segment_table(number)
-        sample, length = index - self._segment_starts[number], self._dataset.sequence_length
+        sample = index - self._segment_starts[number]
         document = np.searchsorted(first_samples, sample, side="right") - 1
         for column in (document, (document + 1) % len(parities)):
             if boundaries[column] ^ first_samples[column] != parities[column]:
                 raise CorruptionError("a table of document boundaries changed in memory")
-        start = int(boundaries[document] + (sample - first_samples[document]) * length)
-        stop = min(start + length + 1, int(boundaries[document + 1]))
-        return self._segments[number][0], start, stop
+        rank = sample - first_samples[document]
+        start, stop = get_sample_range(boundaries[document], boundaries[document + 1], rank, length)
+        return source, int(start), int(stop)
 
     def _check_covered(self, is_in_files: bool) -> None:
         if not is_in_files:

@@ -18,7 +18,7 @@ from soapstone.spec.settings import (
 
 MAX_SNAPSHOT_INTERVAL = 32
 
-LEAF_BYTES = 1 << 14
+LEAF_BYTES = 1 << 12
 """The smallest part of a file that has a checksum. Stored jobs depend on this value."""
 
 MAX_LISTED_STEPS = 32
