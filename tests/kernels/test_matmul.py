@@ -2,7 +2,6 @@
 
 import itertools
 
-import ml_dtypes
 import numpy as np
 import pytest
 
@@ -10,6 +9,15 @@ from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.threadpool import pool
 from soapstone.spec.precision import Precision
+from tests.support.products import (
+    FLOAT_PRECISIONS,
+    assert_equal_bits,
+    build_tree,
+    create_matrix,
+    encode_bfloat16,
+    model_chain,
+    model_multiply,
+)
 
 LIMIT = 2.0**60
 SCALE = 2**FIXED_POINT_BITS
@@ -21,62 +29,6 @@ def stop_threads():
     pool.start_threads(1)
 
 
-def build_tree(length, leaf_length):
-    if length <= leaf_length:
-        return np.array([0, length]), np.array([0])
-    (low, low_merges), (high, high_merges) = (
-        build_tree(part, leaf_length) for part in (length // 2, length - length // 2)
-    )
-    high_merges[-1] += 1
-    return np.concatenate([low, high[1:] + length // 2]), np.concatenate([low_merges, high_merges])
-
-
-def create_matrix(seed, *shape):
-    """Return a view with padding of NaN around it."""
-    padded = np.full((shape[0] + 2, shape[1] + 3), np.nan, np.float32)
-    padded[1:-1, 1:-2] = np.random.default_rng(seed).normal(size=shape)
-    return padded[1:-1, 1:-2]
-
-
-def flush_denormals(values):
-    return np.where(abs(values) < 2.0**-126, np.copysign(np.float32(0), values), values)
-
-
-def model_fma(left, right, addend):
-    """A float64 sum that is rounded to odd rounds to the correct float32."""
-    product, addend = left.astype(np.float64) * right, addend.astype(np.float64)
-    total = product + addend
-    addend_part = total - product
-    error = (product - (total - addend_part)) + (addend - addend_part)
-    is_adjusted = (error != 0) & (total.view(np.int64) & 1 == 0)
-    total = np.where(is_adjusted, np.nextafter(total, np.copysign(np.inf, error)), total)
-    rounded = (total * 2.0**40).astype(np.float32)
-    return np.where(abs(rounded) < 2.0**-86, np.copysign(0, total), total).astype(np.float32)
-
-
-def model_chain(left, right, precision):
-    left, right = flush_denormals(left), flush_denormals(right)
-    order = np.arange(len(right))
-    if precision == Precision.BFLOAT16:
-        padding = len(right) % 2
-        left = np.pad(left, ((0, 0), (0, padding))).astype(ml_dtypes.bfloat16).astype(np.float32)
-        right = np.pad(right, ((0, padding), (0, 0))).astype(ml_dtypes.bfloat16).astype(np.float32)
-        order = np.arange(len(right)) ^ 1
-    total = np.zeros((len(left), right.shape[1]), np.float32)
-    for index in order:
-        total = model_fma(left[:, index, None], right[index], total)
-    return total
-
-
-def model_multiply(left, right, boundaries, merge_counts, precision):
-    stack = []
-    for (start, stop), count in zip(itertools.pairwise(boundaries), merge_counts, strict=True):
-        stack.append(model_chain(left[:, start:stop], right[start:stop], precision))
-        for _ in range(count):
-            stack.append(flush_denormals(stack.pop() + stack.pop()))
-    return stack.pop()
-
-
 def compute_product(left, right, tree, transpose_right=False, precision=Precision.FLOAT32):
     output = create_matrix(0, len(left), right.shape[1])
     operand = right.T.copy() if transpose_right else right
@@ -85,11 +37,7 @@ def compute_product(left, right, tree, transpose_right=False, precision=Precisio
     return output
 
 
-def assert_equal_bits(actual, expected):
-    np.testing.assert_array_equal(actual.view(np.int32), expected.view(np.int32))
-
-
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 @pytest.mark.parametrize(
     ("row_count", "column_count", "length", "leaf_length"),
     [
@@ -111,13 +59,24 @@ def test_multiply_equals_the_model(row_count, column_count, length, leaf_length,
         assert_equal_bits(compute_product(left, right, tree, transpose_right, precision), expected)
 
 
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 @pytest.mark.parametrize(("left_scale", "right_scale"), [(2.0**-63, 2.0**-63), (2.0**-126, 2**20)])
 def test_denormals_and_signed_zeros_equal_the_model(left_scale, right_scale, precision):
     left, right = create_matrix(1, 300, 9) * left_scale, create_matrix(2, 9, 300) * right_scale
     tree = build_tree(9, 5)
     expected = model_multiply(left, right, *tree, precision)
     assert_equal_bits(compute_product(left, right, tree, precision=precision), expected)
+
+
+@pytest.mark.parametrize(("column_count", "length"), [(1, 1), (65, 37), (291, 1409)])
+@pytest.mark.parametrize("transpose_right", [False, True])
+def test_a_right_operand_in_bfloat16_gives_equal_bits(column_count, length, transpose_right):
+    left, right = create_matrix(1, 7, length), create_matrix(2, length, column_count)
+    tree = build_tree(length, 300)
+    expected = compute_product(left, right, tree, precision=Precision.BFLOAT16)
+    narrow = encode_bfloat16(right.base)[1:-1, 1:-2]
+    actual = compute_product(left, narrow, tree, transpose_right, Precision.BFLOAT16)
+    assert_equal_bits(actual, expected)
 
 
 @pytest.mark.parametrize(
@@ -130,7 +89,7 @@ def test_multiply_is_close_to_float64(precision, tolerance):
     assert np.linalg.norm(actual - expected) < tolerance * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 def test_slices_tree_cuts_and_thread_counts_give_equal_bits(precision):
     left, right = create_matrix(1, 333, 2002), create_matrix(2, 2002, 611)
     tree, half_tree = build_tree(2002, 300), build_tree(1001, 300)
@@ -145,7 +104,7 @@ def test_slices_tree_cuts_and_thread_counts_give_equal_bits(precision):
         assert_equal_bits(compute_product(left, right, tree, True, precision), expected)
 
 
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 @pytest.mark.parametrize("thread_count", [1, 5])
 @pytest.mark.parametrize(
     ("shape", "block_lengths"),
@@ -181,7 +140,7 @@ def test_accumulate_product_is_close_to_float64():
     assert np.linalg.norm(accumulator / SCALE - expected) < 1e-6 * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 @pytest.mark.parametrize("position", [(0, 0), (11, 127), (12, 129)])
 @pytest.mark.parametrize(
     ("value", "headroom"),

@@ -11,7 +11,7 @@ from soapstone.kernels.matmul import partition as matmul_partition
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 from soapstone.kernels.threadpool import pool
-from soapstone.spec.precision import Precision
+from tests.support.products import FLOAT_PRECISIONS
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -58,7 +58,7 @@ def test_threads_that_add_to_the_same_tiles_lose_no_token_block(shape):
     assert (accumulator == 50 * 2**16 << FIXED_POINT_BITS).all()
 
 
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 def test_more_threads_than_cores_give_the_same_bits_every_time(precision):
     generator = np.random.default_rng(0)
     left = generator.standard_normal((700, 2800), np.float32)
@@ -94,7 +94,7 @@ def create_guarded_ones(shape):
     return matrix
 
 
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 @pytest.mark.parametrize("shape", [(1, 1, 1), (50, 33, 70), (97, 48, 15), (64, 71, 129)])
 def test_packing_reads_nothing_beyond_the_operands(shape, precision):
     row_count, length, column_count = shape

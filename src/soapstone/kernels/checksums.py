@@ -14,7 +14,13 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix, inline_function
+from soapstone.kernels.jit.compiler import (
+    Float32Matrix,
+    Int32Matrix,
+    Int64Array,
+    Int64Matrix,
+    inline_function,
+)
 from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
@@ -40,7 +46,7 @@ def track_accumulators(pairs: TrackedAccumulators) -> Iterator[None]:
         _tracked.reset(token)
 
 
-def get_accumulator_checksum(accumulator: Int64Matrix) -> Int64Array:
+def get_accumulator_checksum(accumulator: Int64Matrix | Int32Matrix) -> Int64Array:
     """Return the checksum that a kernel must update when it adds to `accumulator`."""
     for matrix, checksum in _tracked.get():
         if np.may_share_memory(matrix, accumulator):

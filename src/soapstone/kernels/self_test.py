@@ -13,6 +13,8 @@ from soapstone.kernels.experts import activation as slot_activation
 from soapstone.kernels.experts import gradients as slot_gradients
 from soapstone.kernels.experts import products as slot_products
 from soapstone.kernels.experts import routing, slots
+from soapstone.kernels.int8.layout import GradientRounding
+from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.matmul import products as matmul
 from soapstone.kernels.rowwise import (
     activation,
@@ -64,6 +66,20 @@ def _run_matmul(precision: Precision) -> list[np.ndarray]:
         accumulator, left.T.copy(), right, boundaries, _LIMIT, precision=precision
     )
     return [outputs, accumulator]
+
+
+def _run_int8_products() -> list[np.ndarray]:
+    left, right = _create_matrix(1, 55, 701), _create_matrix(2, 701, 150)
+    tree = np.array([0, 5, 150, 701]), np.array([0, 0, 2])
+    forward = np.empty((55, 150), np.uint16)
+    multiply_int8(forward, left, right.T.copy(), *tree, transpose_right=True, wide_rows=_BLOCKS)
+    backward = np.empty((55, 150), np.float32)
+    targets = np.arange(701) * 13 % 60
+    multiply_int8(backward, left, right, *tree, transpose_right=False, targets=targets[:55])
+    accumulator = np.zeros((55, 150), np.int32)
+    rounding = GradientRounding(np.full(55, 4, np.float32), 2.0, _BLOCKS, 7, 9, 600, _LIMIT)
+    accumulate_int8(accumulator, left.T.copy(), right, tree[0], rounding, targets=targets)
+    return [forward, backward, accumulator]
 
 
 def _run_attention(precision: Precision) -> list[np.ndarray]:
@@ -211,6 +227,7 @@ def _run_adamw() -> list[np.ndarray]:
 _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "matmul": (lambda: _run_matmul(Precision.FLOAT32), "fb05343e94c6f597"),
     "matmul in bfloat16": (lambda: _run_matmul(Precision.BFLOAT16), "017f9b708c20487b"),
+    "matmul in int8": (_run_int8_products, "3fd074ecaf09ef9f"),
     "attention": (lambda: _run_attention(Precision.FLOAT32), "c52e8a5c447e78da"),
     "attention in bfloat16": (lambda: _run_attention(Precision.BFLOAT16), "1a7757545279cadb"),
     "rotary": (lambda: _run_rotary(24), "855fdf787ac45f00"),
@@ -229,18 +246,16 @@ _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
 }
 
 
-def compute_digests() -> dict[str, str]:
-    """Run each kernel family on fixed operands and return the digest of its results."""
-    return {
-        name: xxhash.xxh3_64_hexdigest(b"".join(result.tobytes() for result in run()))
-        for name, (run, _) in _KNOWN_ANSWERS.items()
-    }
+def compute_digest(name: str) -> str:
+    """Return the digest of the results of the kernel family `name` on fixed operands."""
+    results = _KNOWN_ANSWERS[name][0]()
+    return xxhash.xxh3_64_hexdigest(b"".join(result.tobytes() for result in results))
 
 
 def verify_kernels() -> None:
     """Raise `KernelMismatchError`, naming the kernel, unless all results have the known bits."""
-    for name, digest in compute_digests().items():
-        if digest != (expected := _KNOWN_ANSWERS[name][1]):
+    for name, (_, expected) in _KNOWN_ANSWERS.items():
+        if (digest := compute_digest(name)) != expected:
             raise KernelMismatchError(
                 f"kernel {name!r} gave the digest {digest} on this machine, expected {expected}"
             )

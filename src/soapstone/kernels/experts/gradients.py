@@ -181,7 +181,7 @@ def _pack_group(
 ) -> None:
     edge = group.scratch + partition.EDGE_BUFFER
     panel_bytes = group.word_count * PANEL_ROW_BYTES
-    operand = Operand(0, 0, 0, False, is_right, group.bfloat16, panel_bytes, edge)
+    operand = Operand(0, 0, 0, False, is_right, group.bfloat16, panel_bytes, edge, 4)
     first = 0
     for index in range(group.chain_count):
         chain = range(first, first + _get_chain_length(group, index))

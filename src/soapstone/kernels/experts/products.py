@@ -179,6 +179,7 @@ def _list_weights(end: int, band: _Band, target: int, phase: Block, rows: range)
             band.bfloat16,
             band.panel_bytes,
             band.scratch + partition.EDGE_BUFFER,
+            4,
         )
         block = Block(phase.first_index, phase.index_count, step, step + 1)
         count = count_source_rows(operand, block, band.steps)

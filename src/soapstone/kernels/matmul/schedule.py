@@ -45,16 +45,20 @@ def count_words(length: int, precision: Precision) -> int:
     """Return the words into which a chain of `length` terms is packed."""
     if precision == Precision.FLOAT32:
         return length
+    if precision == Precision.INT8:
+        return (length + 3) // 4
     return (length + 1) // 2 * (1 if HAS_BFLOAT16_PAIRS else 2)
 
 
-def _split_leaves(boundaries: list[int], merge_counts: list[int] | None) -> list[list[int]]:
+def _split_leaves(
+    boundaries: list[int], merge_counts: list[int] | None, step_length: int
+) -> list[list[int]]:
     """Return the step table's rows, without the columns that depend on the groups."""
     steps = []
     for leaf, (start, stop) in enumerate(itertools.pairwise(boundaries)):
         if stop < start:
             raise ValueError(f"boundaries must not decrease, got {start} and then {stop}")
-        cuts = [start, *range(start + MAX_STEP_LENGTH, stop, MAX_STEP_LENGTH), stop]
+        cuts = [start, *range(start + step_length, stop, step_length), stop]
         for first, last in itertools.pairwise(cuts):
             steps.append([first, last, 0, 0, first > start, 0, 0, 0, TO_LOCAL_STACK])
         if merge_counts is None:
@@ -106,13 +110,18 @@ def _describe_group(steps: list[list[int]], first: int, stop: int) -> list[int]:
 
 
 @functools.lru_cache(maxsize=1024)
-def build_schedule(boundaries: bytes, merge_counts: bytes | None, precision: Precision) -> Schedule:
+def build_schedule(
+    boundaries: bytes,
+    merge_counts: bytes | None,
+    precision: Precision,
+    step_length: int = MAX_STEP_LENGTH,
+) -> Schedule:
     """Return the schedule of a sum tree, or of separate token blocks if `merge_counts` is None.
 
     Both are the bytes of int64 arrays, which makes them cache keys.
     """
     merges = None if merge_counts is None else np.frombuffer(merge_counts, np.int64).tolist()
-    steps = _split_leaves(np.frombuffer(boundaries, np.int64).tolist(), merges)
+    steps = _split_leaves(np.frombuffer(boundaries, np.int64).tolist(), merges, step_length)
     _assign_levels(steps, merges)
     for step in steps:
         step[WORD_COUNT] = count_words(step[STOP] - step[START], precision)

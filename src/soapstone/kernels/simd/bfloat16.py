@@ -78,7 +78,12 @@ def round_to_bfloat16(typing: Any, vector: Any) -> Any:
     """Return the nearest bfloat16 values, ties to even, as float32."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        return emit_rounding(builder, values[0])
+        if not HAS_BFLOAT16_PAIRS:
+            return emit_rounding(builder, values[0])
+        words = emit_pairs(builder, values[0], values[0], interleave=False)
+        halves = builder.bitcast(words, ir.VectorType(ir.IntType(16), 2 * LANE_COUNT))
+        lanes = [lane // 2 if lane % 2 else 2 * LANE_COUNT for lane in range(2 * LANE_COUNT)]
+        return builder.bitcast(emit_shuffle(builder, halves, halves.type(None), lanes), _FLOATS)
 
     return FLOAT32_VECTOR(FLOAT32_VECTOR), lower
 

@@ -42,7 +42,7 @@ TILE_BYTES = 4 * TILE_ROWS * TILE_COLUMNS
 PATCH_ROWS = 4
 """Rows of 16 words that are packed at once. They fit the registers that the tile leaves free."""
 
-_TILE = types.UniTuple(FLOAT32_VECTOR, TILE_ROWS * TILE_VECTORS)
+TILE = types.UniTuple(FLOAT32_VECTOR, TILE_ROWS * TILE_VECTORS)
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 
 
@@ -58,7 +58,7 @@ def _emit_vector_loads(builder: Any, address: Any, count: int) -> list[Any]:
 @intrinsic
 def get_zero_tile(typing: Any) -> Any:
     """Return a tile of +0."""
-    return _TILE(), lambda context, *_: context.get_constant_null(_TILE)
+    return TILE(), lambda context, *_: context.get_constant_null(TILE)
 
 
 @intrinsic
@@ -66,9 +66,9 @@ def load_tile(typing: Any, address: Any) -> Any:
     """Load a contiguous row-major tile."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        return cgutils.pack_array(builder, _emit_vector_loads(builder, values[0], len(_TILE)))
+        return cgutils.pack_array(builder, _emit_vector_loads(builder, values[0], len(TILE)))
 
-    return _TILE(types.int64), lower
+    return TILE(types.int64), lower
 
 
 @intrinsic
@@ -76,11 +76,11 @@ def add_tile(typing: Any, address: Any, tile: Any) -> Any:
     """Return the sum of the contiguous tile at `address` and `tile`."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        stored = _emit_vector_loads(builder, values[0], len(_TILE))
+        stored = _emit_vector_loads(builder, values[0], len(TILE))
         sums = map(builder.fadd, stored, cgutils.unpack_tuple(builder, values[1]))
         return cgutils.pack_array(builder, list(sums))
 
-    return _TILE(types.int64, _TILE), lower
+    return TILE(types.int64, TILE), lower
 
 
 @intrinsic
@@ -93,7 +93,7 @@ def store_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
             address = _emit_offset(builder, values[0], row, values[1])
             emit_store(builder, builder.add(address, INT64(64 * column)), vector)
 
-    return types.none(types.int64, types.int64, _TILE), lower
+    return types.none(types.int64, types.int64, TILE), lower
 
 
 @intrinsic
@@ -107,7 +107,7 @@ def get_tile_peaks(typing: Any, tile: Any) -> Any:
         ]
         return functools.reduce(functools.partial(emit_math, builder, "smax"), magnitudes)
 
-    return Vector(types.int32)(_TILE), lower
+    return Vector(types.int32)(TILE), lower
 
 
 @intrinsic
@@ -129,7 +129,7 @@ def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> An
             lane_sums = builder.add(lane_sums, integers)
         return lane_sums
 
-    return Vector(types.int64)(types.int64, types.int64, _TILE), lower
+    return Vector(types.int64)(types.int64, types.int64, TILE), lower
 
 
 @intrinsic(prefer_literal=True)
@@ -158,7 +158,7 @@ def update_tile(
                     sums[index] = emit_product(builder, factor, vector, sums[index], is_rounded)
         return cgutils.pack_array(builder, sums)
 
-    return _TILE(_TILE, types.int64, types.int64, types.int64, count, bfloat16), lower
+    return TILE(TILE, types.int64, types.int64, types.int64, count, bfloat16), lower
 
 
 @intrinsic(prefer_literal=True)
@@ -173,7 +173,7 @@ def add_product(typing: Any, tile: Any, factor: Any, bfloat16: Any) -> Any:
         ]
         return cgutils.pack_array(builder, products)
 
-    return _TILE(_TILE, FLOAT32_VECTOR, bfloat16), lower
+    return TILE(TILE, FLOAT32_VECTOR, bfloat16), lower
 
 
 def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bfloat16: bool) -> Any:
@@ -212,12 +212,18 @@ def _emit_transposed_stores(builder: Any, target: Any, stride: Any, rows: list[A
 
 @intrinsic(prefer_literal=True)
 def pack_patch(
-    typing: Any, addresses: Any, is_sum_contiguous: Any, transpose: Any, bfloat16: Any
+    typing: Any,
+    addresses: Any,
+    is_sum_contiguous: Any,
+    transpose: Any,
+    bfloat16: Any,
+    value_bytes: Any,
 ) -> Any:
-    """Write 4 x 16 words, transposed or not, from float32 values. The three flags are literals.
+    """Write 4 x 16 words, transposed or not, from float32 or bfloat16 values of `value_bytes`.
 
     `addresses` holds the target, its stride, the source and its stride, in bytes.
     `is_sum_contiguous` says that the summed index runs along the rows of the source.
+    All arguments but `addresses` are literals.
     """
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
@@ -226,7 +232,12 @@ def pack_patch(
 
         def load(row: int, vector: int) -> Any:
             address = _emit_offset(builder, source, row, source_stride)
-            return emit_load(builder, _FLOATS, builder.add(address, INT64(64 * vector)))
+            address = builder.add(address, INT64(LANE_COUNT * value_bytes.literal_value * vector))
+            if value_bytes.literal_value == 4:
+                return emit_load(builder, _FLOATS, address)
+            halves = emit_load(builder, ir.VectorType(ir.IntType(16), LANE_COUNT), address)
+            words = builder.zext(halves, ir.VectorType(INT32, LANE_COUNT))
+            return builder.bitcast(builder.shl(words, words.type(16)), _FLOATS)
 
         rows = (_emit_words(builder, load, row, *layout) for row in range(PATCH_ROWS))
         if transpose.literal_value:
@@ -235,4 +246,5 @@ def pack_patch(
             for row, words in enumerate(rows):
                 emit_store(builder, _emit_offset(builder, target, row, target_stride), words)
 
-    return types.none(types.UniTuple(types.int64, 4), is_sum_contiguous, transpose, bfloat16), lower
+    literals = is_sum_contiguous, transpose, bfloat16, value_bytes
+    return types.none(types.UniTuple(types.int64, 4), *literals), lower
