@@ -54,9 +54,9 @@ def pack_entry(
         # The rows of these patches follow each other.
         addresses = target + offset // vector_count, 64, buffer + offset, 64 * vector_count
         if bfloat16:
-            pack_patch(addresses, True, False, True)
+            pack_patch(addresses, True, False, True, 4)
         else:
-            pack_patch(addresses, True, False, False)
+            pack_patch(addresses, True, False, False, 4)
 
 
 @unspecialized_function
