@@ -44,7 +44,7 @@ def stop_threads():
     pool.start_threads(1)
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
 @pytest.mark.parametrize("family", TINY_CONFIGS)
 def test_digests_ignore_threads_and_micro_batches(tmp_path, monkeypatch, family, precision):
     # More than 512 tokens a step, so that the loss runs in several tiles.

@@ -12,9 +12,11 @@ import xxhash
 from numpy.typing import NDArray
 
 from soapstone.graph.grid import GradientGrid
+from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter
 from soapstone.graph.totals import Total
 from soapstone.kernels.constants import OVERFLOW_MASK
+from soapstone.kernels.int8.layout import GradientRounding
 from soapstone.spec.mode import Mode
 
 Indices = NDArray[np.int64]
@@ -197,6 +199,25 @@ class PassContext(PassResults):
     block_limit: float
     gradient_scale: float = 1.0
     grid: GradientGrid | None = None
+
+    def build_rounding(
+        self, operator_name: str, shard: ParameterShard, tokens: range, term_count: int = 1
+    ) -> GradientRounding:
+        """Return how each block of `tokens` adds `term_count` terms to the quantized `shard`."""
+        from soapstone.kernels.random import derive_stream_key
+
+        assert self.grid is not None
+        parameter, region = shard
+        key = derive_stream_key(self.seed, f"{operator_name}/{parameter.name}")
+        return GradientRounding(
+            multipliers=self.grid.multipliers[parameter][region.row_start : region.row_stop],
+            factor=1 / self.gradient_scale,
+            block_keys=self.batch.get_block_keys(tokens) ^ key,
+            first_row=region.row_start,
+            first_column=region.column_start,
+            limit=self.grid.get_term_limit(parameter, term_count),
+            block_limit=self.block_limit,
+        )
 
 
 def get_block_limit(block_count: int, max_use_count: int) -> float:

@@ -11,7 +11,7 @@ from soapstone.graph.dimension import (
     build_head_dimension,
     build_uncut_dimension,
 )
-from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
+from soapstone.graph.encoding import BFLOAT16, FLOAT32
 from soapstone.graph.operator import Operator
 from soapstone.graph.operators.activation import Activation, ActivationFunction
 from soapstone.graph.operators.add import Add
@@ -22,6 +22,7 @@ from soapstone.graph.operators.dropout import Dropout
 from soapstone.graph.operators.embedding import Embedding
 from soapstone.graph.operators.experts import Experts, ExpertWeights
 from soapstone.graph.operators.head_norm import HeadRmsNorm
+from soapstone.graph.operators.int8_linear import Int8Linear
 from soapstone.graph.operators.linear import Linear, get_output_features
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
@@ -100,13 +101,8 @@ class GraphBuilder:
     ) -> Parameter:
         """Return the weight of the operator `name`, whose columns are the hidden dimension."""
         deviation = self._initial_deviation if deviation is None else deviation
-        is_quantized = self._options.precision is Precision.INT8
+        is_quantized = self._options.precision == Precision.INT8
         return Parameter(f"{name}.weight", rows, self.hidden, 0.0, deviation, is_quantized)
-
-    def _get_encoding(self, features: Dimension) -> Encoding:
-        """Return the encoding of an activation: in int8 jobs bfloat16, except within attention."""
-        is_narrow = features in (self.hidden, self.intermediate)
-        return BFLOAT16 if is_narrow and self._options.precision is Precision.INT8 else FLOAT32
 
     def add_operator(self, operator: Operator) -> Tensor:
         """Append any operator that has an output."""
@@ -158,8 +154,12 @@ class GraphBuilder:
         return self._add_linear(name, source, weight, has_bias)
 
     def _add_linear(self, name: str, source: Tensor, weight: Parameter, has_bias: bool) -> Tensor:
-        encoding = self._get_encoding(get_output_features(source, weight))
-        product = self.add_operator(Linear(name, source, weight, self._options.precision, encoding))
+        if weight.is_quantized:
+            is_narrow = get_output_features(source, weight) in (self.hidden, self.intermediate)
+            linear: Linear = Int8Linear(name, source, weight, BFLOAT16 if is_narrow else FLOAT32)
+        else:
+            linear = Linear(name, source, weight, self._options.precision)
+        product = self.add_operator(linear)
         if not has_bias:
             return product
         return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))

@@ -6,6 +6,7 @@ from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.encoding import OPERAND_ENCODINGS
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
+from soapstone.graph.operators.int8_linear import Int8Logits
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.graph.totals import LOSS, TOKENS
@@ -42,7 +43,11 @@ class LinearCrossEntropy(Operator):
         self.name, self.inputs, self.output = name, (source,), None
         self.parameters, self.dimensions = (weight,), (weight.rows,)
         self.tile_tokens = -(-_MIN_TILE_TOKENS // token_block) * token_block
-        self._projection = Linear(f"{name}.logits", source, weight, precision)
+        self._projection = (
+            Int8Logits(f"{name}.logits", source, weight)
+            if weight.is_quantized
+            else Linear(f"{name}.logits", source, weight, precision)
+        )
         self.read_encodings = dict.fromkeys((source, weight), OPERAND_ENCODINGS[precision])
         self._z_loss = z_loss
         self._logits = self._projection.output

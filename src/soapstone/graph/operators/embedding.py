@@ -1,6 +1,8 @@
 """The look-up of one weight row for each token."""
 
-from typing import Literal
+from typing import Any, Literal
+
+import numpy as np
 
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import Indices, PassContext
@@ -63,13 +65,27 @@ class Embedding(Operator):
             reach_failpoint("embedding.output", context=context, values=output)
 
         def run_backward(context: PassContext, gradient: Matrix, sums: Accumulator) -> None:
+            reach_failpoint("embedding.gradient", context=context, values=gradient)
+            is_quantized = self.parameters[0].is_quantized
+            accumulate = accumulate_on_grid if is_quantized else accumulate_in_fixed_point
+            context.headroom_mask |= accumulate(context, gradient, sums)
+
+        def accumulate_in_fixed_point(context: PassContext, gradient: Matrix, sums: Any) -> int:
             from soapstone.kernels.rowwise.embedding import accumulate_rows
 
-            reach_failpoint("embedding.gradient", context=context, values=gradient)
             token_limit = context.block_limit / self._token_block
-            context.headroom_mask |= accumulate_rows(
+            return accumulate_rows(
                 sums, gradient, get_indices(context), rows.start, token_limit, self._padding_index
             )
+
+        def accumulate_on_grid(context: PassContext, gradient: Matrix, sums: Any) -> int:
+            from soapstone.kernels.int8.token_rows import accumulate_token_rows
+
+            indices = get_indices(context)
+            table_rows = np.where(indices == self._padding_index, -1, indices - rows.start)
+            blocks = context.batch.get_block_boundaries(tokens)
+            rounding = context.build_rounding(self.name, weight[0], tokens)
+            return accumulate_token_rows(sums, gradient, table_rows, blocks, rounding)
 
         return [
             Pass(

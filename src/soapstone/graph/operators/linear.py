@@ -1,10 +1,12 @@
 """The product of an activation and a weight matrix."""
 
+from functools import partial
+from typing import Any
+
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import Dimension
 from soapstone.graph.encoding import FLOAT32, OPERAND_ENCODINGS, Encoding
 from soapstone.graph.operator import (
-    Accumulator,
     Cost,
     Matrix,
     Operator,
@@ -32,6 +34,7 @@ class Linear(Operator):
     """
 
     output: Tensor
+    supports_bfloat16 = False
 
     def __init__(
         self,
@@ -42,7 +45,7 @@ class Linear(Operator):
         output_encoding: Encoding = FLOAT32,
     ) -> None:
         output_features = get_output_features(source, weight)
-        self._rows_are_outputs = weight.columns is source.features
+        self.rows_are_outputs = weight.columns is source.features
         self.name, self.inputs, self.parameters = name, (source,), (weight,)
         self.output = Tensor(name, output_features, encoding=output_encoding)
         self.dimensions = (output_features, source.features)
@@ -53,49 +56,29 @@ class Linear(Operator):
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the forward, input-gradient and weight-gradient products."""
         (source,), (outputs, inputs), tokens = self.inputs, shard.features, shard.tokens
-        rows, columns = (outputs, inputs) if self._rows_are_outputs else (inputs, outputs)
-        region = Region(rows.start, rows.stop, columns.start, columns.stop)
-        weight = (ParameterShard(self.parameters[0], region),)
+        weight = self.get_weight_shard(shard)
         activation = build_access(source, tokens, inputs)
         gradient = build_access(self.output.gradient, tokens, outputs)
-        flops = 2.0 * len(tokens) * region.element_count
-        activation_bytes = 4.0 * len(tokens) * (inputs.size + outputs.size)
+        flops = 2.0 * len(tokens) * weight.region.element_count
+        activation_bytes = sum(
+            access.region.get_size_bytes(access.tensor.encoding)
+            for access in (activation, gradient)
+        )
+        weight_bytes = weight.region.get_size_bytes(weight.parameter.encoding)
+        sum_bytes = weight.region.get_size_bytes(weight.parameter.accumulator_encoding)
 
         def build_product(phase: Phase, left: Tensor, result: Tensor) -> Pass:
             is_forward = phase == Phase.FORWARD
             summed, kept = (inputs, outputs) if is_forward else (outputs, inputs)
-
-            def run(_: PassContext, operand: Matrix, weights: Matrix, product: Matrix) -> None:
-                from soapstone.kernels.matmul.products import multiply
-
-                multiply(
-                    product,
-                    operand,
-                    weights,
-                    summed.boundaries,
-                    summed.merge_counts,
-                    transpose_right=is_forward == self._rows_are_outputs,
-                    precision=self._precision,
-                )
-
             return Pass(
                 phase,
-                run,
-                Cost("matmul", flops, activation_bytes + 4.0 * region.element_count),
+                partial(self.multiply_weights, shard, is_forward),
+                Cost("matmul", flops, activation_bytes + weight_bytes),
                 reads=(build_access(left, tokens, summed),),
-                weights=weight,
+                weights=(weight,),
                 writes=(build_access(result, tokens, kept)._replace(path=summed.path),),
                 is_gradient=not is_forward,
-            )
-
-        def accumulate(
-            context: PassContext, left: Matrix, right: Matrix, sums: Accumulator
-        ) -> None:
-            from soapstone.kernels.matmul.products import accumulate_product
-
-            blocks = context.batch.get_block_boundaries(tokens)
-            context.headroom_mask |= accumulate_product(
-                sums, left, right, blocks, context.block_limit, precision=self._precision
+                supports_bfloat16=self.supports_bfloat16,
             )
 
         return [
@@ -103,10 +86,45 @@ class Linear(Operator):
             build_product(Phase.INPUT_GRADIENT, self.output.gradient, source.gradient),
             Pass(
                 Phase.WEIGHT_GRADIENT,
-                accumulate,
-                Cost("accumulate", flops, activation_bytes + 16.0 * region.element_count),
-                reads=(gradient, activation) if self._rows_are_outputs else (activation, gradient),
-                accumulators=weight,
+                partial(self.accumulate_gradient, shard),
+                Cost("accumulate", flops, activation_bytes + 2 * sum_bytes),
+                reads=(gradient, activation) if self.rows_are_outputs else (activation, gradient),
+                accumulators=(weight,),
                 is_gradient=True,
+                supports_bfloat16=self.supports_bfloat16,
             ),
         ]
+
+    def get_weight_shard(self, shard: Shard) -> ParameterShard:
+        """Return the region of the weight that `shard` uses."""
+        rows, columns = shard.features if self.rows_are_outputs else shard.features[::-1]
+        region = Region(rows.start, rows.stop, columns.start, columns.stop)
+        return ParameterShard(self.parameters[0], region)
+
+    def multiply_weights(
+        self, shard: Shard, is_forward: bool, context: PassContext, *arrays: Matrix
+    ) -> None:
+        """Run the forward or the input-gradient pass of `shard`."""
+        from soapstone.kernels.matmul.products import multiply
+
+        operand, weights, product = arrays
+        summed = shard.features[is_forward]
+        multiply(
+            product,
+            operand,
+            weights,
+            summed.boundaries,
+            summed.merge_counts,
+            transpose_right=is_forward == self.rows_are_outputs,
+            precision=self._precision,
+        )
+
+    def accumulate_gradient(self, shard: Shard, context: PassContext, *arrays: Any) -> None:
+        """Run the weight-gradient pass of `shard`."""
+        from soapstone.kernels.matmul.products import accumulate_product
+
+        left, right, sums = arrays
+        blocks = context.batch.get_block_boundaries(shard.tokens)
+        context.headroom_mask |= accumulate_product(
+            sums, left, right, blocks, context.block_limit, precision=self._precision
+        )
