@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soapstone.kernels.int8.layout import GradientRounding
+from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.peak import measure_fma_peak
 from soapstone.kernels.threadpool import pool
@@ -72,16 +74,57 @@ def create_values(count: int) -> np.ndarray:
     return values
 
 
+def narrow_values(values: np.ndarray) -> np.ndarray:
+    """Return the upper halves of float32 `values`, on huge pages."""
+    halves = pool.allocate_huge_pages(2 * len(values)).view(np.uint16)
+    halves[:] = values.view(np.uint16)[1::2]
+    return halves
+
+
 def rotate_matrices(memory: np.ndarray, shape: tuple[int, int]) -> Iterator[np.ndarray]:
     """Cycle through the disjoint matrices that fit in `memory`."""
     size = shape[0] * shape[1]
     return itertools.cycle(memory[: len(memory) // size * size].reshape(-1, *shape))
 
 
+def create_int8_products(
+    layer: Layer, row_count: int, memory: list[np.ndarray]
+) -> list[Callable[[], object]]:
+    """Return the products of `create_products` in int8, with operands stored as bfloat16."""
+    shape = layer.output_features, layer.input_features
+    weights = rotate_matrices(memory[0], shape)
+    accumulators = rotate_matrices(memory[1].view(np.int32), shape)
+    outputs, inputs, new_outputs, new_inputs = (
+        narrow_values(create_values(row_count * width)).reshape(row_count, width)
+        for width in shape * 2
+    )
+    input_tree = build_tree(layer.input_features, layer.input_leaf)
+    output_tree = build_tree(layer.output_features, layer.output_leaf)
+    blocks = np.array([*range(0, row_count, BLOCK_LENGTH), row_count])
+    multipliers = np.ones(layer.output_features, np.float32)
+    rounding = GradientRounding(multipliers, 1.0, blocks[:-1], 0, 0, 2**16, 2.0**50)
+    return [
+        lambda: multiply_int8(
+            new_outputs,
+            inputs,
+            next(weights),
+            *input_tree,
+            transpose_right=True,
+            wide_rows=blocks[:-1],
+        ),
+        lambda: multiply_int8(
+            new_inputs, outputs, next(weights), *output_tree, transpose_right=False
+        ),
+        lambda: accumulate_int8(next(accumulators), outputs, inputs, blocks, rounding),
+    ]
+
+
 def create_products(
     layer: Layer, row_count: int, memory: list[np.ndarray], precision: Precision
 ) -> list[Callable[[], object]]:
     """Return the forward, input-gradient and weight-gradient products of `layer`."""
+    if precision == Precision.INT8:
+        return create_int8_products(layer, row_count, memory)
     shape = layer.output_features, layer.input_features
     weights = rotate_matrices(memory[0], shape)
     accumulators = rotate_matrices(memory[1].view(np.int64), shape)
@@ -167,6 +210,8 @@ def main() -> None:
     parser.add_argument("--layers", action="store_true", help="print every layer too")
     options = parser.parse_args()
     memory = [create_values(COLD_BYTES // 4) for _ in range(2)]
+    if options.precision == Precision.INT8:
+        memory[0] = narrow_values(memory[0])
     for thread_count in options.threads:
         pool.start_threads(thread_count, sorted(os.sched_getaffinity(0)))
         for model, row_count in itertools.product(options.models, options.rows):

@@ -43,9 +43,9 @@ from soapstone.kernels.matmul.queues import (
     define_driver,
 )
 from soapstone.kernels.matmul.tile import Stacks, get_tile_lock, prefetch_tile
+from soapstone.kernels.rowwise.rows import store_bfloat16_columns, store_columns
 from soapstone.kernels.simd import int8, system
 from soapstone.kernels.simd import tile as tiles
-from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 from soapstone.kernels.threadpool.pool import kernel
 
@@ -219,13 +219,11 @@ def _write_rows(output: Region, tile: int, value_bytes: int) -> None:
     for row in range(output.row_count):
         for column in range(0, column_count, LANE_COUNT):
             values = simd.load(np.float32, tile + row * PANEL_ROW_BYTES + 4 * column)
-            address = output.address + row * output.stride + column * value_bytes
+            address = output.address + row * output.stride
             if value_bytes == 4:
-                simd.store_masked(address, values, column_count - column)
+                store_columns(address, column, column_count, values)
             else:
-                bits = simd.bitcast(np.uint32, round_to_bfloat16(values))
-                halves = simd.convert(np.uint16, bits >> 16)
-                simd.store_masked(address, halves, column_count - column)
+                store_bfloat16_columns(address, column, column_count, values)
 
 
 @inline_function

@@ -110,13 +110,13 @@ def _emit_sums(
     starts = [_emit_load_at(builder, _REGISTER, block, _ROW_BYTES + offset) for offset in offsets]
     sums = [[cgutils.alloca_once_value(builder, start) for start in starts] for _ in rows]
     with cgutils.for_range(builder, count) as loop:
-        # The barrier keeps LLVM from unrolling the loop, which would spill the sums.
         left_offset = builder.mul(loop.index, INT64(4 * ITERATION_WORDS))
-        left_offset = builder.asm(ir.FunctionType(INT64, [INT64]), "", "=r,0", [left_offset], True)
         right_offset = builder.mul(loop.index, INT64(ITERATION_WORDS * _ROW_BYTES))
         if column == 0:
             _emit_prefetches(builder, prefetches, loop.index)
         for word in range(ITERATION_WORDS):
+            # Without this barrier, LLVM loads the operands of all words first and spills them.
+            builder.asm(ir.FunctionType(ir.VoidType(), []), "", "~{memory}", [], True)
             word_offsets = right_offset, (HEADER_WORDS + word) * _ROW_BYTES
             rights = [_emit_load_at(builder, _REGISTER, block, *word_offsets, o) for o in offsets]
             for address, row_sums in zip(rows, sums, strict=True):
