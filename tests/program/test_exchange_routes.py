@@ -22,7 +22,8 @@ def test_a_chunk_leaves_each_domain_once_and_relays_know_their_children(name, le
     graph, members = build_graph(job), generator.sample(range(WORKER_COUNT), 17)
     stage = Stage((Split(),) * len(graph.operators), tuple((node,) for node in members))
     lowering = lower_strategy(job, graph, Strategy((stage,), 256, name, RACKS, HOSTS))
-    routes, shard = ExchangeRoutes(lowering), next(iter(lowering.templates[0][0].resident_weights))
+    routes = ExchangeRoutes(lowering)
+    *_, shard = lowering.templates[0][0].resident_weights
     for chunk, owner in enumerate(range(WORKER_COUNT)):
         senders = [node for node in members if node != owner]
         hops = {node: routes.get_gradient_hop(shard, chunk, owner, node) for node in senders}

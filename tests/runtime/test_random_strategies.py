@@ -55,7 +55,7 @@ def list_traffic_features(job, plan):
             for shard in template.resident_weights | template.resident_accumulators:
                 chunk = graph.chunks_by_parameter[shard.parameter][0].number
                 arguments = shard, chunk, owners[chunk], node
-                if shard in template.resident_weights:
+                if routes.has_whole_shard(shard, node):
                     is_relayed = routes.get_weight_source(*arguments) != owners[chunk]
                     yield name, "weights", is_relayed
                     yield (

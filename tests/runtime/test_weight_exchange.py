@@ -1,5 +1,7 @@
 """An owner's window, with a mesh that only records what is sent."""
 
+from types import SimpleNamespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -31,7 +33,8 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     weights = np.zeros((region.row_count, region.column_count), np.float32)
     window = Window(window_chunks * weights.nbytes, 4)
     peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
-    exchange = WeightExchange(peers, monitor, ownership, None, {0: weights}, [], window)
+    state = SimpleNamespace(weights={0: weights}, multipliers={})
+    exchange = WeightExchange(peers, monitor, ownership, None, state, None, [], window)
     peers.connect(lambda _: mesh)
     expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]
     for peer in sorted(expected_order):

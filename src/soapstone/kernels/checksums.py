@@ -8,9 +8,11 @@ any one or two flipped bits change. Both are int64s that wrap.
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any
+from typing import Annotated, Any
 
 import numpy as np
+from numba import types
+from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
@@ -28,6 +30,7 @@ from soapstone.kernels.simd.widening import multiply_widening
 from soapstone.kernels.threadpool.pool import kernel
 
 _ITEM_ELEMENTS = 16384
+_BFloat16Array = Annotated[NDArray[np.uint16], types.uint16[::1]]
 
 TrackedAccumulators = Sequence[tuple[Int64Matrix, Int64Array]]
 _tracked: ContextVar[TrackedAccumulators] = ContextVar("tracked_accumulators", default=())
@@ -116,18 +119,36 @@ def _add_elements(
     add_checksum_terms(checksum, 0, terms)
 
 
-def _build_arguments(checksum: Int64Array, values: Any, is_rounded: bool) -> tuple[Any, ...]:
+@kernel
+def _add_bfloat16_elements(
+    item: int, scratch: int, checksum: Int64Array, values: _BFloat16Array
+) -> None:
+    terms = simd.broadcast(np.int64, 0)
+    stop = min((item + 1) * _ITEM_ELEMENTS, len(values))
+    for index in range(item * _ITEM_ELEMENTS, stop, LANE_COUNT):
+        halves = simd.load_masked(np.uint16, simd.get_address(values) + 2 * index, stop - index)
+        terms += get_checksum_terms(simd.convert(np.uint32, halves) << 16, index, stop - index)
+    add_checksum_terms(checksum, 0, terms)
+
+
+def _build_call(checksum: Int64Array, values: Any, is_rounded: bool) -> tuple[Any, tuple[Any, ...]]:
+    """Return a kernel and its arguments. bfloat16 `values` count as the equal float32s."""
+    item_count = -(-values.size // _ITEM_ELEMENTS)
+    if values.dtype == np.uint16:
+        return _add_bfloat16_elements, (item_count, checksum, values.ravel())
     matrix = values.reshape(1, -1) if values.flags.c_contiguous else values
-    return -(-values.size // _ITEM_ELEMENTS), checksum, matrix, is_rounded
+    return _add_elements, (item_count, checksum, matrix, is_rounded)
 
 
 def add_checksum(checksum: Int64Array, values: Float32Matrix) -> None:
     """Add the checksum of the vector or matrix `values` to `checksum[0]`, on the pool."""
-    _add_elements.run(*_build_arguments(checksum, values, False))
+    elements, arguments = _build_call(checksum, values, False)
+    elements.run(*arguments)
 
 
 def compute_checksum(values: Float32Matrix, *, is_rounded: bool = False) -> int:
     """Return the checksum of `values`, or of their nearest bfloat16s. Any thread may call this."""
     checksum = np.zeros(1, np.int64)
-    _add_elements.run_serial(*_build_arguments(checksum, values, is_rounded))
+    elements, arguments = _build_call(checksum, values, is_rounded)
+    elements.run_serial(*arguments)
     return int(checksum[0])

@@ -1,15 +1,19 @@
 """Everything that a worker allocates, at offsets that are fixed before the first step."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+from itertools import chain
+from operator import attrgetter
 from typing import NamedTuple
 
-from soapstone.graph.encoding import FIXED_POINT, FLOAT32, Encoding
+from soapstone.graph.encoding import FLOAT32, Encoding
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import ParameterShard
+from soapstone.graph.tensor import Parameter
 from soapstone.kernels.constants import get_max_packed_bytes
-from soapstone.program.instructions import Template
+from soapstone.program.instructions import Compute, Template
 from soapstone.program.layout import align_size
+from soapstone.spec.plan import Phase
 
 SEND_BUFFER_COUNT = 3
 RECEIVE_BUFFER_COUNT = 6
@@ -54,9 +58,12 @@ class _Layout:
         return offset
 
     def _reserve_shards(
-        self, shards: Iterable[ParameterShard], encoding: Encoding
+        self, shards: Iterable[ParameterShard], get_encoding: Callable[[Parameter], Encoding]
     ) -> dict[ParameterShard, int]:
-        return {s: self._reserve(s.region.get_size_bytes(encoding)) for s in dict.fromkeys(shards)}
+        return {
+            shard: self._reserve(shard.region.get_size_bytes(get_encoding(shard.parameter)))
+            for shard in dict.fromkeys(shards)
+        }
 
     def _reserve_chunk(
         self,
@@ -75,15 +82,23 @@ class _Layout:
 class StateLayout(_Layout):
     """Byte offsets in the memory of the chunks `owned`.
 
-    A chunk's weights lie inside a resident shard of `templates` that contains it, if there is one,
-    so that they are stored once. That memory therefore includes those `shards`.
+    A chunk's weights lie inside a resident float32 shard of `templates` that contains it, if there
+    is one, so that they are stored once. That memory therefore includes those `shards`. A chunk of
+    a quantized parameter also has `multipliers`, one for each row.
     """
 
     def __init__(self, owned: Sequence[Chunk], templates: Iterable[Template]) -> None:
         self.owned = owned
         resident = dict.fromkeys(s for template in templates for s in template.resident_weights)
-        containing = _find_containing_shards(owned, resident)
-        self.shards = self._reserve_shards(containing.values(), FLOAT32)
+        containing = _find_containing_shards(
+            owned, (shard for shard in resident if shard.parameter.encoding is FLOAT32)
+        )
+        self.shards = self._reserve_shards(containing.values(), attrgetter("encoding"))
+        self.multipliers = {
+            number: self._reserve(FLOAT32.get_row_bytes(region.row_count))
+            for number, parameter, region in owned
+            if parameter.is_quantized
+        }
         self.chunks = {
             chunk.number: ChunkOffsets(
                 self._reserve_chunk(chunk, containing.get(chunk.number), self.shards, FLOAT32),
@@ -97,6 +112,7 @@ class ArenaLayout(_Layout):
     """Byte offsets of all that a plan needs besides `state`. The task memory starts at 0.
 
     `resident_weights` are in order of use, and `weights` has those that `state` lacks.
+    `multipliers` has two copies of the row multipliers of each quantized parameter in `templates`.
     """
 
     def __init__(
@@ -105,23 +121,34 @@ class ArenaLayout(_Layout):
         self._reserve(task_bytes)
         self.resident_weights = dict.fromkeys(s for t in templates for s in t.resident_weights)
         self.weights = self._reserve_shards(
-            (shard for shard in self.resident_weights if shard not in state.shards), FLOAT32
+            (shard for shard in self.resident_weights if shard not in state.shards),
+            attrgetter("encoding"),
         )
         self.accumulators = self._reserve_shards(
-            (shard for item in templates for shard in item.resident_accumulators), FIXED_POINT
+            (shard for item in templates for shard in item.resident_accumulators),
+            attrgetter("accumulator_encoding"),
         )
+        self.multipliers = {
+            parameter: self._reserve(FLOAT32.get_size_bytes(2, parameter.rows.size))
+            for parameter in _list_parameters(templates)
+            if parameter.is_quantized
+        }
         containing = _find_containing_shards(state.owned, self.accumulators)
         self.sums: dict[int, SumOffset] = {}
         for chunk in state.owned:
             shard = containing.get(chunk.number)
-            offset = self._reserve_chunk(chunk, shard, self.accumulators, FIXED_POINT)
+            encoding = chunk.parameter.accumulator_encoding
+            offset = self._reserve_chunk(chunk, shard, self.accumulators, encoding)
             self.sums[chunk.number] = SumOffset(offset, shard)
         self.message_bytes = max(get_max_packed_bytes(*shape) for shape in graph.chunk_shapes)
         self.send_buffers = [self._reserve(self.message_bytes) for _ in range(SEND_BUFFER_COUNT)]
         self.staging_elements = max(rows * columns for rows, columns in graph.chunk_shapes)
+        has_rounded_weights = any(
+            graph.get_sent_encoding(p) is not FLOAT32 for p in graph.parameters
+        )
         self.staging_buffers = [
             self._reserve(2 * self.staging_elements)
-            for _ in range(STAGING_BUFFER_COUNT if graph.narrowed_encodings else 0)
+            for _ in range(STAGING_BUFFER_COUNT if has_rounded_weights else 0)
         ]
         self.receive_buffers = [
             self._reserve(self.message_bytes) for _ in range(RECEIVE_BUFFER_COUNT)
@@ -136,6 +163,12 @@ def measure_worker_bytes(
     """Return the size of a new worker's state and arena together."""
     state = StateLayout(owned, templates)
     return state.size_bytes + ArenaLayout(graph, templates, task_bytes, state).size_bytes
+
+
+def _list_parameters(templates: Iterable[Template]) -> Collection[Parameter]:
+    instructions = chain(*(template.phases[Phase.FORWARD] for template in templates))
+    passes = (item for item in instructions if isinstance(item, Compute))
+    return dict.fromkeys(use.shard.parameter for item in passes for use in item.weights)
 
 
 def _find_containing_shards(

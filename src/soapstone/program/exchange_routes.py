@@ -1,10 +1,12 @@
 """The paths on which resident weights and accumulators travel from and to their owners."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 from soapstone.graph.operator import ParameterShard
+from soapstone.program.instructions import Compute, ParameterUse, Template
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Strategy
 
@@ -40,11 +42,26 @@ def list_relay_levels(strategy: Strategy) -> list[Domains]:
     return [*hosts, list(zip(strategy.racks))]
 
 
+def find_whole_uses(templates: Iterable[Template]) -> dict[ParameterUse, int]:
+    """Return the weights of which a pass may read any row, with the first such operator's number.
+
+    A node fetches only the rows that it looks up of all other weights.
+    """
+    operators: dict[ParameterUse, int] = {}
+    for template in templates:
+        for item in chain(*template.phases.values()):
+            if isinstance(item, Compute) and not item.work.get_weight_rows:
+                for use in item.weights:
+                    operators[use] = min(item.operator, operators.get(use, item.operator))
+    return operators
+
+
 class ExchangeRoutes:
     """Routes among the nodes that have the same resident shard.
 
     Integer sums make every route give the same bits. Weights descend the tree of relays that
-    gradients ascend, and never use the ring. Shards that are not resident are not relayed.
+    gradients ascend, and never use the ring. Shards that are not resident are not relayed, nor
+    are single rows.
     """
 
     def __init__(self, lowering: Lowering) -> None:
@@ -58,8 +75,8 @@ class ExchangeRoutes:
         for stage, templates in zip(strategy.stages, lowering.templates, strict=True):
             for rank, template in enumerate(templates):
                 nodes = tuple(replica[rank] for replica in stage.replicas)
-                for shard in template.resident_weights:
-                    self._groups[shard, False] += (nodes,)
+                for shard, buffer in find_whole_uses([template]):
+                    self._groups[shard, False] += () if buffer else (nodes,)
                 for shard in template.resident_accumulators:
                     self._groups[shard, True] += (nodes,)
 
@@ -75,6 +92,10 @@ class ExchangeRoutes:
     def get_weight_source(self, shard: ParameterShard, chunk: int, owner: int, node: int) -> int:
         """Return the node that gives `node` the part of the weights `shard` in chunk `chunk`."""
         return _find_hop(self.get_neighborhoods(shard, False)[node], chunk, owner, node).target
+
+    def has_whole_shard(self, shard: ParameterShard, node: int) -> bool:
+        """Return whether `node` fetches all rows of the resident weights `shard`."""
+        return node in self.get_neighborhoods(shard, False)
 
     def get_neighborhoods(
         self, shard: ParameterShard, is_accumulator: bool

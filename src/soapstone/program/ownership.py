@@ -9,13 +9,16 @@ from numpy.typing import NDArray
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard
+from soapstone.graph.tensor import Parameter
 from soapstone.program.instructions import Compute, Template
 from soapstone.program.layout import align_size
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Phase
 
 OWNER_BYTES_PER_ELEMENT = 24
-"""Weights, two moments, the gradient and its int64 sum."""
+"""Weights, two moments, the gradient and its int64 sum. An int32 sum takes 4 bytes less."""
+
+_STATE_BYTES_PER_ELEMENT = 16
 
 _RUNS_PER_NODE = 64
 """Shards are fetched and flushed in model order, so every part of it needs many owners."""
@@ -44,17 +47,25 @@ def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[
     roles: list[dict[tuple[int, int], int]] = [{} for _ in graph.chunks]
     for stage, templates in enumerate(lowering.templates):
         options = lowering.strategy.stages[stage]
-        saved_bytes = 4 * options.resident_weights + 8 * options.resident_accumulators
         for rank, template in enumerate(templates):
             for parameter, region in _list_weight_shards(template):
+                saved_bytes = _get_sum_bytes(parameter) * options.resident_accumulators
+                saved_bytes += 4 * (options.resident_weights and not parameter.is_quantized)
                 for number, _, chunk_region in graph.chunks_by_parameter[parameter]:
                     if region.contains(chunk_region):
                         roles[number][stage, rank] = saved_bytes
                     elif region.intersect(chunk_region):
                         roles[number].setdefault((stage, rank), 0)
-    keys = [tuple(chunk_roles.items()) for chunk_roles in roles]
-    users = {key: _build_users(lowering, dict(key), node_count) for key in set(keys)}
+    keys = [
+        (tuple(chunk_roles.items()), _STATE_BYTES_PER_ELEMENT + _get_sum_bytes(chunk.parameter))
+        for chunk, chunk_roles in zip(graph.chunks, roles, strict=True)
+    ]
+    users = {key: _build_users(lowering, dict(key[0]), key[1], node_count) for key in set(keys)}
     return [users[key] for key in keys]
+
+
+def _get_sum_bytes(parameter: Parameter) -> int:
+    return parameter.accumulator_encoding.get_row_bytes(1)
 
 
 def _list_weight_shards(template: Template) -> set[ParameterShard]:
@@ -63,18 +74,14 @@ def _list_weight_shards(template: Template) -> set[ParameterShard]:
 
 
 def _build_users(
-    lowering: Lowering, roles: dict[tuple[int, int], int], node_count: int
+    lowering: Lowering, roles: dict[tuple[int, int], int], owner_bytes: int, node_count: int
 ) -> ChunkUsers:
     """Weights and sums that lie inside a resident shard cost their owner nothing more."""
-    element_bytes, is_user = (
-        np.full(node_count, OWNER_BYTES_PER_ELEMENT),
-        np.zeros(node_count, bool),
-    )
+    element_bytes = np.full(node_count, owner_bytes)
+    is_user = np.zeros(node_count, bool)
     for (stage, rank), saved_bytes in roles.items():
         nodes = [replica[rank] for replica in lowering.strategy.stages[stage].replicas]
-        element_bytes[nodes] = np.minimum(
-            element_bytes[nodes], OWNER_BYTES_PER_ELEMENT - saved_bytes
-        )
+        element_bytes[nodes] = np.minimum(element_bytes[nodes], owner_bytes - saved_bytes)
         is_user[nodes] = True
     return ChunkUsers(np.flatnonzero(is_user), element_bytes)
 

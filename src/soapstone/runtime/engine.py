@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from soapstone.data.schedule import SampleSchedule
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import PassResults, get_block_limit
+from soapstone.graph.grid import GradientGrid
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector
 from soapstone.optimizer.norms import sum_layer_squares
@@ -101,6 +102,7 @@ class Engine:
         self._parameters = Parameters(
             self.state,
             owners,
+            self._templates,
             ExchangeRoutes(self._lowerings[Mode.TRAINING]),
             self.arena,
             layout,
@@ -183,6 +185,7 @@ class Engine:
         """Declare that `state` holds the update of `step`, which left `gradient_exponent`."""
         self._reach_failpoint("engine.loaded", step)
         self.state.confirm_step(step, gradient_exponent)
+        self.state.compute_multipliers(self._job, step + 1, self.state.multipliers)
         self._reach_failpoint("engine.started", step)
         self._publish_chunks(step, len(self.graph.chunks))
         self._prepare_step_after(step)
@@ -207,6 +210,7 @@ class Engine:
         results = self._run_batch(step, scale, batch, Mode.TRAINING)
         self._reach_failpoint("engine.after_passes", step)
         totals = build_totals(self.graph, results)
+        expected_multipliers = self.state.compute_expected_multipliers(self._job, step)
         target_tokens = batch.target_tokens
         if target_tokens is None:
             (target_tokens,) = self._all_reduce.sum_integers([totals.target_tokens])
@@ -219,6 +223,7 @@ class Engine:
         square_sums = self.state.check.convert_gradients(
             sums, target_tokens, scale, self._parameters.accumulator_check
         )
+        self.state.check.verify_multipliers(expected_multipliers)
         collector.check_step_end()
         proposal = self._switch.get_ready_proposal()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
@@ -308,6 +313,7 @@ class Engine:
             self.recomputation_check,
             WeightCopyCheck(templates, parameters.list_weight_copies),
             parameters.accumulator_check,
+            parameters.multipliers,
             self._activation_check,
             RotaryTableCheck(self.graph.operators if templates else ()),
         )
@@ -322,7 +328,7 @@ class Engine:
         reach_failpoint(name, memory=self._parameters.memory, step=step, node=self._node_index)
 
     def _publish_chunks(self, step: int, last_chunk: int) -> None:
-        self._parameters.exchange.publish_chunks(step, last_chunk)
+        self._parameters.publish_chunks(step, last_chunk)
         self._monitor.progress_count += 1
 
     def _run_batch(self, step: int, scale: StepScale, batch: Batch, mode: Mode) -> PassResults:
@@ -333,6 +339,11 @@ class Engine:
             get_block_limit(batch.coverage.block_count, self.graph.max_use_count),
             scale.factor,
             PassInspector(self._job, step, scale) if scale.is_inspected else None,
+            GradientGrid(
+                self._parameters.multipliers.values,
+                self.graph.use_counts,
+                batch.coverage.block_count,
+            ),
         )
         return self._executor.run_batch(self.assignment, batch, settings)
 

@@ -9,9 +9,10 @@ import numpy as np
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Matrix
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
-from soapstone.kernels.threadpool.pool import get_thread_count
+from soapstone.kernels.threadpool.pool import get_thread_count, rotate_threads
 from soapstone.models.non_finite import build_update_error
 from soapstone.optimizer import adamw
+from soapstone.optimizer.grid import compute_row_multipliers
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.program.arena_layout import StateLayout
 from soapstone.runtime.arena import Arena
@@ -26,7 +27,8 @@ class OwnedState:
     It refers to no schedule, peer or task memory, so an engine for any plan that gives the node the
     same chunks can continue from it. `chunks` and `gradients` are by chunk number, and whoever
     stores them must verify them afterwards with `check`. `step` is None until they are filled.
-    `update` has the coefficients of the last update.
+    `update` has the coefficients of the last update. `weights` are those of `chunks` as matrices,
+    and `multipliers` are the next step's, for each published chunk of a quantized parameter.
     """
 
     update: adamw.Update
@@ -42,7 +44,15 @@ class OwnedState:
             *arrays, gradient = (self.memory.get_array(o, shape, np.float32) for o in offsets)
             self.chunks[number] = ChunkState(*arrays)
             self.gradients[number] = gradient
-        self.check = OwnedChunkCheck(graph, self.chunks, self.gradients)
+        self.weights: dict[int, Matrix] = {
+            number: state.weights.reshape(graph.chunks[number].region.row_count, -1)
+            for number, state in self.chunks.items()
+        }
+        self.multipliers: dict[int, Matrix] = {
+            number: self.memory.get_array(offset, (len(self.weights[number]),), np.float32)
+            for number, offset in layout.multipliers.items()
+        }
+        self.check = OwnedChunkCheck(graph, self.chunks, self.gradients, self.multipliers)
         self.step: int | None = None
         self.gradient_exponent = 0
 
@@ -59,20 +69,40 @@ class OwnedState:
         self.step = step
         self.gradient_exponent = gradient_exponent
 
+    def compute_multipliers(self, job: Job, step: int, targets: dict[int, Matrix]) -> None:
+        """Write the row multipliers of `step` for the chunks in `targets`, from the step before."""
+        stream = LaunchStream()
+        for number, target in targets.items():
+            with stream.capture_launches():
+                self._launch_multipliers(job, step, number, target)
+        stream.finish_launches()
+
     def apply_update(self, job: Job, metrics: StepMetrics, publish: Callable[[int], None]) -> None:
         """Advance to `metrics.step`. Call `publish(number)` once the chunks up to it have."""
         if metrics.is_skipped:
+            self.compute_multipliers(job, metrics.step + 1, self.multipliers)
             publish(len(self.graph.chunks))
         else:
             self._run_adamw(job, metrics, publish)
         self.step = metrics.step
         self.gradient_exponent = metrics.next_gradient_exponent
 
+    def compute_expected_multipliers(self, job: Job, step: int) -> dict[int, Matrix]:
+        """Return `multipliers` from a second computation, on other threads."""
+        expected = {number: np.empty_like(values) for number, values in self.multipliers.items()}
+        with rotate_threads():
+            self.compute_multipliers(job, step, expected)
+        return expected
+
     def compute_digest(self, step: int) -> str:
         """Return the partial digest of `chunks` as the state after `step`."""
         with ThreadPoolExecutor(get_thread_count(), "digest") as threads:
             hashes = threads.map(lambda n: hash_chunk(n, step, self.chunks[n]), self.chunks)
             return format_digest(sum(hashes))
+
+    def _launch_multipliers(self, job: Job, step: int, number: int, target: Matrix) -> None:
+        moment = self.chunks[number].second_moment
+        compute_row_multipliers(job, step, self.graph.chunks[number], moment, target)
 
     def _run_adamw(self, job: Job, metrics: StepMetrics, publish: Callable[[int], None]) -> None:
         # Each computation of the update has its own coefficients, which checks those too.
@@ -82,6 +112,10 @@ class OwnedState:
         for number in self.chunks:
             with stream.capture_launches():
                 self.check.update_chunk(number, self.update)
+                if number in self.multipliers:
+                    self._launch_multipliers(
+                        job, metrics.step + 1, number, self.multipliers[number]
+                    )
             stream.add_callback(functools.partial(publish, number))
         has_non_finite_value = stream.pop_result()
         self.check.finish_update(self.update)

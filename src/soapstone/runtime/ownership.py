@@ -3,6 +3,9 @@
 from collections import defaultdict
 from typing import NamedTuple
 
+import numpy as np
+
+from soapstone.graph.batch import Indices
 from soapstone.graph.encoding import Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard
@@ -18,10 +21,12 @@ class Piece(NamedTuple):
 
 
 class Ownership:
-    """Cuts shards into pieces by owner."""
+    """Cuts shards into pieces by owner. `owners` has each chunk's."""
 
     def __init__(self, graph: Graph, owners: list[int]) -> None:
-        self._graph, self._owners = graph, owners
+        self._graph = graph
+        self.owners = np.array(owners)
+        self._row_starts = np.array([chunk.region.row_start for chunk in graph.chunks])
         self._pieces: dict[ParameterShard, dict[int, list[Piece]]] = {}
 
     def get_pieces(self, shard: ParameterShard) -> dict[int, list[Piece]]:
@@ -31,9 +36,15 @@ class Ownership:
             for chunk in self._graph.chunks_by_parameter[shard.parameter]:
                 if region := chunk.region.intersect(shard.region):
                     piece = Piece(chunk.number, region, region.get_slices(shard.region))
-                    pieces[self._owners[chunk.number]].append(piece)
+                    pieces[int(self.owners[chunk.number])].append(piece)
             self._pieces[shard] = dict(pieces)
         return self._pieces[shard]
+
+    def find_chunks(self, parameter: Parameter, rows: Indices) -> Indices:
+        """Return the number of the chunk that has each of `rows` of `parameter`."""
+        chunks = self._graph.chunks_by_parameter[parameter]
+        starts = self._row_starts[chunks[0].number : chunks[-1].number + 1]
+        return starts.searchsorted(rows, "right") + (chunks[0].number - 1)
 
     def get_parameter(self, chunk: int) -> Parameter:
         """Return the parameter that chunk number `chunk` is a part of."""

@@ -2,16 +2,18 @@
 
 import threading
 from collections import defaultdict
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
 from soapstone.optimizer.state import ChunkState
 from soapstone.program.arena_layout import ArenaLayout
-from soapstone.program.exchange_routes import ExchangeRoutes
-from soapstone.program.instructions import ParameterUse
+from soapstone.program.exchange_routes import ExchangeRoutes, find_whole_uses
+from soapstone.program.instructions import Compute, ParameterUse, Template
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumulator
@@ -21,6 +23,8 @@ from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers
+from soapstone.runtime.row_exchange import RowExchange, RowFetch
+from soapstone.runtime.row_multipliers import RowMultipliers
 from soapstone.runtime.weight_exchange import (
     DEFAULT_WINDOW,
     UPLINK_WINDOW,
@@ -28,20 +32,24 @@ from soapstone.runtime.weight_exchange import (
     WeightCopy,
     WeightExchange,
 )
+from soapstone.spec.mode import Mode
+from soapstone.spec.plan import Phase
 
 
 class Parameters:
     """Binds parameter uses to memory and to the exchanges with the owners.
 
     Resident weights are fetched once for each step, and resident accumulators are flushed once.
-    Others live in the task's scratch memory, which starts at offset 0. `memory` lists the
-    arrays with fixed addresses by their content, for failpoints.
+    Others live in the task's scratch memory, which starts at offset 0. Of weights that `templates`
+    only look up, just the rows that micro-batches need are fetched. `memory` lists the arrays with
+    fixed addresses by their content, for failpoints.
     """
 
     def __init__(
         self,
         state: OwnedState,
         owners: list[int],
+        templates: Mapping[Mode, Mapping[int, Template]],
         routes: ExchangeRoutes,
         arena: Arena,
         layout: ArenaLayout,
@@ -56,11 +64,20 @@ class Parameters:
         self._step = 0
         self.locks: dict[ParameterShard | None, threading.Lock] = defaultdict(threading.Lock)
         self.locks.update({shard: threading.Lock() for shard in layout.accumulators})
-        weights, sums = {}, {}
+        all_templates = [item for stages in templates.values() for item in stages.values()]
+        self._first_operators = find_whole_uses(all_templates)
+        self._lookups = {
+            template: [
+                item
+                for item in template.phases[Phase.FORWARD]
+                if isinstance(item, Compute) and item.work.get_weight_rows
+            ]
+            for template in all_templates
+        }
+        sums = {}
         for number, (offset, shard) in layout.sums.items():
             _, parameter, region = graph.chunks[number]
-            weights[number] = state.chunks[number].weights.reshape(region.row_count, -1)
-            matrix = arena.get_matrix(offset, region, np.int64)
+            matrix = arena.get_matrix(offset, region, parameter.accumulator_encoding.dtype)
             sums[number] = OwnedAccumulator(matrix, graph.term_counts[parameter], self.locks[shard])
         send_buffers, receive_buffers = (
             [arena.get_array(offset, (layout.message_bytes,), np.uint8) for offset in offsets]
@@ -70,7 +87,15 @@ class Parameters:
         shape = (layout.staging_elements,)
         staging = [arena.get_array(offset, shape, np.uint16) for offset in layout.staging_buffers]
         window = UPLINK_WINDOW if has_limited_uplinks else DEFAULT_WINDOW
-        self.exchange = WeightExchange(peers, monitor, ownership, routes, weights, staging, window)
+        multipliers = {
+            parameter: arena.get_array(offset, (2, parameter.rows.size), np.float32)
+            for parameter, offset in layout.multipliers.items()
+        }
+        self.multipliers = RowMultipliers(multipliers)
+        self._weights = WeightExchange(
+            peers, monitor, ownership, routes, state, self.multipliers, staging, window
+        )
+        self._rows = RowExchange(peers, monitor, ownership, state, self.multipliers)
         self.accumulator_check = AccumulatorCheck(graph.parameters)
         self.collector = GradientCollector(
             peers, monitor, ownership, sums, receive_buffers, self.accumulator_check
@@ -87,6 +112,8 @@ class Parameters:
         }
         self.memory |= {
             "mean_gradient": list(state.gradients.values()),
+            "owned_multipliers": list(state.multipliers.values()),
+            "multipliers": list(multipliers.values()),
             "owned_accumulator": [owned.matrix for owned in sums.values()],
             "resident_weights": [
                 self.get_weights(ParameterUse(s, None)) for s in layout.resident_weights
@@ -97,44 +124,72 @@ class Parameters:
             "message_buffer": [*send_buffers, *receive_buffers, *staging],
         }
         self._fetches: dict[ParameterUse, Fetch] = {}
+        self._row_fetches: dict[ParameterUse, RowFetch] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
 
     def fetch_resident_weights(self, step: int) -> None:
         """Switch to the weights of `step`, and start fetching the resident ones in order of use."""
         self._step = step
+        self.multipliers.start_step()
         for shard in self._layout.resident_weights:
             self.gather_weights(ParameterUse(shard, None))
 
     def gather_weights(self, use: ParameterUse) -> None:
-        """Start fetching the weights of `use`."""
-        self._fetches[use] = self.exchange.start_fetch(
-            self._step, use.shard, self.get_weights(use), use.buffer is None
-        )
+        """Start fetching the weights of `use`, or prepare for `request_rows`."""
+        arguments = self._step, use.shard, self.get_weights(use), use.buffer is None
+        if use in self._first_operators:
+            self._fetches[use] = self._weights.start_fetch(*arguments, self._first_operators[use])
+        else:
+            self._row_fetches[use] = self._rows.start_fetch(*arguments)
+
+    def request_rows(self, compute: Compute, context: PassContext) -> None:
+        """Start fetching the rows that `compute` looks up. Call this before `wait_for_weights`."""
+        if get_rows := compute.work.get_weight_rows:
+            for use in compute.weights:
+                if use in self._row_fetches:
+                    self._rows.request_rows(self._row_fetches[use], get_rows(context))
+
+    def prefetch_rows(self, template: Template, context: PassContext) -> None:
+        """Start fetching the rows of resident weights that a later task of `template` looks up."""
+        for compute in self._lookups[template]:
+            if not compute.weights[0].buffer:
+                self.request_rows(compute, context)
+
+    def publish_chunks(self, step: int, last_chunk: int) -> None:
+        """Declare that the owned chunks up to number `last_chunk` hold the update of `step`."""
+        self._rows.publish_chunks(step, last_chunk)
+        self._weights.publish_chunks(step, last_chunk)
 
     def get_weights(self, use: ParameterUse) -> Matrix:
         """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""
         if not use.buffer and (offset := self._state.layout.shards.get(use.shard)) is not None:
             return self._state.memory.get_matrix(offset, use.shard.region, np.float32)
         offset = use.buffer.offset if use.buffer else self._layout.weights[use.shard]
-        return self._arena.get_matrix(offset, use.shard.region, np.float32)
+        return self._arena.get_matrix(offset, use.shard.region, use.shard.parameter.encoding.dtype)
 
     def has_weights(self, use: ParameterUse) -> bool:
         """Return whether `wait_for_weights` would return without waiting for another node."""
-        return self.exchange.has_arrived(self._fetches[use])
+        if use in self._row_fetches:
+            return self._rows.has_arrived(self._row_fetches[use])
+        return self._weights.has_arrived(self._fetches[use])
 
     def wait_for_weights(self, use: ParameterUse) -> None:
         """Block until the weights of `use` have arrived."""
-        self.exchange.finish_fetch(self._fetches[use])
+        if use in self._row_fetches:
+            self._rows.finish_fetch(self._row_fetches[use])
+        else:
+            self._weights.finish_fetch(self._fetches[use])
 
     def list_weight_copies(self, use: ParameterUse) -> list[WeightCopy]:
         """Return the copied pieces of the weights of `use`, after `wait_for_weights`."""
-        return self._fetches[use].copies
+        return (self._row_fetches.get(use) or self._fetches[use]).copies
 
     def get_accumulator(self, use: ParameterUse) -> Accumulator:
         """Return the accumulator of `use`. Hold `locks[use.shard]` while adding to it."""
         offset = use.buffer.offset if use.buffer else self._layout.accumulators[use.shard]
-        return self._arena.get_matrix(offset, use.shard.region, np.int64)
+        parameter, region = use.shard
+        return self._arena.get_matrix(offset, region, parameter.accumulator_encoding.dtype)
 
     def add_coverage(self, use: ParameterUse, coverage: Coverage, term_count: int) -> None:
         """Record that each token block of `coverage` added `term_count` terms to `use`."""
@@ -154,8 +209,8 @@ class Parameters:
 
     def wait_for_transfers(self) -> None:
         """Block until all fetches and flushes are complete, also those that no pass needed."""
-        for fetch in self._fetches.values():
-            self.exchange.finish_fetch(fetch)
+        for use in (*self._fetches, *self._row_fetches):
+            self.wait_for_weights(use)
         self.sender.wait_for_all_flushes()
 
     def close(self) -> None:

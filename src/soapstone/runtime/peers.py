@@ -39,16 +39,25 @@ class ActivationData(_Message):
     held_seconds: float = 0.0
 
 
+class Multipliers(msgspec.Struct, array_like=True, gc=False):
+    """The float32 multipliers of some rows of a quantized parameter, and their owner's checksum."""
+
+    data: bytes
+    checksum: int
+
+
 class WeightRequest(_Message):
     """Asks for the part of `chunks` inside `region`, as of the update of `step`.
 
-    Weights that do not travel as float32 are requested one chunk at a time.
+    Weights that do not travel as float32 are requested one chunk at a time. `operator` is the
+    number of the first operator that needs them.
     """
 
     request: int
     step: int
     chunks: list[int]
     region: tuple[int, int, int, int]
+    operator: int = 0
 
 
 class WeightData(_Message):
@@ -57,12 +66,34 @@ class WeightData(_Message):
     lane = 1
     request: int
     checksums: list[int]
+    multipliers: Multipliers | None = None
 
 
 class WeightAck(_Message):
     """The payload of `request` has arrived."""
 
     request: int
+
+
+class RowRequest(_Message):
+    """Asks for `columns` of the ascending `rows` of a parameter, as of the update of `step`.
+
+    The last row is in the chunk `last_chunk`.
+    """
+
+    request: int
+    step: int
+    last_chunk: int
+    rows: list[int]
+    columns: tuple[int, int]
+
+
+class RowData(_Message):
+    """The rows that `request` asked for, and the owner's checksum of them as one matrix."""
+
+    request: int
+    checksum: int
+    multipliers: Multipliers | None
 
 
 class ImportedPiece(_Message):
@@ -95,7 +126,7 @@ class GradientCredit(_Message):
 
 
 class GradientData(_Message):
-    """The integers for `slot`, whose sum is `checksum`: packed, or 8 bytes each, row by row."""
+    """The integers for `slot`, whose sum is `checksum`: packed, or unchanged, row by row."""
 
     lane = 1
     slot: int
@@ -145,6 +176,8 @@ Message = (
     | WeightRequest
     | WeightData
     | WeightAck
+    | RowRequest
+    | RowData
     | ImportedPiece
     | GradientOffer
     | GradientCredit

@@ -10,15 +10,25 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.failpoints import reach_failpoint
+from soapstone.failpoints import has_failpoint, reach_failpoint
+from soapstone.graph.batch import Indices
 from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.operator import Matrix, ParameterShard
 from soapstone.kernels.checksums import compute_checksum
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership, Piece
-from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
+from soapstone.runtime.peers import (
+    Multipliers,
+    Peers,
+    WeightAck,
+    WeightData,
+    WeightRequest,
+    get_byte_views,
+)
+from soapstone.runtime.row_multipliers import RowMultipliers, encode_multipliers
 from soapstone.spec.waits import WaitReason
 
 
@@ -37,10 +47,24 @@ _PieceKey = tuple[int, tuple[int, ...]]
 
 
 class WeightCopy(NamedTuple):
-    """A piece of a fetched shard, and the checksum that its owner computed from its own memory."""
+    """A piece of a fetched shard, and the checksum that its owner computed from its own memory.
+
+    With `rows`, the piece is only those rows of `matrix`.
+    """
 
     matrix: Matrix
     checksum: int
+    rows: Indices | None = None
+
+
+def reach_copy_failpoint(copies: list[WeightCopy], step: int, is_resident: bool) -> None:
+    """Pass the memory of the complete `copies` to a failpoint."""
+    name = "weights.resident" if is_resident else "weights.gathered"
+    if copies and has_failpoint(name):
+        arrays = [
+            copy.matrix if copy.rows is None else copy.matrix[copy.rows[0]] for copy in copies
+        ]
+        reach_failpoint(name, arrays=arrays, step=step)
 
 
 @dataclass
@@ -60,8 +84,9 @@ class Fetch:
 
 
 class _Pending(NamedTuple):
-    """A request that needs the (step, chunk) `needed`. The first four fields order the requests."""
+    """A request that needs the (step, chunk) `needed`. The first five fields order the requests."""
 
+    operator: int
     needed: tuple[int, int]
     is_wrapped: bool
     peer: int
@@ -70,27 +95,38 @@ class _Pending(NamedTuple):
 
 
 class _Target(NamedTuple):
-    """Where the answer to a request goes. Resident pieces have a key, so they can be relayed."""
+    """Where the answer to a request goes. With `is_widened`, it is bfloat16 for a float32 piece."""
 
     fetch: Fetch
-    pieces: list[Matrix]
-    keys: list[_PieceKey]
-    encoding: Encoding
+    pieces: list[Piece]
+    is_widened: bool
+
+    def list_matrices(self) -> list[Matrix]:
+        return [self.fetch.matrix[piece.shard_index] for piece in self.pieces]
+
+
+class _Arrival(NamedTuple):
+    """A piece of a resident shard as of `step`, which the node can relay."""
+
+    step: int
+    copy: WeightCopy
+    multipliers: Multipliers | None
 
 
 class WeightExchange:
-    """Fetches shards, and serves the `owned` chunks from the I/O thread as they are updated.
+    """Fetches shards, and serves the chunks of `state` from the I/O thread as they are updated.
 
     It also serves the pieces of its resident shards as they arrive, to the nodes that `routes`
     make it a relay for. Chunks and shards change only after the step's sum over all nodes, which
     each node joins only when its fetches are complete. So nothing changes while it is being sent.
 
     A window bounds what a node has in socket buffers and in the network, for any number of
-    replicas. Requests for one chunk are served from the node's successor on, so that owners
-    send to different nodes at a time.
+    replicas. Requests are served in the order of first use, and those for one chunk from the node's
+    successor on, so that owners send to different nodes at a time.
 
-    Weights that are only used as bfloat16 are rounded into a `staging` buffer for each message,
-    and widened in their destination.
+    Weights that are only used as bfloat16 are rounded into a `staging` buffer for each message.
+    Those of a quantized parameter stay bfloat16, and come with their rows' `multipliers`. The
+    others are widened in their destination.
 
     Relays pass the owner's checksums on. The owner's memory is verified after all its readers.
     """
@@ -101,18 +137,26 @@ class WeightExchange:
         monitor: Monitor,
         ownership: Ownership,
         routes: ExchangeRoutes,
-        owned: dict[int, Matrix],
+        state: OwnedState,
+        multipliers: RowMultipliers,
         staging: list[NDArray[np.uint16]],
         window: Window,
     ) -> None:
-        self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
-        self._routes, self._free_staging, self._request_ids = routes, staging, count()
+        self._peers = peers
+        self._monitor = monitor
+        self._ownership = ownership
+        self._routes = routes
+        self._owned = state.weights
+        self._owned_multipliers = state.multipliers
+        self._multipliers = multipliers
+        self._free_staging = staging
+        self._request_ids = count()
         self._sources: dict[tuple[ParameterShard, bool], list[tuple[int, list[Piece]]]] = {}
         self._targets: dict[int, _Target] = {}
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
-        self._arrived: dict[_PieceKey, tuple[int, WeightCopy]] = {}  # With the values' step.
+        self._arrived: dict[_PieceKey, _Arrival] = {}
         self._checksums: dict[tuple[_PieceKey, Encoding], tuple[int, int]] = {}
-        self._unpublished: list[_Pending] = []
+        self._unpublished: list[tuple[tuple[int, int], _Pending]] = []
         self._unarrived: dict[_PieceKey, list[_Pending]] = defaultdict(list)
         self._ready: list[_Pending] = []
         self._unacknowledged_bytes: dict[tuple[int, int], int] = {}  # By peer and request.
@@ -121,50 +165,57 @@ class WeightExchange:
         peers.register(WeightRequest, self._handle_request)
         peers.register(WeightData, self._handle_data, self._get_buffers)
 
+    @property
+    def is_transferring(self) -> bool:
+        """Whether a request of this node, or one that it can answer, is unfinished."""
+        return bool(self._targets or self._ready or self._unacknowledged_bytes)
+
     def start_fetch(
-        self, step: int, shard: ParameterShard, matrix: Matrix, is_resident: bool
+        self, step: int, shard: ParameterShard, matrix: Matrix, is_resident: bool, operator: int
     ) -> Fetch:
-        """Ask other nodes for the weights of `shard` as of the update of `step`."""
+        """Ask for `shard` as of the update of `step`. Operator number `operator` uses it first."""
         fetch = Fetch(step, shard, matrix, is_resident)
         for source, pieces in self._list_sources(shard, is_resident):
             request, chunks = next(self._request_ids), [piece.chunk for piece in pieces]
             fetch.requests.append(request)
-            self._targets[request] = _Target(
-                fetch,
-                [matrix[piece.shard_index] for piece in pieces],
-                [(chunk, shard.region) for chunk in chunks if is_resident],
-                self._ownership.get_sent_encoding(chunks[0]),
-            )
-            self._peers.send(source, WeightRequest(request, step, chunks, shard.region))
+            is_widened = self._ownership.get_sent_encoding(chunks[0]).dtype != matrix.dtype
+            self._targets[request] = _Target(fetch, pieces, is_widened)
+            self._peers.send(source, WeightRequest(request, step, chunks, shard.region, operator))
         return fetch
 
     def has_arrived(self, fetch: Fetch) -> bool:
         """Return whether other nodes have answered every request of `fetch`."""
         return fetch.is_complete or self._targets.keys().isdisjoint(fetch.requests)
 
-    def finish_fetch(self, fetch: Fetch) -> Matrix:
-        """Copy this node's own pieces, wait for the others' and return the weights."""
+    def finish_fetch(self, fetch: Fetch) -> None:
+        """Copy this node's own pieces, and wait for the others'."""
         if not fetch.is_complete:
             for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ()):
-                key = (piece.chunk, fetch.shard.region)
-                source = self._get_piece(*key)
-                target = fetch.matrix[piece.shard_index]
-                if not np.may_share_memory(source, target):
-                    checksum = self._get_checksum(fetch.step, key, FLOAT32)
-                    fetch.copies.append(WeightCopy(target, checksum))
-                    target[:] = source
+                self._copy_owned_piece(fetch, piece)
             self._monitor.wait_until(lambda: self.has_arrived(fetch), WaitReason.WEIGHTS)
             fetch.is_complete = True
-            if fetch.copies:
-                name = "weights.resident" if fetch.is_resident else "weights.gathered"
-                reach_failpoint(name, arrays=[c.matrix for c in fetch.copies], step=fetch.step)
-        return fetch.matrix
+            reach_copy_failpoint(fetch.copies, fetch.step, fetch.is_resident)
 
     def publish_chunks(self, step: int, last_chunk: int) -> None:
         """Declare that the owned chunks up to number `last_chunk` hold the update of `step`."""
         with self._monitor.lock:
             self._published = (step, last_chunk)
             self._serve_requests()
+
+    def _copy_owned_piece(self, fetch: Fetch, piece: Piece) -> None:
+        parameter, region = fetch.shard
+        source = self._get_piece(piece.chunk, region)
+        target = fetch.matrix[piece.shard_index]
+        if np.may_share_memory(source, target):
+            return
+        checksum = self._get_checksum(fetch.step, (piece.chunk, region), parameter.encoding)
+        fetch.copies.append(WeightCopy(target, checksum))
+        if multipliers := self._get_multipliers((piece.chunk, region)):
+            convert_matrix(target, source, is_serial=True)
+            with self._monitor.lock:
+                self._multipliers.store_rows(parameter, slice(*piece.region[:2]), multipliers)
+        else:
+            target[:] = source
 
     def _list_sources(
         self, shard: ParameterShard, is_resident: bool
@@ -189,9 +240,9 @@ class WeightExchange:
 
     def _handle_request(self, peer: int, request: WeightRequest) -> None:
         needed, is_wrapped = (request.step, request.chunks[-1]), peer < self._peers.node
-        pending = _Pending(needed, is_wrapped, peer, request.request, request)
+        pending = _Pending(request.operator, needed, is_wrapped, peer, request.request, request)
         if request.chunks[0] in self._owned:
-            heapq.heappush(self._unpublished, pending)
+            heapq.heappush(self._unpublished, (needed, pending))
         else:
             self._queue_relayed(pending)
         self._serve_requests()
@@ -200,7 +251,7 @@ class WeightExchange:
         """Make `pending` ready, or make it wait for the last of its pieces that is missing."""
         request = pending.request
         for key in ((chunk, request.region) for chunk in reversed(request.chunks)):
-            if key not in self._arrived or self._arrived[key][0] != request.step:
+            if key not in self._arrived or self._arrived[key].step != request.step:
                 self._unarrived[key].append(pending)
                 return
         heapq.heappush(self._ready, pending)
@@ -215,16 +266,16 @@ class WeightExchange:
 
     def _serve_requests(self) -> None:
         unpublished, published = self._unpublished, self._published
-        while unpublished and published and unpublished[0].needed <= published:
-            (step, _), _, peer, _, _ = unpublished[0]
+        while unpublished and published and unpublished[0][0] <= published:
+            (step, _), pending = heapq.heappop(unpublished)
             if step != published[0]:
-                raise RuntimeError(f"worker {peer} asked for the old weights of step {step}")
-            heapq.heappush(self._ready, heapq.heappop(unpublished))
+                raise RuntimeError(f"worker {pending.peer} asked for old weights of step {step}")
+            heapq.heappush(self._ready, pending)
         while self._ready and not self._is_window_full():
             encoding = self._ownership.get_sent_encoding(self._ready[0].request.chunks[0])
             if encoding is not FLOAT32 and not self._free_staging:
                 return
-            _, _, peer, _, request = heapq.heappop(self._ready)
+            *_, peer, _, request = heapq.heappop(self._ready)
             self._send_pieces(peer, request, encoding)
 
     def _send_pieces(self, peer: int, request: WeightRequest, encoding: Encoding) -> None:
@@ -234,7 +285,7 @@ class WeightExchange:
             for chunk in request.chunks
         ]
         on_sent = None
-        if encoding is not FLOAT32:
+        if pieces[0].dtype != encoding.dtype:
             (piece,), buffer = pieces, self._free_staging.pop()
             pieces = [buffer[: piece.size].reshape(piece.shape)]
             convert_matrix(pieces[0], piece, is_serial=True)
@@ -244,12 +295,23 @@ class WeightExchange:
         self._unacknowledged_bytes[peer, request.request] = byte_count
         self._window_bytes += byte_count
         payload = [view for piece in pieces for view in get_byte_views(piece)]
-        self._peers.send(peer, WeightData(request.request, checksums), payload, on_sent)
+        multipliers = self._get_multipliers((request.chunks[0], request.region))
+        message = WeightData(request.request, checksums, multipliers)
+        self._peers.send(peer, message, payload, on_sent)
+
+    def _get_multipliers(self, key: _PieceKey) -> Multipliers | None:
+        """Return those of the rows of the piece `key`, if its parameter is quantized."""
+        if key[0] not in self._owned:
+            return self._arrived[key].multipliers
+        if key[0] not in self._owned_multipliers:
+            return None
+        rows, _ = self._ownership.get_chunk_index(*key)
+        return encode_multipliers([(self._owned_multipliers[key[0]], rows)])
 
     def _get_checksum(self, step: int, key: _PieceKey, encoding: Encoding) -> int:
         """Return the checksum that a copy of the piece `key` must have for `step`."""
         if key[0] not in self._owned:
-            return self._arrived[key][1].checksum
+            return self._arrived[key].copy.checksum
         cached_step, checksum = self._checksums.get((key, encoding), (None, 0))
         if cached_step != step:
             checksum = compute_checksum(self._get_piece(*key), is_rounded=encoding is BFLOAT16)
@@ -263,24 +325,31 @@ class WeightExchange:
 
     def _get_piece(self, chunk: int, shard_region: tuple[int, ...]) -> Matrix:
         if chunk not in self._owned:
-            return self._arrived[chunk, shard_region][1].matrix
+            return self._arrived[chunk, shard_region].copy.matrix
         return self._owned[chunk][self._ownership.get_chunk_index(chunk, shard_region)]
 
     def _get_buffers(self, message: WeightData, _: int) -> list[memoryview]:
         target = self._targets[message.request]
-        if target.encoding is BFLOAT16:
-            return get_byte_views(get_upper_half(target.pieces[0]))
-        return [view for piece in target.pieces for view in get_byte_views(piece)]
+        matrices = target.list_matrices()
+        if target.is_widened:
+            return get_byte_views(get_upper_half(matrices[0]))
+        return [view for matrix in matrices for view in get_byte_views(matrix)]
 
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
-        fetch, pieces, keys, encoding = self._targets.pop(message.request)
-        if encoding is BFLOAT16:
-            convert_matrix(pieces[0], get_upper_half(pieces[0]), is_serial=True)
-        copies = list(map(WeightCopy, pieces, message.checksums))
+        fetch, pieces, is_widened = target = self._targets[message.request]
+        matrices = target.list_matrices()
+        if is_widened:
+            convert_matrix(matrices[0], get_upper_half(matrices[0]), is_serial=True)
+        if message.multipliers:
+            rows = slice(*pieces[0].region[:2])
+            self._multipliers.store_rows(fetch.shard.parameter, rows, message.multipliers)
+        copies = list(map(WeightCopy, matrices, message.checksums))
         fetch.copies.extend(copies)
+        del self._targets[message.request]
+        keys = [(piece.chunk, fetch.shard.region) for piece in pieces if fetch.is_resident]
         for key, copy in zip(keys, copies, strict=False):
-            self._arrived[key] = (fetch.step, copy)
+            self._arrived[key] = _Arrival(fetch.step, copy, message.multipliers)
         for key in keys:
             for pending in self._unarrived.pop(key, ()):
                 self._queue_relayed(pending)

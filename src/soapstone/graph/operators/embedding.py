@@ -93,6 +93,7 @@ class Embedding(Operator):
                 run_forward,
                 Cost("rowwise", element_count, 4.0 * element_count * (1.0 + row_fraction)),
                 weights=weight,
+                get_weight_rows=get_indices,
                 writes=(build_access(self.output, tokens, columns)._replace(path=rows.path),),
                 supports_bfloat16=True,
             ),

@@ -38,15 +38,17 @@ class ExchangeModel:
         self, uses: Iterable[ShardUse], replicas: Sequence[Sequence[int]], tokens: float
     ) -> Load:
         """Return the flow of `uses` on each of `replicas`. Accumulators hold `tokens` tokens."""
-        groups: dict[tuple[UseKind, int], list[ParameterShard]] = defaultdict(list)
+        groups: dict[tuple[UseKind, int, bool], list[ParameterShard]] = defaultdict(list)
         for use in uses:
-            groups[use.kind, use.rank].append(use.shard)
+            groups[use.kind, use.rank, self._is_by_row(use, replicas[0])].append(use.shard)
         usage, hardware, blocking_counts = create_usage(), self._hardware, Counter[int]()
-        for (kind, rank), shards in groups.items():
+        for (kind, rank, is_by_row), shards in groups.items():
             nodes = [replica[rank] for replica in replicas]
-            for senders, totals in self._route_pieces(kind, shards, nodes, tokens):
+            route_kind = UseKind.GATHER if is_by_row else kind  # Rows are not relayed.
+            share = _get_used_share(shards[0], tokens) if is_by_row else 1.0
+            for senders, totals in self._route_pieces(route_kind, shards, nodes, tokens):
                 if kind in (UseKind.FETCH, UseKind.GATHER):
-                    transfers = {peer: (size, n) for peer, (_, _, n, size) in totals.items()}
+                    transfers = {p: (share * size, n) for p, (_, _, n, size) in totals.items()}
                     hardware.add_collective(usage, senders, transfers, is_outbound=False)
                 else:
                     self._add_flush(usage, senders, totals)
@@ -87,6 +89,12 @@ class ExchangeModel:
             usage[resources.cores] += seconds / spec.cores
             thread_seconds = max(thread_seconds, seconds)
         return Load(usage, thread_seconds)
+
+    def _is_by_row(self, use: ShardUse, replica: Sequence[int]) -> bool:
+        """Return whether `use` fetches only the rows that tokens look up."""
+        if use.kind == UseKind.FETCH:
+            return not self._routes.has_whole_shard(use.shard, replica[use.rank])
+        return use.kind == UseKind.GATHER and use.shard.parameter in self._looked_up
 
     def _route_pieces(
         self, kind: UseKind, shards: list[ParameterShard], nodes: list[int], tokens: float
@@ -142,10 +150,10 @@ class ExchangeModel:
             hardware.add_thread_time(usage, peer, hardware.node_resources[peer].adder, adding)
 
     def _get_gradient_bytes(self, shard: ParameterShard, tokens: float) -> float:
-        """Rows that no token looked up are zero, and about one token in three is new."""
+        """Rows that no token looked up are zero."""
         if shard.parameter not in self._looked_up or not self._routes.is_packed:
             return self._format.element_bytes
-        return rates.PACKED_GRADIENT_BYTES * min(1.0, tokens / 3 / shard.parameter.rows.size)
+        return rates.PACKED_GRADIENT_BYTES * _get_used_share(shard, tokens)
 
     def _list_pieces(self, shard: ParameterShard) -> list[tuple[int, int, int]]:
         """Return the chunk, owner and element count of each part of `shard` in one chunk."""
@@ -156,6 +164,11 @@ class ExchangeModel:
                 if (common := chunk.region.intersect(shard.region))
             ]
         return self._pieces[shard]
+
+
+def _get_used_share(shard: ParameterShard, tokens: float) -> float:
+    """Return the share of a table's rows that `tokens` look up. About one in three is new."""
+    return min(1.0, tokens / 3 / shard.parameter.rows.size)
 
 
 def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int) -> _Totals:

@@ -42,7 +42,9 @@ class OwnedChunkCheck(IntegrityCheck):
         graph: Graph,
         states: Mapping[int, ChunkState],
         gradients: Mapping[int, NDArray[np.float32]],
+        multipliers: Mapping[int, NDArray[np.float32]],
     ) -> None:
+        self._multipliers = multipliers
         self._chunks = graph.chunks
         self._arrays = {number: (*state, gradients[number]) for number, state in states.items()}
         self._numbers = list(states)
@@ -72,9 +74,18 @@ class OwnedChunkCheck(IntegrityCheck):
                 if compute_checksum(array) != self._checksums[self._rows[number], column]:
                     raise self._build_error(number, column)
 
+    def verify_multipliers(self, expected: Mapping[int, NDArray[np.float32]]) -> None:
+        """Raise CorruptionError unless the row multipliers equal those of a second computation."""
+        for number, values in self._multipliers.items():
+            if values.tobytes() != expected[number].tobytes():
+                raise CorruptionError(
+                    f"the row multipliers of {self._describe_chunk(number)} differ from those of"
+                    " a second computation"
+                )
+
     def convert_gradients(
         self,
-        sums: Iterable[tuple[int, NDArray[np.int64]]],
+        sums: Iterable[tuple[int, NDArray[Any]]],
         target_tokens: int,
         scale: StepScale,
         accumulator_check: AccumulatorCheck,
@@ -87,10 +98,13 @@ class OwnedChunkCheck(IntegrityCheck):
         kept = {}
         numbers = []
 
-        def iterate_chunks() -> Iterator[tuple[NDArray[Any], ...]]:
+        def iterate_chunks() -> Iterator[tuple[Any, ...]]:
             for number, accumulator in sums:
                 numbers.append(number)
-                arrays = accumulator.reshape(-1), checksums[self._rows[number]]
+                integers: Any = accumulator.reshape(-1)
+                if number in self._multipliers:
+                    integers = adamw.GridSums(integers, self._multipliers[number])
+                arrays = integers, checksums[self._rows[number]]
                 if scale.keeps_gradient(self._chunks[number].parameter):
                     kept[number] = arrays
                 else:
@@ -110,7 +124,7 @@ class OwnedChunkCheck(IntegrityCheck):
     def _refine_gradient(
         self,
         number: int,
-        accumulator: NDArray[np.int64],
+        accumulator: NDArray[np.int64] | adamw.GridSums,
         checksums: NDArray[np.int64],
         target_tokens: int,
         scale: StepScale,

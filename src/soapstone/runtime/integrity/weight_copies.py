@@ -6,7 +6,7 @@ from itertools import chain
 
 import numpy as np
 
-from soapstone.kernels.checksums import add_checksum
+from soapstone.kernels.checksums import add_checksum, compute_checksum
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.kernels.threadpool.pool import Launch
 from soapstone.program.instructions import Compute, ParameterUse, Template
@@ -48,8 +48,11 @@ class WeightCopyCheck(IntegrityCheck):
         checksums = np.zeros((len(copies), 1), np.int64)
         stream = LaunchStream()
         for (_, copy), checksum in zip(copies, checksums, strict=True):
-            with stream.capture_launches():
-                add_checksum(checksum, copy.matrix)
+            if copy.rows is None:
+                with stream.capture_launches():
+                    add_checksum(checksum, copy.matrix)
+            else:
+                checksum[0] = compute_checksum(copy.matrix[copy.rows])
         stream.finish_launches()
         for (use, copy), checksum in zip(copies, checksums, strict=True):
             if checksum.item() != copy.checksum:
