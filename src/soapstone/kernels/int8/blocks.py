@@ -168,6 +168,11 @@ def pack_rows(
     row_bytes = get_padded_length(length)
     simd.store(block, simd.broadcast(np.float32, 0.0))
     for row in range(min(row_count, LANE_COUNT)):
+        # The next 16 rows are likely to follow. The panel is written only at the end.
+        for offset in range(0, length << (2 - is_bfloat16), 64):
+            simd.prefetch(source + (row + LANE_COUNT) * stride + offset)
+        for word in range(HEADER_WORDS + row, HEADER_WORDS + (row_bytes >> 2), LANE_COUNT):
+            simd.prefetch_for_write(block + word * PANEL_ROW_BYTES)
         target = rows + row * row_bytes
         scale = _quantize_terms(target, source + row * stride, length, is_bfloat16, buffer, 0)
         simd.store(block + 4 * row, scale)
@@ -272,6 +277,7 @@ def pack_columns(block: int, buffer: int, length: int) -> None:
     multipliers = 127.0 / magnitudes
     sums = simd.broadcast(np.int32, 0)
     for word in range(get_padded_length(length) >> 2):
+        simd.prefetch_for_write(block + (HEADER_WORDS + word + _GROUP_WORDS) * PANEL_ROW_BYTES)
         words = _round_word(buffer + 256 * word, multipliers, 0)
         simd.store(block + (HEADER_WORDS + word) * PANEL_ROW_BYTES, words)
         sums = add_offset_products(sums, words)
@@ -288,6 +294,7 @@ def quantize_columns(target: int, stride: int, scales: int, buffer: int, length:
     words = buffer + 64 * (MAX_BLOCK_LENGTH + 1)
     for start in range(0, length, ROTATION_SIZE):
         for word in range(_GROUP_WORDS):
+            simd.prefetch_for_write(target + (LANE_COUNT + word) * stride + start)
             address = buffer + 64 * start + 256 * word
             simd.store(words + 64 * word, _round_word(address, multipliers, LEFT_OFFSET))
         simd.transpose_tile(target + start, stride, words, 64, 16, 16)

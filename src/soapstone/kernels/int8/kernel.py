@@ -27,7 +27,7 @@ from soapstone.kernels.jit.compiler import (
     Int64Array,
     Int64Matrix,
     UInt8Array,
-    UInt8Matrix,
+    FloatMatrix,
     inline_function,
     native_function,
 )
@@ -336,8 +336,7 @@ _run_queues = define_driver(_run_unit)
 def multiply_quantized(
     item: int,
     scratch: int,
-    output: UInt8Matrix,
-    value_bytes: int,
+    output: FloatMatrix,
     left: UInt8Array,
     left_padded_count: int,
     right: UInt8Array,
@@ -365,7 +364,7 @@ def multiply_quantized(
     tile_locks: int,
     control: int,
 ) -> int:
-    """Write the product to `output`, or add it in int32 if there are `multipliers`.
+    """Write the product to `output`, or add it to its bits as int32 if there are `multipliers`.
 
     Row i of the output also adds the row `addend_table[ADDEND_ROW, i]` of `addends`, after the step
     `addend_table[ADDEND_STEP, i]`. `block_indices` has the token block of each step.
@@ -374,7 +373,7 @@ def multiply_quantized(
     product = _Product(
         simd.get_address(output),
         output.strides[0],
-        value_bytes,
+        output.strides[1],
         _Operand(simd.get_address(left), left_padded_count),
         _Operand(simd.get_address(right), right_padded_count),
         blocks,

@@ -23,7 +23,7 @@ from soapstone.kernels.int8.token_rows import (
     gather_token_rows,
     get_rounding_arguments,
 )
-from soapstone.kernels.jit.compiler import Float32Matrix, Int32Matrix, Int64Array
+from soapstone.kernels.jit.compiler import Float32Matrix, FloatMatrix, Int32Matrix, Int64Array
 from soapstone.kernels.matmul import products
 from soapstone.kernels.matmul.queues import launch_queues
 from soapstone.kernels.threadpool.pool import allocate_huge_pages
@@ -103,9 +103,9 @@ def _build_addend_table(row_count: int, rows: Any, steps: Any, addend_rows: Any)
 
 
 def multiply_int8(
-    output: NDArray[Any],
-    left: NDArray[Any],
-    right: NDArray[Any],
+    output: FloatMatrix,
+    left: FloatMatrix,
+    right: FloatMatrix,
     boundaries: Int64Array,
     merge_counts: Int64Array,
     *,
@@ -123,7 +123,6 @@ def multiply_int8(
     """
     sum_length, column_count = right.shape[::-1] if transpose_right else right.shape
     shape = len(left), column_count
-    output_bytes = products.get_matrix_bytes(output)
     products.check_output(output, output.dtype, shape)
     products.check_boundaries(boundaries, left.shape[1], sum_length)
     order = products.schedule_tree(boundaries, merge_counts, Precision.INT8, block_length)
@@ -163,7 +162,7 @@ def multiply_int8(
     if not quantized_left:
         quantize(operands[0], left, 1, exclusions)
     arguments = (
-        *output_bytes,
+        output,
         *_get_operand_arguments(*operands),
         addends,
         addend_table,
@@ -177,8 +176,8 @@ def multiply_int8(
 
 def accumulate_int8(
     accumulator: Int32Matrix,
-    left: NDArray[Any],
-    right: NDArray[Any],
+    left: FloatMatrix,
+    right: FloatMatrix,
     block_boundaries: Int64Array,
     rounding: GradientRounding,
     *,
@@ -213,8 +212,7 @@ def accumulate_int8(
         quantize(operands[0], left, 0, exclusions)
     step_counts = np.maximum(-(-np.diff(block_boundaries) // block_length), 1)
     arguments = (
-        accumulator.view(np.uint8),
-        accumulator.itemsize,
+        accumulator.view(np.float32),
         *_get_operand_arguments(*operands),
         *_NO_ADDENDS,
         NO_CHECKSUMS,

@@ -3,7 +3,6 @@
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
@@ -15,13 +14,13 @@ from soapstone.kernels.fused_checksums import (
 from soapstone.kernels.int8 import blocks, layout
 from soapstone.kernels.int8.layout import ROTATION_SIZE, Quantized, Side
 from soapstone.kernels.jit.compiler import (
+    FloatMatrix,
     Int64Array,
     Int64Matrix,
     UInt8Array,
-    UInt8Matrix,
     inline_function,
 )
-from soapstone.kernels.matmul.products import get_matrix_bytes
+from soapstone.kernels.rowwise.rows import is_bfloat16
 from soapstone.kernels.simd.tile import TILE_COLUMNS
 from soapstone.kernels.threadpool.pool import kernel
 
@@ -31,9 +30,15 @@ WHOLE_ROW = -2
 NO_EXCLUSIONS = np.empty(0, np.int64)
 
 _ITEM_ROWS = LANE_COUNT
-_ITEM_COLUMNS = 128
+_ITEM_ROW_BYTES = 512
 _COPY_OFFSET = 2**20
 """Where scratch memory holds the copy of a part of the source without its excluded entries."""
+
+
+class _Target(NamedTuple):
+    memory: int
+    table: Any
+    padded_count: int
 
 
 class BlockLayout(NamedTuple):
@@ -78,6 +83,32 @@ def _clear_value(address: int, value_bytes: int) -> None:
         simd.store(address + offset, np.uint16(0))
 
 
+@inline_function
+def _prefetch_bytes(address: int, byte_count: int) -> None:
+    for offset in range(0, byte_count, 64):
+        simd.prefetch(address + offset)
+
+
+@inline_function
+def _quantize_left_rows(
+    target: _Target, source: FloatMatrix, row: int, excluded: int, scratch: int
+) -> None:
+    memory, table, padded_count = target
+    value_bytes = source.strides[1]
+    for index in range(len(table) - 1):
+        block = locate_block(memory, table, index, padded_count)
+        start, length = table[index, layout.START], table[index, layout.LENGTH]
+        address = simd.get_row_address(source, row) + start * value_bytes
+        if start <= excluded < start + length:
+            _copy_bytes(scratch + _COPY_OFFSET, address, length * value_bytes)
+            address = scratch + _COPY_OFFSET
+            _clear_value(address + (excluded - start) * value_bytes, value_bytes)
+        quantized = block.address + row * block.row_bytes
+        _prefetch_bytes(quantized + 2 * block.row_bytes, block.row_bytes)
+        scale = blocks.quantize_row(quantized, address, length, is_bfloat16(source), scratch)
+        simd.store(locate_scale(block, row), np.float32(0) if excluded == WHOLE_ROW else scale)
+
+
 @kernel
 def _quantize_rows(
     item: int,
@@ -86,59 +117,56 @@ def _quantize_rows(
     is_right: bool,
     padded_count: int,
     table: Int64Matrix,
-    source: UInt8Matrix,
-    value_bytes: int,
+    source: FloatMatrix,
     exclusions: Int64Array,
     checksums: Int64Matrix,
 ) -> None:
     """Quantize all blocks of `_ITEM_ROWS` rows."""
-    first_row = item * _ITEM_ROWS
-    row_count = min(_ITEM_ROWS, len(source) - first_row)
-    is_bfloat16 = value_bytes == 2
-    base = simd.get_address(memory)
-    if is_right:
-        for index in range(len(table) - 1):
-            panel = locate_panel(locate_block(base, table, index, padded_count), first_row)
-            start, length = table[index, layout.START], table[index, layout.LENGTH]
-            address = simd.get_row_address(source, first_row) + start * value_bytes
-            stride = source.strides[0]
-            blocks.pack_rows(panel, address, stride, row_count, length, is_bfloat16, scratch)
-        add_checksums_after(checksums, scratch, range(first_row, first_row + row_count))
+    rows = range(item * _ITEM_ROWS, min((item + 1) * _ITEM_ROWS, len(source)))
+    if not is_right:
+        target = _Target(simd.get_address(memory), table, padded_count)
+        for row in rows:
+            excluded = exclusions[row] if len(exclusions) else -1
+            _quantize_left_rows(target, source, row, excluded, scratch)
+            add_checksums_after(checksums, scratch, range(row, row + 1))
         return
-    for row in range(first_row, first_row + row_count):
-        excluded = exclusions[row] if len(exclusions) else -1
-        for index in range(len(table) - 1):
-            block = locate_block(base, table, index, padded_count)
-            start, length = table[index, layout.START], table[index, layout.LENGTH]
-            address = simd.get_row_address(source, row) + start * value_bytes
-            if start <= excluded < start + length:
-                _copy_bytes(scratch + _COPY_OFFSET, address, length * value_bytes)
-                address = scratch + _COPY_OFFSET
-                _clear_value(address + (excluded - start) * value_bytes, value_bytes)
-            target = block.address + row * block.row_bytes
-            scale = blocks.quantize_row(target, address, length, is_bfloat16, scratch)
-            simd.store(locate_scale(block, row), np.float32(0) if excluded == WHOLE_ROW else scale)
-        add_checksums_after(checksums, scratch, range(row, row + 1))
+    stride, value_bytes = source.strides
+    for index in range(len(table) - 1):
+        block = locate_block(simd.get_address(memory), table, index, padded_count)
+        start, length = table[index, layout.START], table[index, layout.LENGTH]
+        address = simd.get_row_address(source, rows.start) + start * value_bytes
+        panel = locate_panel(block, rows.start)
+        blocks.pack_rows(panel, address, stride, len(rows), length, is_bfloat16(source), scratch)
+    add_checksums_after(checksums, scratch, rows)
 
 
 @inline_function
 def _exclude_entries(
-    source: UInt8Matrix, value_bytes: int, exclusions: Any, rows: range, columns: range, copy: int
+    source: FloatMatrix, exclusions: Any, rows: range, columns: range, copy: int
 ) -> tuple[int, int]:
     """Return the address and the stride of a rectangle of `source` without its excluded entries."""
     has_exclusion = False
     for row in range(rows.start, min(rows.stop, len(exclusions))):
         has_exclusion |= (columns.start <= exclusions[row]) & (exclusions[row] < columns.stop)
+    value_bytes = source.strides[1]
     address = simd.get_row_address(source, rows.start) + columns.start * value_bytes
     if not has_exclusion:
         return address, source.strides[0]
-    stride = 4 * _ITEM_COLUMNS
+    stride = _ITEM_ROW_BYTES
     for index in range(len(rows)):
         target, excluded = copy + index * stride, exclusions[rows.start + index]
         _copy_bytes(target, address + index * source.strides[0], len(columns) * value_bytes)
         if columns.start <= excluded < columns.stop:
             _clear_value(target + (excluded - columns.start) * value_bytes, value_bytes)
     return copy, stride
+
+
+@inline_function
+def _locate_item(item: int, source: FloatMatrix) -> tuple[int, range]:
+    """Return the block and the columns of an item of `_quantize_columns`."""
+    width = _ITEM_ROW_BYTES // source.strides[1]
+    index, group = divmod(item, (source.shape[1] + width - 1) // width)
+    return index, range(group * width, min((group + 1) * width, source.shape[1]))
 
 
 @kernel
@@ -149,34 +177,37 @@ def _quantize_columns(
     is_right: bool,
     padded_count: int,
     table: Int64Matrix,
-    source: UInt8Matrix,
-    value_bytes: int,
+    source: FloatMatrix,
     exclusions: Int64Array,
     checksums: Int64Matrix,
 ) -> None:
-    """Quantize one block of `_ITEM_COLUMNS` columns."""
-    column_count = source.shape[1] // value_bytes
-    index, column_group = divmod(item, (column_count + _ITEM_COLUMNS - 1) // _ITEM_COLUMNS)
-    first_column = column_group * _ITEM_COLUMNS
-    columns = range(first_column, min(first_column + _ITEM_COLUMNS, column_count))
+    """Quantize one block of the columns that take `_ITEM_ROW_BYTES` of each row."""
+    index, columns = _locate_item(item, source)
+    next_index, next_columns = _locate_item(item + 1, source)
+    source_stride, value_bytes = source.strides
+    offsets = range(columns.start * value_bytes, columns.stop * value_bytes)
     vector_count = (len(columns) + LANE_COUNT - 1) // LANE_COUNT
     start, length = table[index, layout.START], table[index, layout.LENGTH]
     for first in range(0, max(length, 1), ROTATION_SIZE):
         terms = first, min(first + ROTATION_SIZE, length)
         rows = range(start + terms[0], start + terms[1])
-        copy = scratch + _COPY_OFFSET
-        address, stride = _exclude_entries(source, value_bytes, exclusions, rows, columns, copy)
+        upcoming = simd.get_row_address(source, rows.stop) + offsets.start
+        if terms[1] == length:
+            upcoming = simd.get_row_address(source, table[next_index, layout.START])
+            upcoming += next_columns.start * value_bytes
+        address, stride = _exclude_entries(source, exclusions, rows, columns, scratch + _COPY_OFFSET)
         for vector in range(vector_count):
+            for row in range(vector, ROTATION_SIZE, vector_count):
+                _prefetch_bytes(upcoming + row * source_stride, _ITEM_ROW_BYTES)
             buffer = scratch + vector * blocks.COLUMN_BUFFER_BYTES
             origin = address + vector * LANE_COUNT * value_bytes
             count = len(columns) - vector * LANE_COUNT
-            blocks.rotate_columns(buffer, origin, stride, terms, count, value_bytes == 2)
-        offsets = range(columns.start * value_bytes, columns.stop * value_bytes)
+            blocks.rotate_columns(buffer, origin, stride, terms, count, is_bfloat16(source))
         add_block_checksums(checksums, scratch, rows, offsets)
     block = locate_block(simd.get_address(memory), table, index, padded_count)
     for vector in range(vector_count):
         buffer = scratch + vector * blocks.COLUMN_BUFFER_BYTES
-        column = first_column + vector * LANE_COUNT
+        column = columns.start + vector * LANE_COUNT
         if is_right:
             blocks.pack_columns(locate_panel(block, column), buffer, length)
         else:
@@ -185,7 +216,7 @@ def _quantize_columns(
 
 
 def quantize(
-    target: Quantized, source: NDArray[Any], sum_axis: int, exclusions: Int64Array = NO_EXCLUSIONS
+    target: Quantized, source: FloatMatrix, sum_axis: int, exclusions: Int64Array = NO_EXCLUSIONS
 ) -> None:
     """Write `source`, whose axis `sum_axis` is summed, to `target`.
 
@@ -207,8 +238,8 @@ def quantize(
     if sum_axis:
         item_count = -(-target.free_count // _ITEM_ROWS)
     else:
-        item_count = (len(table) - 1) * -(-target.free_count // _ITEM_COLUMNS)
+        item_count = (len(table) - 1) * -(-target.free_count * source.itemsize // _ITEM_ROW_BYTES)
     quantizer = _quantize_rows if sum_axis else _quantize_columns
     quantizer.run(
-        item_count, *arguments, *get_matrix_bytes(source), exclusions, claim_checksums(source)
+        item_count, *arguments, source, exclusions, claim_checksums(source)
     )

@@ -3,7 +3,6 @@
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import get_accumulator_checksum
@@ -17,12 +16,11 @@ from soapstone.kernels.jit.compiler import (
     Float32Matrix,
     Int32Matrix,
     Int64Array,
-    UInt8Matrix,
+    FloatMatrix,
     inline_function,
 )
-from soapstone.kernels.matmul.products import get_matrix_bytes
 from soapstone.kernels.random import derive_key
-from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, store_columns
+from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, is_bfloat16, store_columns
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 
 _NO_FACTORS = np.empty((0, 0), np.float32)
@@ -32,10 +30,10 @@ _CHUNK_COLUMNS = 8192
 
 
 @inline_function
-def _load_factor(factors: UInt8Matrix, value_bytes: int, row: int, column: int) -> Any:
+def _load_factor(factors: FloatMatrix, row: int, column: int) -> Any:
     if not len(factors):
         return np.float32(1)
-    return load_rounded(simd.get_row_address(factors, row), column, 1, value_bytes == 2)[0]
+    return load_rounded(simd.get_row_address(factors, row), column, 1, is_bfloat16(factors))[0]
 
 
 @kernel
@@ -43,36 +41,33 @@ def _gather_rows(
     item: int,
     scratch: int,
     output: Float32Matrix,
-    table: UInt8Matrix,
-    value_bytes: int,
+    table: FloatMatrix,
     indices: Int64Array,
-    factors: UInt8Matrix,
-    factor_bytes: int,
+    factors: FloatMatrix,
 ) -> None:
     width = output.shape[1]
     for row in get_item_rows(item, output.shape):
         if indices[row] < 0:
             continue
-        factor = _load_factor(factors, factor_bytes, row, indices[row])
+        factor = _load_factor(factors, row, indices[row])
         source = simd.get_row_address(table, indices[row])
         for column in range(0, width, LANE_COUNT):
-            values = load_rounded(source, column, width - column, value_bytes == 2)
+            values = load_rounded(source, column, width - column, is_bfloat16(table))
             store_columns(simd.get_row_address(output, row), column, width, values * factor)
 
 
 def gather_token_rows(
     output: Float32Matrix,
-    table: NDArray[Any],
+    table: FloatMatrix,
     indices: Int64Array,
-    factors: NDArray[Any] = _NO_FACTORS,
+    factors: FloatMatrix = _NO_FACTORS,
 ) -> None:
     """Set `output[i]` to `table[indices[i]] * factors[i, indices[i]]`, unless the index is -1.
 
     Both are rounded to bfloat16. Without `factors`, the factor is 1.
     """
     if output.size:
-        sources = *get_matrix_bytes(table), indices, *get_matrix_bytes(factors)
-        _gather_rows.run(count_row_items(output), output, *sources)
+        _gather_rows.run(count_row_items(output), output, table, indices, factors)
 
 
 @inline_function
@@ -92,15 +87,15 @@ def _sum_token_rows(
     sums: int, sources: Any, indices: Int64Array, tokens: range, columns: range
 ) -> None:
     """Write the FMA chains over those of `tokens` that have the same index as the first."""
-    rows, value_bytes, factors, factor_bytes = sources
+    rows, factors = sources
     token, index = tokens.start, indices[tokens.start]
     for offset in range(0, 4 * len(columns), 64):
         simd.store(sums + offset, simd.broadcast(np.float32, 0.0))
     while token < tokens.stop:
-        factor = _load_factor(factors, factor_bytes, token, index)
+        factor = _load_factor(factors, token, index)
         source = simd.get_row_address(rows, token)
         for column in range(columns.start, columns.stop, LANE_COUNT):
-            values = load_rounded(source, column, columns.stop - column, value_bytes == 2)
+            values = load_rounded(source, column, columns.stop - column, is_bfloat16(rows))
             address = sums + 4 * (column - columns.start)
             simd.store(address, simd.fma(values, factor, simd.load(np.float32, address)))
         token = _find_token(indices, index, token + 1, tokens.stop)
@@ -113,10 +108,8 @@ def _accumulate_rows(
     item_count: int,
     accumulator: Int32Matrix,
     checksum: Int64Array,
-    rows: UInt8Matrix,
-    value_bytes: int,
-    factors: UInt8Matrix,
-    factor_bytes: int,
+    rows: FloatMatrix,
+    factors: FloatMatrix,
     indices: Int64Array,
     boundaries: Int64Array,
     multipliers: Float32Array,
@@ -127,7 +120,7 @@ def _accumulate_rows(
     limit: np.float32,
     block_limit: float,
 ) -> int:
-    sources, sums = (rows, value_bytes, factors, factor_bytes), scratch + _SUMS_OFFSET
+    sources, sums = (rows, factors), scratch + _SUMS_OFFSET
     width = accumulator.shape[1]
     dither.clear_totals(scratch)
     for block in range(len(boundaries) - 1):
@@ -168,11 +161,11 @@ def get_rounding_arguments(
 
 def accumulate_token_rows(
     accumulator: Int32Matrix,
-    rows: NDArray[Any],
+    rows: FloatMatrix,
     indices: Int64Array,
     block_boundaries: Int64Array,
     rounding: GradientRounding,
-    factors: NDArray[Any] = _NO_FACTORS,
+    factors: FloatMatrix = _NO_FACTORS,
 ) -> int:
     """Add `rows[i] * factors[i, indices[i]]` to row `indices[i]` of `accumulator`, if it exists.
 
@@ -191,8 +184,8 @@ def accumulate_token_rows(
         item_count,
         accumulator,
         get_accumulator_checksum(accumulator),
-        *get_matrix_bytes(rows),
-        *get_matrix_bytes(factors),
+        rows,
+        factors,
         np.ascontiguousarray(indices, np.int64),
         np.ascontiguousarray(block_boundaries, np.int64),
         *get_rounding_arguments(rounding, accumulator, block_boundaries),

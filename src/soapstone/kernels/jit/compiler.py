@@ -21,7 +21,6 @@ UInt8Array = Annotated[NDArray[np.uint8], types.uint8[::1]]
 Float32Matrix = Annotated[NDArray[np.float32], types.float32[:, :]]
 FloatMatrix = Annotated[NDArray[Any], types.uint8[:, :]]
 """A float32 or bfloat16 (uint16) matrix. A kernel sees the first byte of each element."""
-UInt8Matrix = Annotated[NDArray[np.uint8], types.uint8[:, :]]
 Int32Matrix = Annotated[NDArray[np.int32], types.int32[:, :]]
 Int64Matrix = Annotated[NDArray[np.int64], types.int64[:, :]]
 
