@@ -8,6 +8,7 @@ import pytest
 from soapstone.kernels import self_test
 from soapstone.kernels.checksums import track_accumulators
 from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK
+from soapstone.kernels.int8 import layout, products
 from soapstone.kernels.int8.layout import GradientRounding, Quantized, Side, get_quantized_bytes
 from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.int8.quantize import quantize
@@ -135,18 +136,32 @@ def test_a_value_that_is_not_finite_reaches_only_its_row_or_column(value):
         np.testing.assert_array_equal(np.isnan(output), expected)
 
 
-def test_operands_can_be_quantized_beforehand():
+def test_the_right_operand_can_be_quantized_beforehand():
     left, right = create_matrix(1, 20, 700), create_matrix(2, 700, 90)
     tree = build_tree(700, 400)
-    operands = {}
-    for side, source, sum_axis in ((Side.LEFT, left.T.copy(), 0), (Side.RIGHT, right, 0)):
-        memory = np.empty(get_quantized_bytes(source.shape[1], tree[0]), np.uint8)
-        operands[f"quantized_{side.value}"] = Quantized(memory, side, source.shape[1], tree[0])
-        quantize(operands[f"quantized_{side.value}"], source, sum_axis)
-    actual = compute_product(0 * left, 0 * right, tree, **operands)
+    operand = Quantized(
+        np.empty(get_quantized_bytes(90, tree[0]), np.uint8), Side.RIGHT, 90, tree[0]
+    )
+    quantize(operand, right, 0)
+    actual = compute_product(left, 0 * right, tree, quantized_right=operand)
     assert_equal_bits(actual, compute_product(left, right, tree))
-    with pytest.raises(ValueError, match="expected quantized_left to have the layout"):
-        compute_product(left, right, build_tree(700, 200), **operands)
+    with pytest.raises(ValueError, match="expected an operand with the layout"):
+        compute_product(left, right, build_tree(700, 200), quantized_right=operand)
+
+
+def test_one_token_documents_stay_within_the_workspace_bounds(monkeypatch):
+    monkeypatch.setattr(products._workspace, "memory", np.empty(0, np.uint8))
+    left, right = create_matrix(1, 300, 70), create_matrix(2, 70, 90)
+    tree, rows = build_tree(70, 70), np.arange(1, 300)
+    actual = compute_product(left, right, tree, wide_rows=rows)
+    assert_equal_bits(actual, model_int8_product(left, right, tree, wide_rows=rows))
+    assert len(products._workspace.memory) <= layout.get_product_workspace_bytes((300, 90), tree[0])
+    boundaries, rounding = np.arange(301), create_rounding(70, 300)
+    targets = np.arange(300) % 80
+    expected = model_int8_gradient(left, actual, boundaries, rounding, targets=targets)
+    sums, _ = compute_gradient(left, actual, boundaries, rounding, targets=targets)
+    np.testing.assert_array_equal(sums, expected)
+    assert len(products._workspace.memory) <= layout.get_gradient_workspace_bytes((70, 90), 300)
 
 
 @pytest.mark.parametrize("thread_count", [1, 6])

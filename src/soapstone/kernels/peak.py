@@ -70,15 +70,23 @@ def measure_fma_peak(seconds: float, *, precision: Precision = Precision.FLOAT32
 
 
 def measure_matmul_gflops(seconds: float, *, precision: Precision = Precision.FLOAT32) -> float:
-    """Return the rate of `multiply` on a linear layer that is wide enough for all pool threads."""
-    row_count, sum_length, column_count = 510, 1024, 256 * min(pool.get_thread_count(), 32)
-    left = np.full((row_count, sum_length), 0.5, np.float32)
-    right = np.full((column_count, sum_length), 0.25, np.float32)
-    output = np.empty((row_count, column_count), np.float32)
-    tree = np.array([0, sum_length // 2, sum_length]), np.array([0, 1])
-    run = functools.partial(multiply, precision=precision)
+    """Return the rate of a forward product that is wide enough for all pool threads.
+
+    In int8 it includes the quantization of both operands, from bfloat16 as in training.
+    """
+    sum_length, column_count = 1024, 256 * min(pool.get_thread_count(), 32)
     if precision == Precision.INT8:
+        row_count, column_count = 1020, max(column_count, 1024)
+        value: np.generic = np.uint16(0x3F00)
         run = functools.partial(multiply_int8)
+    else:
+        row_count = 510
+        value = np.float32(0.5)
+        run = functools.partial(multiply, precision=precision)
+    left = np.full((row_count, sum_length), value)
+    right = np.full((column_count, sum_length), value)
+    output = np.empty((row_count, column_count), value.dtype)
+    tree = np.array([0, sum_length // 2, sum_length]), np.array([0, 1])
     return _measure_gflops(
         lambda: run(output, left, right, *tree, transpose_right=True),
         2 * row_count * sum_length * column_count,

@@ -23,19 +23,19 @@ class ComputeSpeed(msgspec.Struct, frozen=True):
     gflops_per_core: float = 0.0
     bfloat16_speedup: float = 1.0
     speed_deviation: float = 0.0
+    int8_speedup: float = 1.0
 
 
 def measure_quickly() -> ComputeSpeed:
     """Measure one thread in short windows, of which other programs disturb the best one least."""
     from soapstone.kernels import peak
 
-    precisions = (Precision.FLOAT32, Precision.BFLOAT16)
     windows = [
-        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, precision=item) for item in precisions]
+        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, precision=item) for item in Precision]
         for _ in range(QUICK_WINDOW_COUNT)
     ]
-    gflops, bfloat16_gflops = map(max, zip(*windows, strict=True))
-    return ComputeSpeed(gflops, bfloat16_gflops / gflops)
+    gflops, bfloat16_gflops, int8_gflops = map(max, zip(*windows, strict=True))
+    return ComputeSpeed(gflops, bfloat16_gflops / gflops, int8_speedup=int8_gflops / gflops)
 
 
 def measure_sustained(thread_count: int) -> ComputeSpeed:
@@ -60,11 +60,13 @@ def _measure_windows(thread_count: int) -> ComputeSpeed:
     from soapstone.kernels.threadpool import pool
 
     pool.start_threads(thread_count)
-    rates, speedups = [], []
+    rates = []
+    speedups: dict[Precision, list[float]] = {Precision.BFLOAT16: [], Precision.INT8: []}
     for window in range(WINDOW_COUNT):
         rates.append(peak.measure_matmul_gflops(WINDOW_SECONDS) / thread_count)
-        if window % 4 == 0:
-            gflops = peak.measure_matmul_gflops(WINDOW_SECONDS / 2, precision=Precision.BFLOAT16)
-            speedups.append(gflops / thread_count / rates[-1])
+        for precision in speedups if window % 4 == 0 else ():
+            gflops = peak.measure_matmul_gflops(WINDOW_SECONDS / 2, precision=precision)
+            speedups[precision].append(gflops / thread_count / rates[-1])
     deviation = LATER_DEVIATION_RATIO * pstdev(rates) / fmean(rates)
-    return ComputeSpeed(fmean(rates), fmean(speedups), deviation)
+    bfloat16_speedup, int8_speedup = map(fmean, speedups.values())
+    return ComputeSpeed(fmean(rates), bfloat16_speedup, deviation, int8_speedup)

@@ -23,11 +23,11 @@ from soapstone.kernels.int8.rounding import (
 from soapstone.kernels.jit.compiler import (
     Float32Array,
     Float32Matrix,
+    FloatMatrix,
     Int32Matrix,
     Int64Array,
     Int64Matrix,
     UInt8Array,
-    FloatMatrix,
     inline_function,
     native_function,
 )

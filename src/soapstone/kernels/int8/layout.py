@@ -103,15 +103,31 @@ def get_quantized_bytes(
     return free_index_bytes * get_padded_free_count(free_count)
 
 
-def get_workspace_bytes(
-    shape: tuple[int, int],
-    boundaries: NDArray[np.int64],
-    block_length: int = MAX_BLOCK_LENGTH,
-    exact_row_count: int = 0,
-) -> int:
-    """Return the workspace of a product with an output of `shape` and no quantized operand.
+def get_max_wide_rows(row_count: int) -> int:
+    """Return the wide rows that a product of `row_count` rows computes at once."""
+    return max(64, row_count // 16)
 
-    `exact_row_count` is the number of `wide_rows` or `targets` of `products.multiply_int8`.
+
+def get_max_token_bytes(token_count: int) -> int:
+    """Return the bytes for each free index that a weight gradient quantizes at once.
+
+    They hold any one token block, and all blocks unless many are short, which padding inflates.
     """
-    operand_bytes = sum(get_quantized_bytes(count, boundaries, block_length) for count in shape)
-    return operand_bytes + 4 * exact_row_count * shape[1]
+    return token_count + token_count // 4 + 576
+
+
+def get_product_workspace_bytes(
+    shape: tuple[int, int], boundaries: NDArray[np.int64], *, has_targets: bool = False
+) -> int:
+    """Return the most workspace that `products.multiply_int8` needs for an output of `shape`."""
+    row_count, column_count = shape
+    operand_bytes = sum(get_quantized_bytes(count, boundaries) for count in shape)
+    if has_targets:
+        return operand_bytes + 4 * row_count * column_count
+    wide_count = min(row_count, get_max_wide_rows(row_count))
+    return operand_bytes + 4 * wide_count * (column_count + int(boundaries[-1]))
+
+
+def get_gradient_workspace_bytes(shape: tuple[int, int], token_count: int) -> int:
+    """Return the most workspace that `products.accumulate_int8` needs for sums of `shape`."""
+    return sum(map(get_padded_free_count, shape)) * get_max_token_bytes(token_count)

@@ -1,12 +1,12 @@
 """Matrix products in int8, with the operands and boundaries of `matmul.products`.
 
-Operands and outputs are float32, or bfloat16 as uint16. An operand is quantized into the calling
-thread's workspace, unless the caller passes the result of `quantize.quantize` for it.
-docs/arithmetic.md defines the bits.
+Operands and outputs are float32, or bfloat16 as uint16. Operands are quantized into the calling
+thread's workspace, whose size `layout` bounds. docs/int8.md defines the bits.
 """
 
+import itertools
 import threading
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,14 +24,21 @@ from soapstone.kernels.int8.token_rows import (
     get_rounding_arguments,
 )
 from soapstone.kernels.jit.compiler import Float32Matrix, FloatMatrix, Int32Matrix, Int64Array
-from soapstone.kernels.matmul import products
+from soapstone.kernels.matmul import products, schedule
 from soapstone.kernels.matmul.queues import launch_queues
 from soapstone.kernels.threadpool.pool import allocate_huge_pages
 from soapstone.spec.precision import Precision
 
-_NO_ADDENDS = np.empty((0, 0), np.float32), np.empty((0, 0), np.int32)
 _NO_INDICES = np.empty(0, np.int64)
 _NO_ROUNDING = GradientRounding(np.empty(0, np.float32), 0.0, _NO_INDICES, 0, 0, 0, 0.0)
+
+
+class _ExactTerms(NamedTuple):
+    """The entries of a left operand that are not quantized, and the kernel's `addends` for them."""
+
+    exclusions: Int64Array = NO_EXCLUSIONS
+    addends: Float32Matrix = np.empty((0, 0), np.float32)
+    addend_table: Int32Matrix = np.empty((0, 0), np.int32)
 
 
 class _Workspace(threading.local):
@@ -39,45 +46,20 @@ class _Workspace(threading.local):
 
     memory: NDArray[np.uint8] = np.empty(0, np.uint8)
 
-    def allocate(self, *sizes_bytes: int) -> list[NDArray[np.uint8]]:
-        """Return arrays that are valid until the next call's launches run."""
-        if len(self.memory) < sum(sizes_bytes):
-            self.memory = allocate_huge_pages(sum(sizes_bytes))
-        arrays, start = [], 0
-        for size in sizes_bytes:
-            arrays.append(self.memory[start : start + size])
-            start += size
-        return arrays
+    def allocate_operands(
+        self, shape: tuple[int, int], boundaries: Int64Array, block_length: int, extra_bytes: int
+    ) -> tuple[Quantized, Quantized, NDArray[np.uint8]]:
+        """Return the operands of an output of `shape` and `extra_bytes`, for one product."""
+        sizes = [layout.get_quantized_bytes(count, boundaries, block_length) for count in shape]
+        if len(self.memory) < sum(sizes) + extra_bytes:
+            self.memory = allocate_huge_pages(sum(sizes) + extra_bytes)
+        left = Quantized(self.memory[: sizes[0]], Side.LEFT, shape[0], boundaries, block_length)
+        right_memory = self.memory[sizes[0] : sum(sizes)]
+        right = Quantized(right_memory, Side.RIGHT, shape[1], boundaries, block_length)
+        return left, right, self.memory[sum(sizes) :]
 
 
 _workspace = _Workspace()
-
-
-def _prepare_operands(
-    shape: tuple[int, int],
-    boundaries: Int64Array,
-    block_length: int,
-    given: tuple[Quantized | None, Quantized | None],
-    extra_bytes: int = 0,
-) -> tuple[Quantized, Quantized, NDArray[np.uint8]]:
-    """Return the `given` operands, or buffers in their place, and `extra_bytes` of workspace."""
-    sizes = [
-        0 if operand else layout.get_quantized_bytes(count, boundaries, block_length)
-        for count, operand in zip(shape, given, strict=True)
-    ]
-    *buffers, extra = _workspace.allocate(*sizes, extra_bytes)
-    operands = []
-    for side, count, operand, memory in zip(Side, shape, given, buffers, strict=True):
-        if operand and (
-            (operand.side, operand.free_count, operand.block_length) != (side, count, block_length)
-            or not np.array_equal(operand.boundaries, boundaries)
-        ):
-            raise ValueError(
-                f"expected quantized_{side.value} to have the layout "
-                f"{(side, count, boundaries, block_length)}, got {operand[1:]}"
-            )
-        operands.append(operand or Quantized(memory, side, count, boundaries, block_length))
-    return operands[0], operands[1], extra
 
 
 def _get_operand_arguments(left: Quantized, right: Quantized) -> tuple[Any, ...]:
@@ -90,16 +72,65 @@ def _get_operand_arguments(left: Quantized, right: Quantized) -> tuple[Any, ...]
     )
 
 
+def _check_layout(operand: Quantized, expected: Quantized) -> None:
+    fields: Any = zip(operand[1:], expected[1:], strict=True)
+    if not all(itertools.starmap(np.array_equal, fields)):
+        raise ValueError(f"expected an operand with the layout {expected[1:]}, got {operand[1:]}")
+
+
+def _get_rows(matrix: NDArray[Any], start: int, stop: int) -> NDArray[Any]:
+    """Return rows of `matrix`: the same object if they are all, so that it keeps its checksums."""
+    return matrix if stop - start == len(matrix) else matrix[start:stop]
+
+
 def _restrict_targets(targets: NDArray[Any], count: int) -> Int64Array:
     """Return `targets` with -1 in place of those outside 0..`count`."""
     return np.where((targets >= 0) & (targets < count), targets, -1).astype(np.int64)
 
 
-def _build_addend_table(row_count: int, rows: Any, steps: Any, addend_rows: Any) -> Int32Matrix:
+def _build_addend_table(row_count: int, rows: Int64Array, steps: Any) -> Int32Matrix:
+    """Return the table by which row `rows[i]` of the output adds addend i after `steps[i]`."""
     table = np.full((2, row_count + LANE_COUNT), -1, np.int32)
     table[ADDEND_STEP, rows] = steps
-    table[ADDEND_ROW, rows] = addend_rows
+    table[ADDEND_ROW, rows] = np.arange(len(rows))
     return table
+
+
+def _multiply_targets(
+    memory: NDArray[np.uint8], left: FloatMatrix, right: FloatMatrix, targets: Any, starts: Any
+) -> _ExactTerms:
+    """Compute the term `targets[i]` of each row i, for a sum whose blocks have `starts`."""
+    exclusions = _restrict_targets(targets, len(right))
+    addends = np.ndarray((len(left), right.shape[1]), np.float32, memory)
+    gather_token_rows(addends, right, exclusions, left)
+    steps = np.searchsorted(starts, exclusions, "right") - 1
+    table = _build_addend_table(len(left), np.arange(len(left)), steps)
+    return _ExactTerms(exclusions, addends, table)
+
+
+def _multiply_wide_rows(
+    memory: NDArray[np.uint8],
+    left: FloatMatrix,
+    right: FloatMatrix,
+    tree: tuple[Int64Array, Int64Array],
+    transpose_right: bool,
+    rows: Int64Array,
+) -> _ExactTerms:
+    """Compute the `rows` of a product in bfloat16."""
+    addends = np.ndarray((len(rows), right.shape[not transpose_right]), np.float32, memory)
+    gathered = np.ndarray((len(rows), left.shape[1]), np.float32, memory, addends.nbytes)
+    gather_token_rows(gathered, left, rows)
+    products.multiply(
+        addends,
+        gathered,
+        right,
+        *tree,
+        transpose_right=transpose_right,
+        precision=Precision.BFLOAT16,
+    )
+    exclusions = np.full(len(left), -1, np.int64)
+    exclusions[rows] = WHOLE_ROW
+    return _ExactTerms(exclusions, addends, _build_addend_table(len(left), rows, 0))
 
 
 def multiply_int8(
@@ -113,65 +144,62 @@ def multiply_int8(
     block_length: int = MAX_BLOCK_LENGTH,
     wide_rows: Int64Array | None = None,
     targets: NDArray[Any] | None = None,
-    quantized_left: Quantized | None = None,
     quantized_right: Quantized | None = None,
 ) -> None:
     """Set `output[M, N]` to `left[M, K] @ (right[N, K].T if transpose_right else right[K, N])`.
 
-    The distinct rows `wide_rows` are bfloat16 products. Or, without `transpose_right`, the term
-    `targets[i]` of row i is one, if it exists. `quantized_left` must exclude the same entries.
+    The increasing rows `wide_rows` are bfloat16 products. Or, without `transpose_right`, the term
+    `targets[i]` of row i is one, if it exists. `quantized_right` saves quantizing `right`.
     """
     sum_length, column_count = right.shape[::-1] if transpose_right else right.shape
-    shape = len(left), column_count
-    products.check_output(output, output.dtype, shape)
+    products.check_output(output, output.dtype, (len(left), column_count))
     products.check_boundaries(boundaries, left.shape[1], sum_length)
     order = products.schedule_tree(boundaries, merge_counts, Precision.INT8, block_length)
-    wide_rows = _NO_INDICES if wide_rows is None else np.ascontiguousarray(wide_rows, np.int64)
+    wide_rows = _NO_INDICES if wide_rows is None else wide_rows
     if targets is not None and (transpose_right or len(wide_rows)):
         raise ValueError("targets exclude transpose_right and wide_rows")
-    addend_count = len(wide_rows) if targets is None else len(left)
-    extra_bytes = 4 * (addend_count * column_count + len(wide_rows) * sum_length)
-    given = quantized_left, quantized_right
-    *operands, extra = _prepare_operands(shape, boundaries, block_length, given, extra_bytes)
-    addends: Float32Matrix = np.ndarray((addend_count, column_count), np.float32, extra)
-    addend_table, exclusions = _NO_ADDENDS[1], NO_EXCLUSIONS
-    if targets is not None:
-        exclusions = _restrict_targets(targets, sum_length)
-        gather_token_rows(addends, right, exclusions, left)
-        starts = layout.get_block_table(boundaries, block_length)[:, layout.START]
-        rows = np.arange(len(left))
-        steps = np.searchsorted(starts, exclusions, "right") - 1
-        addend_table = _build_addend_table(len(left), rows, steps, rows)
-    elif len(wide_rows):
-        gathered = np.ndarray((len(wide_rows), sum_length), np.float32, extra, addends.nbytes)
-        gather_token_rows(gathered, left, wide_rows)
-        products.multiply(
-            addends,
-            gathered,
-            right,
-            boundaries,
-            merge_counts,
-            transpose_right=transpose_right,
-            precision=Precision.BFLOAT16,
+    max_wide_rows = layout.get_max_wide_rows(len(left))
+    cuts = [0, *wide_rows[max_wide_rows::max_wide_rows].tolist(), len(left)]
+    for index, (start, stop) in enumerate(itertools.pairwise(cuts)):
+        rows = wide_rows[index * max_wide_rows :][:max_wide_rows] - start
+        part, shape = _get_rows(left, start, stop), (stop - start, column_count)
+        exact_count = len(rows) if targets is None else len(part)
+        extra_bytes = 4 * (exact_count * column_count + len(rows) * sum_length)
+        *operands, extra = _workspace.allocate_operands(
+            shape, boundaries, block_length, extra_bytes
         )
-        exclusions = np.full(len(left), -1, np.int64)
-        exclusions[wide_rows] = WHOLE_ROW
-        addend_table = _build_addend_table(len(left), wide_rows, 0, np.arange(len(wide_rows)))
-    if not quantized_right:
-        quantize(operands[1], right, int(transpose_right))
-    if not quantized_left:
-        quantize(operands[0], left, 1, exclusions)
-    arguments = (
-        output,
-        *_get_operand_arguments(*operands),
-        addends,
-        addend_table,
-        claim_checksums(output),
-        _NO_INDICES,
-        _NO_INDICES,
-        *_NO_ROUNDING,
-    )
-    launch_queues(multiply_quantized, arguments, order, (*shape, sum_length), accumulate=False)
+        exact = _ExactTerms()
+        if targets is not None:
+            starts = order.steps[:, schedule.START]
+            exact = _multiply_targets(extra, left, right, targets, starts)
+        elif len(rows):
+            tree = boundaries, merge_counts
+            exact = _multiply_wide_rows(extra, part, right, tree, transpose_right, rows)
+        if quantized_right:
+            _check_layout(quantized_right, operands[1])
+        else:
+            quantize(operands[1], right, int(transpose_right))
+        quantize(operands[0], part, 1, exact.exclusions)
+        result = _get_rows(output, start, stop)
+        arguments = (
+            result,
+            *_get_operand_arguments(operands[0], quantized_right or operands[1]),
+            *exact[1:],
+            claim_checksums(result),
+            _NO_INDICES,
+            _NO_INDICES,
+            *_NO_ROUNDING,
+        )
+        launch_queues(multiply_quantized, arguments, order, (*shape, sum_length), accumulate=False)
+
+
+def _cut_token_blocks(block_bytes: Int64Array, max_bytes: int) -> list[int]:
+    """Return the bounds of the longest runs of blocks that each take at most `max_bytes`."""
+    ends = np.cumsum([0, *block_bytes])
+    cuts = [0]
+    while cuts[-1] < len(block_bytes):
+        cuts.append(int(np.searchsorted(ends, ends[cuts[-1]] + max_bytes, "right")) - 1)
+    return cuts
 
 
 def accumulate_int8(
@@ -183,44 +211,44 @@ def accumulate_int8(
     *,
     block_length: int = MAX_BLOCK_LENGTH,
     targets: NDArray[Any] | None = None,
-    quantized_left: Quantized | None = None,
-    quantized_right: Quantized | None = None,
 ) -> int:
     """Add `left[block].T @ right[block]` for each row block; return the headroom mask.
 
     The entries `left[i, targets[i]]` that exist are added by `accumulate_token_rows` instead, as a
-    second term of each block. `quantized_left` must exclude the same entries.
+    second term of each block.
     """
     shape = left.shape[1], right.shape[1]
     products.check_output(accumulator, np.int32, shape)
     products.check_boundaries(block_boundaries, len(left), len(right))
     rounding_arguments = get_rounding_arguments(rounding, accumulator, block_boundaries)
-    if len(left) == 0:
-        return 0
-    order = products.schedule_blocks(block_boundaries, Precision.INT8, block_length)
-    given = quantized_left, quantized_right
-    *operands, _ = _prepare_operands(shape, block_boundaries, block_length, given)
-    mask, exclusions = 0, NO_EXCLUSIONS
+    mask = 0
+    exclusions = NO_EXCLUSIONS
     if targets is not None:
         exclusions = _restrict_targets(targets, shape[0])
         mask = accumulate_token_rows(
             accumulator, right, exclusions, block_boundaries, rounding, left
         )
-    if not quantized_right:
-        quantize(operands[1], right, 0)
-    if not quantized_left:
-        quantize(operands[0], left, 0, exclusions)
     step_counts = np.maximum(-(-np.diff(block_boundaries) // block_length), 1)
-    arguments = (
-        accumulator.view(np.float32),
-        *_get_operand_arguments(*operands),
-        *_NO_ADDENDS,
-        NO_CHECKSUMS,
-        get_accumulator_checksum(accumulator),
-        np.repeat(np.arange(len(step_counts)), step_counts),
-        *rounding_arguments,
-    )
-    shape_and_length = *shape, len(left)
-    return mask | launch_queues(
-        multiply_quantized, arguments, order, shape_and_length, accumulate=True
-    )
+    block_indices = np.repeat(np.arange(len(step_counts)), step_counts)
+    first_steps = np.cumsum([0, *step_counts])
+    offsets = layout.get_block_table(block_boundaries, block_length)[first_steps, layout.OFFSET]
+    cuts = _cut_token_blocks(np.diff(offsets), layout.get_max_token_bytes(len(left)))
+    for first, last in itertools.pairwise(cuts):
+        start, stop = block_boundaries[first], block_boundaries[last]
+        boundaries = block_boundaries[first : last + 1] - start
+        order = products.schedule_blocks(boundaries, Precision.INT8, block_length)
+        *operands, _ = _workspace.allocate_operands(shape, boundaries, block_length, 0)
+        quantize(operands[1], _get_rows(right, start, stop), 0)
+        quantize(operands[0], _get_rows(left, start, stop), 0, exclusions[start:stop])
+        arguments = (
+            accumulator.view(np.float32),
+            *_get_operand_arguments(*operands),
+            *_ExactTerms()[1:],
+            NO_CHECKSUMS,
+            get_accumulator_checksum(accumulator),
+            block_indices[first_steps[first] :],
+            *rounding_arguments,
+        )
+        sizes = *shape, int(stop - start)
+        mask |= launch_queues(multiply_quantized, arguments, order, sizes, accumulate=True)
+    return mask

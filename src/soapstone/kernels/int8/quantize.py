@@ -195,7 +195,9 @@ def _quantize_columns(
         if terms[1] == length:
             upcoming = simd.get_row_address(source, table[next_index, layout.START])
             upcoming += next_columns.start * value_bytes
-        address, stride = _exclude_entries(source, exclusions, rows, columns, scratch + _COPY_OFFSET)
+        address, stride = _exclude_entries(
+            source, exclusions, rows, columns, scratch + _COPY_OFFSET
+        )
         for vector in range(vector_count):
             for row in range(vector, ROTATION_SIZE, vector_count):
                 _prefetch_bytes(upcoming + row * source_stride, _ITEM_ROW_BYTES)
@@ -240,6 +242,4 @@ def quantize(
     else:
         item_count = (len(table) - 1) * -(-target.free_count * source.itemsize // _ITEM_ROW_BYTES)
     quantizer = _quantize_rows if sum_axis else _quantize_columns
-    quantizer.run(
-        item_count, *arguments, source, exclusions, claim_checksums(source)
-    )
+    quantizer.run(item_count, *arguments, source, exclusions, claim_checksums(source))

@@ -14,13 +14,18 @@ from soapstone.kernels.int8.layout import GradientRounding
 from soapstone.kernels.jit.compiler import (
     Float32Array,
     Float32Matrix,
+    FloatMatrix,
     Int32Matrix,
     Int64Array,
-    FloatMatrix,
     inline_function,
 )
 from soapstone.kernels.random import derive_key
-from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, is_bfloat16, store_columns
+from soapstone.kernels.rowwise.rows import (
+    count_row_items,
+    get_item_rows,
+    is_bfloat16,
+    store_columns,
+)
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 
 _NO_FACTORS = np.empty((0, 0), np.float32)
