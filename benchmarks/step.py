@@ -29,6 +29,7 @@ from soapstone.runtime.engine import Engine
 from soapstone.runtime.executor import Executor
 from soapstone.spec.job import Job, Model
 from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
+from soapstone.spec.precision import Precision
 from tests.support.mesh import create_mesh_factories
 
 
@@ -134,7 +135,7 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")
     parser.add_argument("--micro-batches", type=int, default=2, help="per step")
     parser.add_argument("--steps", type=int, default=2)
-    parser.add_argument("--precision", choices=("fp32", "bf16"), default="fp32")
+    parser.add_argument("--precision", type=Precision, choices=list(Precision), default="fp32")
 
 
 def start_pool() -> None:
