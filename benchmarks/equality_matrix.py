@@ -13,6 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from soapstone.spec.precision import Precision
 from tests.support.equality import Case, check_case, prepare_family
 from tests.support.jobs import FAMILY_CONFIGS
 
@@ -20,7 +21,7 @@ NODE_COUNTS = (2, 3, 5, 8)
 STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "search")
 
 
-def list_cases(families: list[str]) -> list[Case]:
+def list_cases(families: list[str], precision: str) -> list[Case]:
     """Return the matrix of 40 cases."""
     axes = itertools.product(enumerate(NODE_COUNTS), enumerate(STRATEGIES), (False, True))
     return [
@@ -30,6 +31,7 @@ def list_cases(families: list[str]) -> list[Case]:
             strategy,
             1 + (row + column + is_avx2) % 3,
             is_avx2,
+            precision,
         )
         for (row, node_count), (column, strategy), is_avx2 in axes
     ]
@@ -53,14 +55,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parallel", type=int, default=1, help="cases that run at the same time")
     parser.add_argument("--families", nargs="+", choices=FAMILY_CONFIGS, default=[*FAMILY_CONFIGS])
+    parser.add_argument("--precision", choices=list(map(str, Precision)), default="fp32")
     options = parser.parse_args()
     families = options.families
-    cases = list_cases(families)
+    cases = list_cases(families, options.precision)
     with (
         tempfile.TemporaryDirectory() as directory,
         ThreadPoolExecutor(options.parallel) as executor,
     ):
-        paths = executor.map(lambda name: prepare_family(Path(directory, name), name), families)
+        paths = executor.map(
+            lambda name: prepare_family(Path(directory, name), name, options.precision), families
+        )
         job_paths = dict(zip(families, paths, strict=True))
         results = list(executor.map(lambda c: run_case(c, job_paths[c.family]), cases))
     print(f"{sum(results)} of {len(results)} cases equal the reference")

@@ -20,6 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from soapstone.spec.precision import Precision
 from tests.faults import checker
 from tests.faults.campaign import run_campaign
 from tests.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_campaign
@@ -46,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
         default=list(TINY_CONFIGS),
         help="not with --shared",
     )
+    add("--precision", type=Precision, choices=list(Precision), help="not with --shared")
     add = parser.add_mutually_exclusive_group().add_argument
     add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
     add("--corruption", action="store_true", help="flipped bits, in both precisions and formats")
@@ -83,7 +85,12 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                 )
             elif options.corruption:
                 run_corruption_campaign(
-                    launcher, directory, seed, options.faults_per_cluster, options.families
+                    launcher,
+                    directory,
+                    seed,
+                    options.faults_per_cluster,
+                    options.families,
+                    options.precision,
                 )
             else:
                 interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
@@ -96,6 +103,7 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                     is_extended=True,
                     is_slow=options.slow,
                     families=options.families,
+                    precision=options.precision or Precision.FLOAT32,
                 )
     except Exception:
         error = traceback.format_exc()

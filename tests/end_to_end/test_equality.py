@@ -15,9 +15,10 @@ CASES = [
     Case("gpt2", 2, "fsdp", 3),
     Case("qwen2", 2, "search", 2),
     Case("qwen3_moe", 2, "pipeline", 1, is_avx2=True),
+    Case("mistral", 3, "tensor", 1, is_avx2=True, precision="int8"),
 ]
 
 
 @pytest.mark.parametrize("case", CASES, ids=str)
 def test_every_digest_equals_the_reference(tmp_path, case):
-    check_case(case, prepare_family(tmp_path, case.family), tmp_path / "output")
+    check_case(case, prepare_family(tmp_path, case.family, case.precision), tmp_path / "output")

@@ -76,3 +76,19 @@ def test_last_step_is_backed_up_before_train_exits(job_path, tmp_path):
     assert (
         read_json(manifest_path)["digest"] == read_steps(job_path.parent / "reference")[8]["digest"]
     )
+
+
+def test_precision_changes_to_int8_and_back(job_path, tmp_path):
+    source, losses = job_path.parent / "first", []
+    for precision, last_step in (("int8", 8), ("bf16", 9)):
+        options = ("--resume-from", source, "--set", f"training.precision={precision}")
+        options += ("--set", f"steps={last_step}")
+        source = tmp_path / precision
+        run_command("train", job_path, "--output", source, "--nodes", 2, *NODE_OPTIONS, *options)
+        run_command("reference", job_path, "--output", tmp_path / f"{precision}.exact", *options)
+        assert read_results(source) == read_results(tmp_path / f"{precision}.exact")
+        assert read_json(source / "job.json")["precision"] == precision
+        losses += [row["loss"] for row in read_steps(source)]
+    expected = [row["loss"] for row in read_steps(job_path.parent / "reference")[6:]]
+    assert losses != expected
+    assert losses == pytest.approx(expected, rel=5e-3)

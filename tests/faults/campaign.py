@@ -33,6 +33,7 @@ def run_campaign(
     is_extended=False,
     is_slow=False,
     families=TINY_CONFIGS,
+    precision="fp32",
 ):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
@@ -45,6 +46,7 @@ def run_campaign(
         generator.choice(sorted(families)),
         packing=generator.choice(("concatenate", "document")),
         last_step=JOB_STEP_COUNT,
+        precision=precision,
         validation_token_count=300,
         validate_every=7,
         checkpoint=Checkpoint(keep_every=10, keep_latest=2),

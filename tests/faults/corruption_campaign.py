@@ -6,6 +6,8 @@ import random
 import shutil
 from collections import Counter, defaultdict
 
+from msgspec.structs import replace
+
 from soapstone.controller.metadata.checksummed_store import ALL_KEYS
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.spec.job import Checkpoint, Resources
@@ -41,15 +43,19 @@ ETCD_STRUCTURE = "etcd structure"
 CORRUPTION_KINDS = (*kinds.ARMED_KINDS, kinds.UNREADABLE_DISK, ETCD_ENTRY, ETCD_STRUCTURE)
 
 
-def run_corruption_campaign(launcher, directory, seed, fault_count, families=TINY_CONFIGS):
+def run_corruption_campaign(
+    launcher, directory, seed, fault_count, families=TINY_CONFIGS, precision=None
+):
     """Inject `fault_count` or more of `CORRUPTION_KINDS`, and assert that all promises hold.
 
-    28 consecutive seeds have every combination of plan kind, precision and durable format. The
-    seed fixes the order of the kinds, but not the times of the flips or their bits.
+    28 consecutive seeds have every combination of plan kind, durable format, and float32 or
+    bfloat16, which `precision` replaces. The seed fixes the order of the kinds, but not the times
+    of the flips or their bits.
     """
     generator = random.Random(seed)
     plan_kind = PLAN_KINDS[seed % len(PLAN_KINDS)]
     job = _build_job(directory, seed, plan_kind, generator, families)
+    job = replace(job, precision=precision or job.precision)
     planning = {"strategy": plan_kind}
     if plan_kind == "relays":
         exchange = generator.choice(("host", "rack", "ring"))

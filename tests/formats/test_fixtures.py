@@ -89,11 +89,15 @@ def test_killed_cluster_resumes_from_its_metadata_and_stores(expected, name):
     check_resumption(expected, name)
 
 
-@pytest.mark.parametrize("path", FIXTURE_PATHS, ids=lambda path: f"set{path.name}")
-def test_killed_bfloat16_cluster_resumes(tmp_path, path):
-    with fixture_job.extract_fixtures(path / "bf16", tmp_path):
-        assert read_json("redo_log/job.json")["precision"] == "bf16"
-        check_resumption(read_json(path / "bf16/expected.json"), "redo_log")
+@pytest.mark.parametrize(
+    "path",
+    [item for path in FIXTURE_PATHS for item in sorted(path.iterdir()) if item.is_dir()],
+    ids=lambda path: f"set{path.parent.name}-{path.name}",
+)
+def test_killed_cluster_of_another_precision_resumes(tmp_path, path):
+    with fixture_job.extract_fixtures(path, tmp_path):
+        assert read_json("redo_log/job.json")["precision"] == path.name
+        check_resumption(read_json(path / "expected.json"), "redo_log")
 
 
 def test_full_state_export_continues(expected):

@@ -121,10 +121,10 @@ def write_fixtures(destination: Path):
     write_archive(destination / "plan.tar.xz", "plan.json")
 
 
-def write_bfloat16_fixtures(destination: Path):
-    """Write the subdirectory `bf16`. One cluster suffices, because the stored state is float32."""
+def write_precision_fixtures(destination: Path, precision):
+    """Write the subdirectory `precision`. The stored state is float32, so one cluster suffices."""
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
-        write_clusters(destination / "bf16", "bf16", ["redo_log"])
+        write_clusters(destination / precision, precision, ["redo_log"])
 
 
 def main():
@@ -132,7 +132,8 @@ def main():
     number = 1 + max((int(path.name) for path in fixture_job.FIXTURES_PATH.glob("*")), default=0)
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
         write_fixtures(Path("fixtures"))
-        write_bfloat16_fixtures(Path("fixtures").absolute())
+        for precision in ("bf16", "int8"):
+            write_precision_fixtures(Path("fixtures").absolute(), precision)
         print(shutil.copytree("fixtures", fixture_job.FIXTURES_PATH / str(number)))
 
 

@@ -23,16 +23,25 @@ class Case(NamedTuple):
     strategy: str
     thread_count: int
     is_avx2: bool = False
+    precision: str = "fp32"
 
     def __str__(self) -> str:
         target = "avx2" if self.is_avx2 else "native"
-        return f"{self.family}-{self.strategy}-{self.node_count}x{self.thread_count}-{target}"
+        layout = f"{self.node_count}x{self.thread_count}"
+        return f"{self.family}-{self.precision}-{self.strategy}-{layout}-{target}"
 
 
-def prepare_family(directory: Path, family: str) -> Path:
+def prepare_family(directory: Path, family: str, precision: str) -> Path:
     """Write the family's job and run its reference. mistral has samples of skewed lengths."""
     data = {"packing": "document", "eos_token_id": 0} if family == "mistral" else {}
-    job_path = write_job_file(directory, family, steps=STEP_COUNT, token_count=40_000, data=data)
+    job_path = write_job_file(
+        directory,
+        family,
+        steps=STEP_COUNT,
+        token_count=40_000,
+        data=data,
+        training={"precision": precision},
+    )
     rows = read_steps(run_reference(job_path))
     assert len(rows) == STEP_COUNT
     assert rows[-1]["loss"] < rows[0]["loss"] / 2

@@ -41,7 +41,9 @@ def draw_expert_keys(generator, family):
     return keys
 
 
-def draw_case(directory, seed, families=("gpt2", "llama", "mistral", "qwen2"), packing=None):
+def draw_case(
+    directory, seed, families=("gpt2", "llama", "mistral", "qwen2"), packing=None, precision=None
+):
     generator = random.Random(seed)
     family = generator.choice(families)
     batch_size = generator.randint(1, 9)
@@ -59,6 +61,6 @@ def draw_case(directory, seed, families=("gpt2", "llama", "mistral", "qwen2"), p
         stop_position=generator.randint(2 * batch_size + 1, 3 * batch_size),
         token_block=generator.choice([5, 8, 16]),
         feature_block=generator.choice([8, 16]),
-        precision=generator.choice(["fp32", "fp32", "bf16"]),
+        precision=generator.choice([precision] if precision else ["fp32", "fp32", "bf16"]),
     )
     return job, plan_job(job, build_cluster(generator.randint(2, 7)), "random", seed)

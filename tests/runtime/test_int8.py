@@ -1,0 +1,83 @@
+"""Every plan gives an int8 job the reference's bits."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.planner.planning import plan_job
+from soapstone.runtime.integrity import recomputation, slices
+from soapstone.spec.precision import Precision
+from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
+from tests.support.jobs import FAMILY_CONFIGS, SPARSE_FAMILIES, build_tiny_job
+from tests.support.large_gradients import LARGE_CONFIG, SPIKE_CONFIG, build_padded_job
+from tests.support.random_cases import draw_case
+from tests.support.sharding import use_threads
+
+STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "3d", "random")
+ROTATED_CONFIG = {
+    "hidden_size": 200,
+    "intermediate_size": 330,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 1,
+    "num_hidden_layers": 1,
+    "vocab_size": 300,
+}
+
+
+def check_plan(job, node_count, strategy, seed=0):
+    with use_one_cpu():
+        results = run_engines(job, plan_job(job, build_cluster(node_count), strategy, seed))
+    assert results == run_reference(job)
+    return results
+
+
+@pytest.mark.parametrize("seed", range(32))
+def test_random_strategies_equal_the_reference(tmp_path, seed):
+    job, plan = draw_case(tmp_path, seed, precision=Precision.INT8)
+    with use_threads(4) if seed % 4 == 0 else use_one_cpu():
+        results = run_engines(job, plan)
+    assert results == run_reference(job)
+
+
+@pytest.mark.parametrize(
+    ("index", "family"),
+    list(enumerate(name for name in FAMILY_CONFIGS if name not in SPARSE_FAMILIES)),
+)
+def test_each_family_equals_the_reference(tmp_path, index, family):
+    options = {"last_step": 2, "global_batch_size": 4, "z_loss": 0.01, "token_count": 1000}
+    job = build_tiny_job(
+        tmp_path, family, precision=Precision.INT8, document_attention=index % 2 == 0, **options
+    )
+    check_plan(job, 4, STRATEGIES[index % len(STRATEGIES)], index)
+
+
+@pytest.mark.parametrize("strategy", ["tensor", "random"])
+def test_slices_of_rotated_blocks_have_the_bits_of_their_pass(tmp_path, monkeypatch, strategy):
+    generator = random.Random(0)
+    seconds = [ratio * slices.SLICE_SECONDS for ratio in (0.5, 0.5, 2, 5)]
+    monkeypatch.setattr(recomputation, "TIME_FRACTION", 1e9)
+    monkeypatch.setattr(recomputation, "MAX_ATTEMPT_COUNT", 3)
+    monkeypatch.setattr(slices.PassSlice, "estimate_seconds", lambda *_: generator.choice(seconds))
+    job = build_tiny_job(
+        tmp_path,
+        config=ROTATED_CONFIG,
+        precision=Precision.INT8,
+        sequence_length=150,
+        token_block=70,
+        feature_block=128,
+        global_batch_size=3,
+        last_step=2,
+    )
+    check_plan(job, 2, strategy)
+
+
+def test_a_scaled_gradient_does_not_depend_on_the_plan(tmp_path):
+    job = build_tiny_job(tmp_path, config=LARGE_CONFIG, precision=Precision.INT8, last_step=2)
+    assert check_plan(job, 3, "tensor")[0][0].gradient_exponent > 0
+
+
+def test_a_refined_spike_and_a_skipped_step_do_not_depend_on_the_plan(tmp_path):
+    job, _ = build_padded_job(tmp_path, SPIKE_CONFIG, 2, precision=Precision.INT8, skip_steps=(3,))
+    job = replace(job, optimizer=replace(job.optimizer, max_gradient_norm=0.0))
+    assert check_plan(job, 3, "fsdp")[1][0].gradient_exponent > 0
