@@ -18,9 +18,15 @@ import numpy as np
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import build_dimension, build_expert_dimension
+from soapstone.graph.encoding import BFLOAT16, FLOAT32
+from soapstone.graph.grid import GradientGrid
+from soapstone.graph.operator import ParameterShard
 from soapstone.graph.operators.experts import Experts, ExpertWeights
+from soapstone.graph.operators.int8_experts import Int8Experts
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels import peak
+from soapstone.kernels.experts.int8_products import prepare_weights
+from soapstone.kernels.experts.layout import get_prepared_bytes
 from soapstone.kernels.threadpool import pool
 from soapstone.spec.mode import Mode
 from soapstone.spec.precision import Precision
@@ -34,11 +40,14 @@ def build_operator(config, precision):
     hidden = build_dimension("hidden", config["hidden_size"], 512)
     expert_count = config["num_experts"]
     rows = build_expert_dimension("experts", expert_count, config["moe_intermediate_size"], 512)
-    return Experts(
+    is_int8 = precision == Precision.INT8
+    return (Int8Experts if is_int8 else Experts)(
         "experts",
-        Tensor("source", hidden),
+        Tensor("source", hidden, encoding=BFLOAT16 if is_int8 else FLOAT32),
         Tensor("gates", build_dimension("logits", expert_count, 512)),
-        ExpertWeights(*(Parameter(name, rows, hidden, 0, 0) for name in ExpertWeights._fields)),
+        ExpertWeights(
+            *(Parameter(name, rows, hidden, 0, 0, is_int8) for name in ExpertWeights._fields)
+        ),
         top_k=config["num_experts_per_tok"],
         function="silu",
         token_block=SAMPLE_TOKENS,
@@ -76,7 +85,13 @@ def list_calls(config, options):
     context = PassContext(batch, 0, Mode.TRAINING, 2.0**55)
     shape = operator.weights.gate.rows.size, config["hidden_size"]
     weights = {p: allocate_matrix(*shape, p.encoding.dtype) for p in operator.weights}
-    sums = {p: allocate_matrix(*shape, np.int64) for p in operator.weights}
+    sums = {p: allocate_matrix(*shape, p.accumulator_encoding.dtype) for p in operator.weights}
+    multipliers = dict.fromkeys(operator.weights, np.full(shape[0], 1024, np.float32))
+    context.grid = GradientGrid(multipliers, dict.fromkeys(operator.weights, 1), 4096)
+    for weight in operator.weights if options.precision == Precision.INT8 else ():
+        copy = pool.allocate_huge_pages(get_prepared_bytes(shape, operator.expert_count))
+        prepare_weights(copy, weights[weight], operator.expert_count)
+        context.prepared[ParameterShard(weight, weight.region)] = copy
     tensors = {access.tensor for work in passes for access in (*work.reads, *work.writes)}
     generator = np.random.default_rng(1)
     slots = []

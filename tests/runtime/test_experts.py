@@ -33,6 +33,15 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
         assert results == run_reference(job), f"seed {seed}"
 
 
+@pytest.mark.parametrize("group", range(2))
+def test_random_strategies_equal_the_reference_in_int8(tmp_path, group):
+    for seed in range(group, CASE_COUNT // 2, 2):
+        job, plan = draw_case(tmp_path, seed, SPARSE_FAMILIES, precision="int8")
+        with use_threads(4) if group == 0 else use_one_cpu():
+            results = run_engines(job, plan)
+        assert results == run_reference(job), f"seed {seed}"
+
+
 def list_features(job, plan):
     operators = iter(build_graph(job).operators)
     for stage in plan.strategy.stages:
@@ -69,15 +78,17 @@ def recompute_every_pass(monkeypatch):
     monkeypatch.setattr(slices.PassSlice, "estimate_seconds", lambda *_: generator.choice(seconds))
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_recomputed_slices_change_no_result(tmp_path, recompute_every_pass, seed):
-    job, plan = draw_case(tmp_path, seed, SPARSE_FAMILIES)
+@pytest.mark.parametrize(("seed", "precision"), [(0, None), (1, None), (2, None), (3, "int8")])
+def test_recomputed_slices_change_no_result(tmp_path, recompute_every_pass, seed, precision):
+    job, plan = draw_case(tmp_path, seed, SPARSE_FAMILIES, precision=precision)
     with use_threads(2):
         assert run_engines(job, plan) == run_reference(job)
 
 
-def build_case(directory):
-    job = build_tiny_job(directory, "mixtral", config={"num_hidden_layers": 1})
+@pytest.fixture(params=["fp32", "int8"])
+def case(tmp_path, request):
+    config = {"num_hidden_layers": 1}
+    job = build_tiny_job(tmp_path, "mixtral", config=config, precision=request.param)
     return job, plan_job(job, build_cluster(2), "tensor")
 
 
@@ -88,7 +99,7 @@ def build_case(directory):
         *((name, "rowwise") for name in ("gates", "counts", "balancing_loss")),
     ],
 )
-def test_a_wrong_slice_is_detected(tmp_path, recompute_every_pass, suffix, faulty_kind):
+def test_a_wrong_slice_is_detected(case, recompute_every_pass, suffix, faulty_kind):
     generator = random.Random(0)
 
     def corrupt_result(operator, kind, is_repetition, arrays, accumulators, **_):
@@ -97,7 +108,7 @@ def test_a_wrong_slice_is_detected(tmp_path, recompute_every_pass, suffix, fault
 
     set_failpoint("pass.computed", corrupt_result)
     with pytest.raises(MiscomputationError, match=rf"pass of operator \S*{suffix}"):
-        run_engines(*build_case(tmp_path))
+        run_engines(*case)
 
 
 @pytest.mark.parametrize("name", ["Qwen3-30B-A3B", "Mixtral-8x7B-v0.1"])
@@ -116,20 +127,20 @@ def test_every_pass_of_real_experts_has_a_slice_that_fits(tmp_path, monkeypatch,
 
 
 @pytest.mark.parametrize("read_index", range(4))
-def test_a_flip_in_the_gates_or_the_saved_slots_is_detected(tmp_path, read_index):
+def test_a_flip_in_the_gates_or_the_saved_slots_is_detected(case, read_index):
     flips = iter([True])
 
     def flip_bit(arrays, phase):
         is_activation_gradient = phase == Phase.INPUT_GRADIENT and len(arrays) == 4
         if is_activation_gradient and arrays[0].shape[1] == 2 and next(flips, False):
-            arrays[read_index].view(np.uint32)[0, 0] ^= 1 << 29
+            arrays[read_index].view(np.uint8)[0, arrays[read_index].itemsize - 1] ^= 1 << 5
 
     set_failpoint("pass.starting", flip_bit)
     with pytest.raises(CorruptionError, match=r"an activation .* changed in memory"):
-        run_engines(*build_case(tmp_path))
+        run_engines(*case)
 
 
-def test_a_flip_in_an_expert_accumulator_is_detected(tmp_path):
+def test_a_flip_in_an_expert_accumulator_is_detected(case):
     flips = iter([True])
 
     def flip_bit(operator, accumulators, is_repetition, **_):
@@ -138,4 +149,4 @@ def test_a_flip_in_an_expert_accumulator_is_detected(tmp_path):
 
     set_failpoint("pass.computed", flip_bit)
     with pytest.raises(CorruptionError, match=r"experts\b"):
-        run_engines(*build_case(tmp_path))
+        run_engines(*case)

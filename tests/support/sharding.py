@@ -8,9 +8,11 @@ from itertools import pairwise
 import numpy as np
 
 from soapstone.graph.batch import MicroBatch, Sample
+from soapstone.graph.encoding import BFLOAT16, decode_values
 from soapstone.graph.operator import Shard
 from soapstone.kernels.threadpool import pool
 from soapstone.spec.mode import Mode
+from tests.support.products import round_to_bfloat16
 
 
 def build_batch(lengths, token_block=8, vocabulary_size=100):
@@ -33,9 +35,16 @@ def use_threads(thread_count):
         pool.start_threads(previous_count)
 
 
+def encode(values, encoding):
+    """Return float32 `values` as the items of `encoding`."""
+    if encoding is not BFLOAT16:
+        return values
+    return (round_to_bfloat16(values).view(np.uint32) >> 16).astype(np.uint16)
+
+
 def _combine_partials(partials, reduction, path=()):
     if path in partials:
-        return partials[path]
+        return decode_values(partials[path])
     left, right = (_combine_partials(partials, reduction, (*path, branch)) for branch in (0, 1))
     return np.maximum(left, right) if reduction == "max" else left + right
 
@@ -47,7 +56,7 @@ def run_shards(operator, context, inputs, token_cuts=(), degree=1):
     rows `token_cuts`, and the operator's one dimension into `degree` parts.
     """
     batch, arrays = context.batch, dict(inputs)
-    sums = {p: np.zeros(inputs[p].shape, np.int64) for p in operator.parameters}
+    sums = {p: np.zeros(inputs[p].shape, p.accumulator_encoding.dtype) for p in operator.parameters}
     shards = [
         Shard(range(start, stop), batch.row_count, (features,))
         for start, stop in pairwise([0, *token_cuts, batch.row_count])
@@ -67,16 +76,21 @@ def run_shards(operator, context, inputs, token_cuts=(), degree=1):
         ):
             for tensor, region, path in work.writes:
                 assert path not in partials[tensor, region], "two shards write the same value"
-                partials[tensor, region][path] = np.full_like(view_tensor(tensor, region), np.nan)
+                unwritten = np.full_like(view_tensor(tensor, region), np.nan)
+                partials[tensor, region][path] = encode(unwritten, work.get_encoding(tensor, path))
             work.run(
                 context,
-                *(view_tensor(read.tensor, read.region) for read in work.reads),
-                *(inputs[p][region.get_slices(p.region)] for p, region in work.weights),
+                *(
+                    encode(view_tensor(t, region), work.get_encoding(t))
+                    for t, region, _ in work.reads
+                ),
+                *(encode(inputs[p][r.get_slices(p.region)], p.encoding) for p, r in work.weights),
                 *(partials[tensor, region][path] for tensor, region, path in work.writes),
                 *(sums[p][region.get_slices(p.region)] for p, region in work.accumulators),
             )
         for (tensor, region), values in partials.items():
-            view_tensor(tensor, region)[:] = _combine_partials(values, tensor.reduction)
+            total = _combine_partials(values, tensor.reduction)
+            view_tensor(tensor, region)[:] = decode_values(encode(total, tensor.encoding))
     return arrays | sums
 
 

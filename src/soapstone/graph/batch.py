@@ -2,7 +2,7 @@
 
 import copy
 from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
@@ -191,6 +191,7 @@ class PassContext(PassResults):
 
     `block_limit` bounds the magnitude of one token block's fixed-point gradient. The logit gradient
     is multiplied by `gradient_scale`. Only the gradients of quantized parameters need `grid`.
+    `prepared` may have quantized copies of this step's weights, which change no bit.
     """
 
     batch: MicroBatch
@@ -199,6 +200,7 @@ class PassContext(PassResults):
     block_limit: float
     gradient_scale: float = 1.0
     grid: GradientGrid | None = None
+    prepared: Mapping[ParameterShard, NDArray[np.uint8]] = field(default_factory=dict)
 
     def build_rounding(
         self, operator_name: str, shard: ParameterShard, tokens: range, term_count: int = 1

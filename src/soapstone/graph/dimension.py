@@ -61,20 +61,24 @@ def count_merges(path: TreePath) -> int:
 
 @dataclass(frozen=True, eq=False)
 class Dimension:
-    """A named feature dimension."""
+    """A named feature dimension. Plans cut no subtree of up to `max_whole_size` features."""
 
     name: str
     root: Subtree
+    max_whole_size: int = 0
 
     @property
     def size(self) -> int:
         """The number of features."""
         return self.root.stop
 
-    @property
+    @cached_property
     def max_degree(self) -> int:
         """The largest number of parts that the dimension can be cut into."""
-        return len(self.root.leaves)
+        return 1 + sum(map(self._can_cut, self.root.walk()))
+
+    def _can_cut(self, subtree: Subtree) -> bool:
+        return subtree.children is not None and subtree.size > self.max_whole_size
 
     def cut(self, degree: int) -> list[Subtree]:
         """Return `degree` subtrees that cover the dimension, by halving the largest repeatedly."""
@@ -82,7 +86,7 @@ class Dimension:
             raise ValueError(f"degree={degree} of {self.name!r} is not in 1..{self.max_degree}")
         parts = [self.root]
         while len(parts) < degree:
-            largest = max((part for part in parts if part.children), key=lambda part: part.size)
+            largest = max(filter(self._can_cut, parts), key=lambda part: part.size)
             index = parts.index(largest)
             parts[index : index + 1] = largest.children or ()
         return parts

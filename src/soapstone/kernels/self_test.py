@@ -13,6 +13,9 @@ from soapstone.kernels.experts import activation as slot_activation
 from soapstone.kernels.experts import gradients as slot_gradients
 from soapstone.kernels.experts import products as slot_products
 from soapstone.kernels.experts import routing, slots
+from soapstone.kernels.experts.int8_gradients import accumulate_slot_products_int8
+from soapstone.kernels.experts.int8_products import multiply_slots_int8, prepare_weights
+from soapstone.kernels.experts.layout import get_prepared_bytes
 from soapstone.kernels.int8.layout import GradientRounding
 from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.matmul import products as matmul
@@ -196,6 +199,24 @@ def _run_experts(precision: Precision) -> list[np.ndarray]:
     return [gate_gradient, output, sums]
 
 
+def _run_int8_experts() -> list[np.ndarray]:
+    source = _create_matrix(1, 40, 75)
+    weights = _create_matrix(2, 3 * 75, 75) / 8
+    gates = np.zeros((40, 3), np.float32)
+    routing.compute_gates(gates, _create_matrix(3, 40, 3), 2, renormalize=True)
+    prepared = np.zeros(get_prepared_bytes(weights.shape, 3), np.uint8)
+    prepare_weights(prepared, weights, 3)
+    up, terms = np.zeros((2, 40, 2 * 75), np.uint16)
+    multiply_slots_int8(up, gates, 2, [(source, weights)], transpose_weights=True)
+    pairs = [(up, weights)] * 2
+    multiply_slots_int8(terms, gates, 2, pairs, transpose_weights=False, prepared=[prepared] * 2)
+    sums = np.zeros(weights.shape, np.int32)
+    rounding = GradientRounding(np.full(225, 4, np.float32), 2.0, _BLOCKS[1:], 7, 9, 600, _LIMIT)
+    operands = slot_gradients.GradientOperands(gates, up, source, _BLOCKS)
+    accumulate_slot_products_int8(sums, [operands], 2, rounding)
+    return [terms, sums]
+
+
 def _run_random() -> list[np.ndarray]:
     weights, dropped = np.zeros((2, 40, 75), np.float32)
     normal.fill_normal(weights, 12345, 7, 0.0, 0.02)
@@ -240,6 +261,7 @@ _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "routing": (_run_routing, "7a48ec8b6e843223"),
     "experts": (lambda: _run_experts(Precision.FLOAT32), "cc7062fa61beece5"),
     "experts in bfloat16": (lambda: _run_experts(Precision.BFLOAT16), "f57d4ac02ea75563"),
+    "experts in int8": (_run_int8_experts, "e2f6bc9ab53fcba1"),
     "initialization and dropout": (_run_random, "e9d4d71ab407d1fb"),
     "embedding, tree and integer sums": (_run_sums, "cbbd72399796b6f2"),
     "AdamW": (_run_adamw, "820f2b940eca7570"),

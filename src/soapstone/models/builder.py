@@ -22,6 +22,7 @@ from soapstone.graph.operators.dropout import Dropout
 from soapstone.graph.operators.embedding import Embedding
 from soapstone.graph.operators.experts import Experts, ExpertWeights
 from soapstone.graph.operators.head_norm import HeadRmsNorm
+from soapstone.graph.operators.int8_experts import Int8Experts
 from soapstone.graph.operators.int8_linear import Int8Linear
 from soapstone.graph.operators.linear import Linear, get_output_features
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
@@ -197,7 +198,7 @@ class GraphBuilder:
             self.create_matrix(f"{experts_name}.{part}", expert_rows)
             for part in ExpertWeights._fields
         )
-        experts = Experts(
+        experts = (Int8Experts if self._options.precision == Precision.INT8 else Experts)(
             experts_name,
             source,
             self.add_operator(gates),
@@ -213,10 +214,11 @@ class GraphBuilder:
         """Return the rows of a router and of the experts' matrices, which all layers share."""
         if settings not in self._expert_dimensions:
             sizes = settings.expert_count, settings.expert_size, self._options.feature_block
-            self._expert_dimensions[settings] = (
-                self.create_dimension("logits", settings.expert_count),
-                build_expert_dimension("experts", *sizes),
-            )
+            rows = build_expert_dimension("experts", *sizes)
+            if self._options.precision == Precision.INT8:
+                rows = replace(rows, max_whole_size=settings.expert_size)
+            logits = self.create_dimension("logits", settings.expert_count)
+            self._expert_dimensions[settings] = logits, rows
         return self._expert_dimensions[settings]
 
     def add_balancing_loss(self) -> None:

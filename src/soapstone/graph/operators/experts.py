@@ -2,17 +2,16 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
-from typing import NamedTuple
+from functools import cached_property, partial
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.dimension import Subtree, build_uncut_dimension, count_merges
-from soapstone.graph.encoding import OPERAND_ENCODINGS
+from soapstone.graph.encoding import FLOAT32, OPERAND_ENCODINGS
 from soapstone.graph.operator import (
     Access,
-    Accumulator,
     Cost,
     Matrix,
     Operator,
@@ -27,7 +26,8 @@ from soapstone.kernels.constants import EXPERT_BLOCK_ROWS
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
-_GradientCall = tuple[PassContext, Matrix, Matrix, Matrix]
+GradientCall = tuple[PassContext, Matrix, Matrix, Matrix]
+"""The context and the reads of one micro-batch's weight-gradient pass."""
 
 
 class ExpertWeights(NamedTuple):
@@ -44,8 +44,32 @@ class _SlotTensors(NamedTuple):
     gate: Tensor
     up: Tensor
     product: Tensor
-    repeated_product: Tensor
     terms: Tensor
+    product_gradient: Tensor
+    repeated_product: Tensor
+    gate_gradient: Tensor
+    up_gradient: Tensor
+    source_terms: Tensor
+
+
+class SlotProduct(NamedTuple):
+    """One product of the `slot_count` slots of `tokens`, whose sum has `tree`."""
+
+    phase: Phase
+    tokens: range
+    weights: tuple[ParameterShard, ...]
+    slot_count: int
+    tree: tuple[Indices, Indices]
+    sums_hidden: bool
+
+
+class SlotGradient(NamedTuple):
+    """The gradient of `weight`, which starts `first_row` rows after the shard's first expert."""
+
+    tokens: range
+    weight: ParameterShard
+    slot_count: int
+    first_row: int
 
 
 @dataclass(frozen=True)
@@ -80,6 +104,11 @@ class Experts(Operator):
     """
 
     output: Tensor
+    result_encoding = FLOAT32
+    """The encoding of the output, and of the products' results."""
+
+    weight_bytes = 4
+    """The bytes that a product reads of each weight."""
 
     def __init__(
         self,
@@ -95,7 +124,7 @@ class Experts(Operator):
     ) -> None:
         self.name = name
         self.inputs = (source, gates)
-        self.output = Tensor(name, source.features)
+        self.output = Tensor(name, source.features, encoding=self.result_encoding)
         self.parameters = weights
         self.dimensions = (weights.gate.rows,)
         operands = (source, self.output.gradient, *weights)
@@ -105,7 +134,7 @@ class Experts(Operator):
         self.weights = weights
         self._top_k = top_k
         self._function = function
-        self._chains_per_block = -(-token_block // EXPERT_BLOCK_ROWS)
+        self.chains_per_block = -(-token_block // EXPERT_BLOCK_ROWS)
         self._precision = precision
         self._groups: dict[Subtree, _Group] = {}
 
@@ -118,26 +147,56 @@ class Experts(Operator):
         """Return the products, activations and sums of both directions, and weight gradients."""
         source, _ = self.inputs
         group = self._get_group(shard.features[0])
-        gate, up, product, repeated_product, terms = group.tensors
+        slots = group.tensors
         weights = self.weights
         forward = Phase.FORWARD
         backward = Phase.INPUT_GRADIENT
         gradient = self.output.gradient
-        gradient_pairs = {gate.gradient: weights.gate, up.gradient: weights.up}
+        gradient_pairs = {slots.gate_gradient: weights.gate, slots.up_gradient: weights.up}
         return [
-            self._build_product(forward, shard, gate, {source: weights.gate}),
-            self._build_product(forward, shard, up, {source: weights.up}),
+            self._build_product(forward, shard, slots.gate, {source: weights.gate}),
+            self._build_product(forward, shard, slots.up, {source: weights.up}),
             self._build_activation(shard),
-            self._build_product(forward, shard, terms, {product: weights.down}),
-            self._build_sum(forward, shard, self.output, terms),
-            self._build_product(backward, shard, product.gradient, {gradient: weights.down}),
+            self._build_product(forward, shard, slots.terms, {slots.product: weights.down}),
+            self._build_sum(forward, shard, self.output, slots.terms),
+            self._build_product(backward, shard, slots.product_gradient, {gradient: weights.down}),
             self._build_activation_gradient(shard),
-            self._build_product(backward, shard, terms.gradient, gradient_pairs),
-            self._build_sum(backward, shard, source.gradient, terms.gradient),
-            self._build_accumulation(shard, weights.down, repeated_product, gradient),
-            self._build_accumulation(shard, weights.up, up.gradient, source),
-            self._build_accumulation(shard, weights.gate, gate.gradient, source),
+            self._build_product(backward, shard, slots.source_terms, gradient_pairs),
+            self._build_sum(backward, shard, source.gradient, slots.source_terms),
+            self._build_accumulation(shard, weights.down, slots.repeated_product, gradient),
+            self._build_accumulation(shard, weights.up, slots.up_gradient, source),
+            self._build_accumulation(shard, weights.gate, slots.gate_gradient, source),
         ]
+
+    def multiply_weights(
+        self,
+        product: SlotProduct,
+        context: PassContext,
+        output: Matrix,
+        gates: Matrix,
+        pairs: Sequence[tuple[Matrix, Matrix]],
+    ) -> None:
+        """Write the used slots of `output`, from `pairs` of a left operand and weights."""
+        from soapstone.kernels.experts.products import multiply_slots
+
+        operands = output, gates, product.slot_count, pairs, product.tree
+        multiply_slots(*operands, transpose_weights=product.sums_hidden, precision=self._precision)
+
+    def accumulate_gradient(
+        self, gradient: SlotGradient, calls: Sequence[GradientCall], sums: Any
+    ) -> None:
+        """Add the weight gradient of each micro-batch of `calls` to `sums`."""
+        from soapstone.kernels.experts.gradients import accumulate_slot_products
+
+        context = calls[0][0]
+        context.headroom_mask |= accumulate_slot_products(
+            sums,
+            list_gradient_operands(gradient, calls),
+            gradient.slot_count,
+            context.block_limit / self.chains_per_block,
+            first_row=gradient.first_row,
+            precision=self._precision,
+        )
 
     def _get_group(self, features: Subtree) -> _Group:
         if features not in self._groups:
@@ -151,8 +210,15 @@ class Experts(Operator):
         slot_count = min(self._top_k, len(parts))
         slots = build_uncut_dimension("slots", slot_count * part_size)
         terms = build_uncut_dimension("terms", slot_count * self.output.features.size)
+        dimensions = {"terms": terms, "source_terms": terms}
+        operands = "product", "repeated_product", "gate_gradient", "up_gradient"
+        encodings = dict.fromkeys(operands, OPERAND_ENCODINGS[self._precision])
         tensors = (
-            Tensor(f"{self.name}.{field}", terms if field == "terms" else slots)
+            Tensor(
+                f"{self.name}.{field}",
+                dimensions.get(field, slots),
+                encoding=encodings.get(field, self.result_encoding),
+            )
             for field in _SlotTensors._fields
         )
         experts = range(first_expert, first_expert + len(parts))
@@ -177,32 +243,31 @@ class Experts(Operator):
         sums_hidden = next(iter(pairs)).features is self.output.features
         tree = (hidden.boundaries, hidden.merge_counts) if sums_hidden else group.part_tree
 
-        def run(_: PassContext, gates: Matrix, *arrays: Matrix) -> None:
-            from soapstone.kernels.experts.products import multiply_slots
+        region = Region(features.start, features.stop, 0, hidden.size)
+        weights = tuple(ParameterShard(weight, region) for weight in pairs.values())
+        product = SlotProduct(phase, shard.tokens, weights, group.slot_count, tree, sums_hidden)
 
-            multiply_slots(
-                arrays[-1],
-                gates,
-                group.slot_count,
-                list(zip(arrays[: len(pairs)], arrays[len(pairs) : -1], strict=True)),
-                tree,
-                transpose_weights=sums_hidden,
-                precision=self._precision,
-            )
+        def run(context: PassContext, gates: Matrix, *arrays: Matrix) -> None:
+            from soapstone.kernels.experts.slots import clear_unused_slots
+
+            clear_unused_slots(arrays[-1], gates, group.slot_count)
+            operands = list(zip(arrays[: len(pairs)], arrays[len(pairs) : -1], strict=True))
+            self.multiply_weights(product, context, arrays[-1], gates, operands)
 
         active_rows = self._count_active_rows(shard, features)
+        reads = [build_access(tensor, shard.tokens) for tensor in pairs]
+        write = build_access(result, shard.tokens)
         weight_elements = len(pairs) * min(active_rows, features.size) * hidden.size
-        slot_elements = active_rows * (len(pairs) + hidden.size / group.parts[0].size)
-        flops = 2.0 * len(pairs) * active_rows * hidden.size
-        region = Region(features.start, features.stop, 0, hidden.size)
+        memory_bytes = self.weight_bytes * weight_elements + _count_bytes(*reads, write, write)
         return Pass(
             phase,
             run,
-            Cost("matmul", flops, 4.0 * (weight_elements + slot_elements)),
-            reads=(self._build_gate_access(shard), *(build_access(t, shard.tokens) for t in pairs)),
-            weights=tuple(ParameterShard(weight, region) for weight in pairs.values()),
-            writes=(build_access(result, shard.tokens),),
+            Cost("matmul", 2.0 * len(pairs) * active_rows * hidden.size, memory_bytes),
+            reads=(self._build_gate_access(shard), *reads),
+            weights=weights,
+            writes=(write,),
             is_gradient=phase != Phase.FORWARD,
+            supports_bfloat16=True,
         )
 
     def _build_activation(self, shard: Shard) -> Pass:
@@ -218,17 +283,23 @@ class Experts(Operator):
         return Pass(
             Phase.FORWARD,
             run,
-            Cost("rowwise", flops, 12.0 * product.region.element_count),
+            Cost("rowwise", flops, _count_bytes(gate, up, product)),
             reads=(self._build_gate_access(shard), gate, up),
             writes=(product,),
+            supports_bfloat16=True,
         )
 
     def _build_activation_gradient(self, shard: Shard) -> Pass:
         """Return the pass that also repeats the product, so that the forward one is not saved."""
         group = self._get_group(shard.features[0])
-        gate, up, product, repeated_product, _ = group.tensors
-        reads = [build_access(tensor, shard.tokens) for tensor in (product.gradient, gate, up)]
-        results = (repeated_product, gate.gradient, up.gradient)
+        slots = group.tensors
+        reads, writes = (
+            [build_access(tensor, shard.tokens) for tensor in tensors]
+            for tensors in (
+                (slots.product_gradient, slots.gate, slots.up),
+                (slots.repeated_product, slots.gate_gradient, slots.up_gradient),
+            )
+        )
 
         def run(_: PassContext, gates: Matrix, *arrays: Matrix) -> None:
             from soapstone.kernels.experts.activation import compute_slot_gradients
@@ -246,13 +317,11 @@ class Experts(Operator):
         return Pass(
             Phase.INPUT_GRADIENT,
             run,
-            Cost("rowwise", 1.5 * flops, 24.0 * reads[0].region.element_count),
+            Cost("rowwise", 1.5 * flops, _count_bytes(*reads, *writes)),
             reads=(gates, *reads),
-            writes=(
-                *(build_access(tensor, shard.tokens) for tensor in results),
-                Access(gates.tensor.gradient, gates.region, path_in_expert),
-            ),
+            writes=(*writes, Access(gates.tensor.gradient, gates.region, path_in_expert)),
             is_gradient=True,
+            supports_bfloat16=True,
         )
 
     def _build_sum(self, phase: Phase, shard: Shard, result: Tensor, terms: Tensor) -> Pass:
@@ -264,14 +333,15 @@ class Experts(Operator):
             sum_slots(output, slots, gates, group.merge_counts)
 
         slots = build_access(terms, shard.tokens)
-        element_count = slots.region.element_count
+        output = build_access(result, shard.tokens)._replace(path=group.features.path)
         return Pass(
             phase,
             run,
-            Cost("rowwise", element_count, 4.0 * element_count * (1 + 1 / group.slot_count)),
+            Cost("rowwise", slots.region.element_count, _count_bytes(slots, output)),
             reads=(self._build_gate_access(shard), slots),
-            writes=(build_access(result, shard.tokens)._replace(path=group.features.path),),
+            writes=(output,),
             is_gradient=phase != Phase.FORWARD,
+            supports_bfloat16=True,
         )
 
     def _build_accumulation(
@@ -281,41 +351,37 @@ class Experts(Operator):
         features, rows, columns = (shard if is_extended else self.extend_shard(shard)).features
         group = self._get_group(features)
 
-        def run_many(calls: Sequence[_GradientCall], sums: Accumulator) -> None:
-            from soapstone.kernels.experts.gradients import (
-                GradientOperands,
-                accumulate_slot_products,
-            )
-
-            context = calls[0][0]
-            batches = [
-                GradientOperands(*call[1:], call[0].batch.get_block_boundaries(shard.tokens))
-                for call in calls
-            ]
-            context.headroom_mask |= accumulate_slot_products(
-                sums,
-                batches,
-                group.slot_count,
-                context.block_limit / self._chains_per_block,
-                first_row=rows.start - features.start,
-                precision=self._precision,
-            )
-
         region = Region(rows.start, rows.stop, columns.start, columns.stop)
+        target = ParameterShard(weight, region)
+        gradient = SlotGradient(shard.tokens, target, group.slot_count, rows.start - features.start)
+        run_many = partial(self.accumulate_gradient, gradient)
+        reads = build_access(slots, shard.tokens), build_access(right, shard.tokens, columns)
         active_rows = self._count_active_rows(shard, rows)
-        slot_elements = active_rows * (1 + columns.size / min(rows.size, self._expert_size))
-        accumulator_elements = min(active_rows, rows.size) * columns.size
-        memory_bytes = 4.0 * slot_elements + 16.0 * accumulator_elements
+        sum_bytes = weight.accumulator_encoding.get_row_bytes(columns.size)
+        operand_bytes = slots.encoding.get_row_bytes(1) * active_rows
+        operand_bytes *= 1 + columns.size / min(rows.size, self._expert_size)
+        memory_bytes = operand_bytes + 2 * min(active_rows, rows.size) * sum_bytes
         return Pass(
             Phase.WEIGHT_GRADIENT,
             lambda *arguments: run_many([arguments[:-1]], arguments[-1]),
             Cost("accumulate", 2.0 * active_rows * columns.size, memory_bytes),
-            reads=(
-                self._build_gate_access(shard),
-                build_access(slots, shard.tokens),
-                build_access(right, shard.tokens, columns),
-            ),
-            accumulators=(ParameterShard(weight, region),),
+            reads=(self._build_gate_access(shard), *reads),
+            accumulators=(target,),
             is_gradient=True,
+            supports_bfloat16=True,
             run_many=run_many,
         )
+
+
+def list_gradient_operands(gradient: SlotGradient, calls: Sequence[GradientCall]) -> list[Any]:
+    """Return the `GradientOperands` of each of `calls`."""
+    from soapstone.kernels.experts.gradients import GradientOperands
+
+    return [
+        GradientOperands(gates, slots, right, context.batch.get_block_boundaries(gradient.tokens))
+        for context, gates, slots, right in calls
+    ]
+
+
+def _count_bytes(*accesses: Access) -> int:
+    return sum(access.region.get_size_bytes(access.tensor.encoding) for access in accesses)

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.experts.operands import BATCH, ROW, SLOT
@@ -17,6 +18,7 @@ from soapstone.kernels.jit.compiler import (
     Int32Matrix,
     Int64Array,
     Int64Matrix,
+    UInt8Array,
     inline_function,
 )
 from soapstone.kernels.threadpool import pool
@@ -53,9 +55,15 @@ class Assignments(NamedTuple):
 
 
 def build_assignments(
-    gates: Sequence[Float32Matrix], slot_count: int, shape: ItemShape
+    gates: Sequence[Float32Matrix],
+    slot_count: int,
+    shape: ItemShape,
+    skipped_rows: NDArray[np.bool_] | None = None,
 ) -> Assignments:
-    """Return the tables for the micro-batches `gates`. Items shrink, so run them in order."""
+    """Return the tables for the micro-batches `gates`, without the rows that `skipped_rows` flags.
+
+    Items shrink towards the end, so run them in order.
+    """
     row_count = sum(map(len, gates))
     piece_rows = max(_MIN_PIECE_ROWS, -(-row_count // _MAX_PIECE_COUNT))
     pieces = []
@@ -67,7 +75,8 @@ def build_assignments(
             pieces.append((address, matrix.strides[0], row, min(row + piece_rows, stop_row), batch))
         first_row = stop_row
     thread_count = pool.get_thread_count()
-    entry_count = row_count * slot_count
+    is_skipped = np.zeros(row_count, np.bool_) if skipped_rows is None else skipped_rows
+    entry_count = (row_count - int(np.count_nonzero(is_skipped))) * slot_count
     band_count = entry_count // shape.max_rows + shape.stop_expert - shape.first_expert
     assignments = Assignments(
         np.zeros((entry_count, 3), np.int32),
@@ -76,7 +85,12 @@ def build_assignments(
         ),
     )
     counts = np.empty((len(pieces), gates[0].shape[1]), np.int32)
-    arguments = np.array(pieces, np.int64).reshape(-1, 5), counts, slot_count
+    arguments = (
+        np.array(pieces, np.int64).reshape(-1, 5),
+        is_skipped.view(np.uint8),
+        counts,
+        slot_count,
+    )
     _count_piece.run_on(pool.get_pool(), len(pieces), arguments)
     limits = np.array(shape, np.int64)
     _sort_piece.run(len(pieces) + 1, *arguments, *assignments, limits, thread_count)
@@ -97,12 +111,19 @@ def _write_item(items: Int64Matrix, item: int, fields: tuple[int, ...]) -> None:
 
 @kernel
 def _count_piece(
-    item: int, scratch: int, pieces: Int64Matrix, counts: Int32Matrix, slot_count: int
+    item: int,
+    scratch: int,
+    pieces: Int64Matrix,
+    is_skipped: UInt8Array,
+    counts: Int32Matrix,
+    slot_count: int,
 ) -> None:
     address, stride, first_row, stop_row, _ = pieces[item]
     for expert in range(counts.shape[1]):
         counts[item, expert] = 0
     for row in range(first_row, stop_row):
+        if is_skipped[row]:
+            continue
         gates = address + row * stride
         for slot in range(list_row_experts(scratch, gates, counts.shape[1], slot_count)):
             counts[item, get_selected_expert(scratch, slot)] += 1
@@ -160,6 +181,7 @@ def _sort_piece(
     item: int,
     scratch: int,
     pieces: Int64Matrix,
+    is_skipped: UInt8Array,
     counts: Int32Matrix,
     slot_count: int,
     entries: Int32Matrix,
@@ -176,6 +198,8 @@ def _sort_piece(
         return
     address, stride, first_row, stop_row, batch = pieces[item]
     for row in range(first_row, stop_row):
+        if is_skipped[row]:
+            continue
         gates = address + row * stride
         for slot in range(list_row_experts(scratch, gates, counts.shape[1], slot_count)):
             cursor = starts + 8 * get_selected_expert(scratch, slot)

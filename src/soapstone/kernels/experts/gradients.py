@@ -64,10 +64,22 @@ class GradientOperands(NamedTuple):
     block_boundaries: Int64Array
 
 
+class KernelOperands(NamedTuple):
+    """The first arguments of a weight gradient's kernel. Rows count through all micro-batches."""
+
+    entries: Int32Matrix
+    items: Int64Matrix
+    slots: Int64Matrix
+    right: Int64Matrix
+    block_boundaries: Int64Array
+    width: int
+    first_row: int
+
+
 def prepare_operands(
     accumulator: NDArray[Any], batches: Sequence[GradientOperands], slot_count: int, first_row: int
-) -> tuple[Any, ...]:
-    """Return the entries, items, both layouts, block boundaries, expert width and `first_row`."""
+) -> KernelOperands:
+    """Return the operands of `batches` after checking their shapes, and launch their sort."""
     gates, slots, rights, _ = zip(*batches, strict=True)
     width = slots[0].shape[1] // slot_count
     row_count, column_count = accumulator.shape
@@ -87,7 +99,7 @@ def prepare_operands(
         boundaries.append(boundaries[-1][-1] + batch.block_boundaries[1:])
     experts = first_row // width, -(-(first_row + row_count) // width)
     shape = ItemShape(*experts, max(1, boundaries[-1][-1]), column_count, _BLOCK_COLUMNS // 2)
-    return (
+    return KernelOperands(
         *build_assignments(gates, slot_count, shape),
         describe_rows(slots, slot_count),
         describe_rows(rights, None),
@@ -114,7 +126,7 @@ def accumulate_slot_products(
     """
     operands = prepare_operands(accumulator, batches, slot_count, first_row)
     return _accumulate_expert.run_in_order(
-        len(operands[1]),
+        len(operands.items),
         *operands,
         accumulator,
         get_accumulator_checksum(accumulator),

@@ -8,8 +8,13 @@ from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.fused_checksums import add_block_checksums
-from soapstone.kernels.jit.compiler import Int32Matrix, Int64Matrix, inline_function
+from soapstone.kernels.fused_checksums import add_claimed_terms, claim_checksums, sum_segment_terms
+from soapstone.kernels.jit.compiler import (
+    Int32Matrix,
+    Int64Matrix,
+    inline_function,
+    unspecialized_function,
+)
 from soapstone.kernels.rowwise.rows import (
     load_bfloat16_columns,
     load_columns,
@@ -46,6 +51,12 @@ def describe_rows(matrices: Sequence[NDArray[Any]], slot_count: int | None) -> I
 def describe_operands(*matrices: NDArray[Any]) -> Int64Matrix:
     """Return the layouts of the operands of a row-wise kernel, for `get_row`."""
     return np.concatenate([describe_rows([matrix], None) for matrix in matrices])
+
+
+def claim_slot_checksums(output: NDArray[Any], slot_count: int) -> Int64Matrix:
+    """Claim the checksum of `output` if its slots are whole words. Unused slots have no terms."""
+    has_whole_words = output.shape[1] // slot_count * output.itemsize % 4 == 0
+    return claim_checksums(output) if has_whole_words else claim_checksums()
 
 
 def check_shape(name: str, matrix: NDArray[Any], shape: tuple[int, int]) -> None:
@@ -140,20 +151,18 @@ def gather_entry(
         simd.store(target + 4 * column, values)
 
 
-@inline_function
-def scatter_entry(
-    scratch: int, source: int, target: tuple[Any, Any, int], columns: range, checksums: Int64Matrix
+@unspecialized_function
+def add_entry_checksums(
+    checksums: Int64Matrix, scratch: int, rows: Int64Matrix, entries: Int32Matrix, columns: range
 ) -> None:
-    """Copy the floats at `source` to `columns` of an entry, and add to the claimed `checksums`.
-
-    `target` has the layouts, the entries and the entry's index.
-    """
-    rows, entries, index = target
-    address = get_entry_address(rows, entries, index, columns.start)
-    copy_elements((address, get_element_bytes(rows)), (source, 4), len(columns))
-    offsets = range(get_slot_offset(*target, columns.start), get_slot_offset(*target, columns.stop))
-    row = np.int64(entries[index, ROW])
-    add_block_checksums(checksums, scratch, range(row, row + 1), offsets)
+    """Add the finished `columns` of `entries` to the result of `claim_slot_checksums`."""
+    for claim in range(len(checksums)):
+        terms = simd.broadcast(np.int64, 0)
+        for index in range(len(entries)):
+            start = get_slot_offset(rows, entries, index, columns.start)
+            offsets = range(start, start + len(columns) * get_element_bytes(rows))
+            terms += sum_segment_terms(checksums, claim, np.int64(entries[index, ROW]), offsets)
+        add_claimed_terms(checksums, claim, scratch, terms)
 
 
 @inline_function

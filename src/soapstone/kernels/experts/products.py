@@ -17,18 +17,19 @@ from soapstone.kernels import simd
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.experts.assignments import ItemShape, build_assignments, get_item
 from soapstone.kernels.experts.operands import (
+    add_entry_checksums,
     check_shape,
+    claim_slot_checksums,
+    copy_elements,
     describe_rows,
     get_element_bytes,
     get_entry_address,
     round_up,
-    scatter_entry,
 )
 from soapstone.kernels.experts.packing import FREE_SCRATCH, PATCH_LIST, pack_entry
-from soapstone.kernels.experts.slots import clear_unused_slots
-from soapstone.kernels.fused_checksums import claim_checksums
 from soapstone.kernels.jit.compiler import (
     Float32Matrix,
+    FloatMatrix,
     Int32Matrix,
     Int64Array,
     Int64Matrix,
@@ -68,56 +69,73 @@ _PAIR, _SOURCE_START = range(2)
 
 
 def multiply_slots(
-    output: Float32Matrix,
+    output: FloatMatrix,
     gates: Float32Matrix,
     slot_count: int,
-    pairs: Sequence[tuple[NDArray[Any], Float32Matrix]],
+    pairs: Sequence[tuple[FloatMatrix, FloatMatrix]],
     tree: tuple[Int64Array, Int64Array],
     *,
     transpose_weights: bool,
     precision: Precision = Precision.FLOAT32,
+    skipped_rows: NDArray[np.bool_] | None = None,
 ) -> None:
-    """Write the slot matrix `output`, from one or two `pairs` of a left operand and weights.
+    """Write the used slots of `output`, from one or two `pairs` of a left operand and weights.
 
     With `transpose_weights`, a left operand has the hidden features of each token, which are
     summed. Otherwise it is a slot matrix, whose slots' columns are summed. `tree` has the
     boundaries and merge counts of that sum. With two pairs, a leaf is the sum of both chains.
+    The rows that `skipped_rows` flags stay as they are.
     """
+    sum_length, column_count = check_product(output, gates, slot_count, pairs, transpose_weights)
     (first_left, first_weights), (last_left, last_weights) = pairs[0], pairs[-1]
-    row_count, expert_count = gates.shape
-    width = len(first_weights) // expert_count
-    hidden_size = first_weights.shape[1]
-    sum_length, column_count = (hidden_size, width) if transpose_weights else (width, hidden_size)
-    left_shape = (row_count, sum_length * (1 if transpose_weights else slot_count))
-    check_shape("output", output, (row_count, slot_count * column_count))
-    for left, weights in pairs:
-        check_shape("left", left, left_shape)
-        check_shape("weights", weights, (expert_count * width, hidden_size))
+    expert_count = gates.shape[1]
+    if first_weights.dtype == np.uint16 and precision != Precision.BFLOAT16:
+        raise TypeError(f"bfloat16 weights need precision bf16, got {precision}")
     if tree[0][-1] != sum_length:
         raise ValueError(f"boundaries end at {tree[0][-1]}, but the sum has {sum_length} terms")
     order, sources = _build_schedule(tree[0].tobytes(), tree[1].tobytes(), len(pairs), precision)
     band_rows, block_columns = _choose_block_shape(order.group_words, order.block_stack_depth)
     shape = ItemShape(0, expert_count, band_rows, column_count, block_columns)
     left_slot_count = None if transpose_weights else slot_count
-    clear_unused_slots(output, gates, slot_count)
-    entries, items = build_assignments([gates], slot_count, shape)
+    entries, items = build_assignments([gates], slot_count, shape, skipped_rows)
     _multiply_band.run_in_order(
         len(items),
         entries,
         items,
         describe_rows([output], slot_count),
-        claim_checksums(output),
+        claim_slot_checksums(output, slot_count),
         describe_rows([first_left], left_slot_count),
         first_weights,
         describe_rows([last_left], left_slot_count),
         last_weights,
-        width,
+        len(first_weights) // expert_count,
         transpose_weights,
         precision == Precision.BFLOAT16,
         *order,
         sources,
         block_columns,
     )
+
+
+def check_product(
+    output: FloatMatrix,
+    gates: Float32Matrix,
+    slot_count: int,
+    pairs: Sequence[tuple[FloatMatrix, FloatMatrix]],
+    transpose_weights: bool,
+) -> tuple[int, int]:
+    """Return the terms of a slot's sum and its columns. Raise ValueError for unequal shapes."""
+    row_count, expert_count = gates.shape
+    width = len(pairs[0][1]) // expert_count
+    hidden_size = pairs[0][1].shape[1]
+    sum_length, column_count = (hidden_size, width) if transpose_weights else (width, hidden_size)
+    check_shape("output", output, (row_count, slot_count * column_count))
+    for left, weights in pairs:
+        check_shape(
+            "left", left, (row_count, sum_length * (1 if transpose_weights else slot_count))
+        )
+        check_shape("weights", weights, (expert_count * width, hidden_size))
+    return sum_length, column_count
 
 
 def _choose_block_shape(group_words: int, stack_depth: int) -> tuple[int, int]:
@@ -170,8 +188,7 @@ def _list_weights(end: int, band: _Band, target: int, phase: Block, rows: range)
         weights = band.weights[band.sources[step, _PAIR]]
         shift = band.sources[step, _SOURCE_START] - band.steps[step, schedule.START]
         operand = Operand(
-            simd.get_address(weights)
-            + shift * (4 if band.transpose_weights else weights.strides[0]),
+            simd.get_address(weights) + shift * weights.strides[1 if band.transpose_weights else 0],
             weights.strides[0],
             weights.shape[0] if band.transpose_weights else weights.shape[1],
             band.transpose_weights,
@@ -179,7 +196,7 @@ def _list_weights(end: int, band: _Band, target: int, phase: Block, rows: range)
             band.bfloat16,
             band.panel_bytes,
             band.scratch + partition.EDGE_BUFFER,
-            4,
+            weights.strides[1],
         )
         block = Block(phase.first_index, phase.index_count, step, step + 1)
         count = count_source_rows(operand, block, band.steps)
@@ -237,9 +254,9 @@ def _multiply_band(
     output: Int64Matrix,
     checksums: Int64Matrix,
     first_left: Int64Matrix,
-    first_weights: Float32Matrix,
+    first_weights: FloatMatrix,
     last_left: Int64Matrix,
-    last_weights: Float32Matrix,
+    last_weights: FloatMatrix,
     width: int,
     transpose_weights: bool,
     bfloat16: bool,
@@ -260,6 +277,7 @@ def _multiply_band(
         scratch, entries, *operands, transpose_weights, bfloat16, steps, sources, panel_bytes
     )
     columns = range(first_column, stop_column, block_columns)
+    element_bytes = get_element_bytes(output)
     start = scratch + PATCH_LIST
     buffer = scratch + partition.PACKED_RIGHT
     spare_buffer = buffer + PACKED_RIGHT_BYTES
@@ -278,7 +296,7 @@ def _multiply_band(
             end = start_patch_list(start)
             for index in outputs:
                 address = get_entry_address(output, entries, index, phase.first_index)
-                end = list_prefetches(end, address, 4 * phase.index_count, bfloat16)
+                end = list_prefetches(end, address, element_bytes * len(block), bfloat16)
             if strip.stop < len(entries):
                 end = _list_left_rows(end, band, phase, strip.stop)
             else:
@@ -305,6 +323,8 @@ def _multiply_band(
             )
             for index in outputs:
                 result = scratch + _RESULT + (index - first) * _RESULT_STRIDE
-                scatter_entry(scratch, result, (output, entries, index), block, checksums)
+                address = get_entry_address(output, entries, index, block.start)
+                copy_elements((address, element_bytes), (result, 4), len(block))
+            add_entry_checksums(checksums, scratch, output, entries[first : outputs.stop], block)
         buffer, spare_buffer = spare_buffer, buffer
         phase = next_phase

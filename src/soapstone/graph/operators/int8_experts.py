@@ -1,0 +1,77 @@
+"""Experts whose products run in int8. docs/int8.md defines their bits."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.encoding import BFLOAT16
+from soapstone.graph.operator import Matrix
+from soapstone.graph.operators.experts import (
+    Experts,
+    GradientCall,
+    SlotGradient,
+    SlotProduct,
+    list_gradient_operands,
+)
+from soapstone.spec.plan import Phase
+from soapstone.spec.precision import Precision
+
+
+class Int8Experts(Experts):
+    """`Experts` of quantized weights. As in `Int8Linear`, leading rows go forward in bfloat16.
+
+    Each expert's output is rounded to bfloat16, so the dimension must keep experts whole.
+    """
+
+    result_encoding = BFLOAT16
+    weight_bytes = 1
+
+    def multiply_weights(
+        self,
+        product: SlotProduct,
+        context: PassContext,
+        output: Matrix,
+        gates: Matrix,
+        pairs: Sequence[tuple[Matrix, Matrix]],
+    ) -> None:
+        from soapstone.kernels.experts.int8_products import multiply_slots_int8
+        from soapstone.kernels.experts.products import multiply_slots
+
+        operands = output, gates, product.slot_count, pairs
+        is_leading = np.zeros(len(gates), np.bool_)
+        if product.phase == Phase.FORWARD:
+            is_leading[context.batch.get_leading_rows(product.tokens)] = True
+        if is_leading.any():
+            multiply_slots(
+                *operands,
+                product.tree,
+                transpose_weights=product.sums_hidden,
+                precision=Precision.BFLOAT16,
+                skipped_rows=~is_leading,
+            )
+        multiply_slots_int8(
+            *operands,
+            transpose_weights=product.sums_hidden,
+            prepared=[context.prepared[s] for s in product.weights if s in context.prepared],
+            skipped_rows=is_leading,
+        )
+
+    def accumulate_gradient(
+        self, gradient: SlotGradient, calls: Sequence[GradientCall], sums: Any
+    ) -> None:
+        from soapstone.kernels.experts.int8_gradients import accumulate_slot_products_int8
+
+        arguments = self.name, gradient.weight, gradient.tokens, self.chains_per_block
+        roundings = [context.build_rounding(*arguments) for context, *_ in calls]
+        block_keys = np.concatenate([rounding.block_keys for rounding in roundings])
+        calls[0][0].headroom_mask |= accumulate_slot_products_int8(
+            sums,
+            list_gradient_operands(gradient, calls),
+            gradient.slot_count,
+            roundings[0]._replace(
+                block_keys=block_keys, block_limit=roundings[0].block_limit / self.chains_per_block
+            ),
+            first_row=gradient.first_row,
+        )
