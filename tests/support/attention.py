@@ -120,10 +120,9 @@ def compute_digests():
     digests = {name: hash_arrays(case.run()) for name, case in CASES.items()}
     digests["dropout"] = hash_arrays(DROPOUT_CASE.run())
     cases = [*CASES.values(), DROPOUT_CASE]
-    results = [
-        array for case in cases for array in replace(case, precision=Precision.BFLOAT16).run()
-    ]
-    digests["bfloat16"] = hash_arrays(results)
+    for name, precision in (("bfloat16", Precision.BFLOAT16), ("int8", Precision.INT8)):
+        results = [array for case in cases for array in replace(case, precision=precision).run()]
+        digests[name] = hash_arrays(results)
     llama3 = RotarySettings(5e5, 5000, "llama3", 32.0, 1.0, 4.0, 1024)
     digests["rotary"] = hash_arrays(run_rotary(80, llama3))
     context, *gradients = run_loss(generate_loss_inputs())

@@ -251,6 +251,7 @@ _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "matmul in int8": (_run_int8_products, "3fd074ecaf09ef9f"),
     "attention": (lambda: _run_attention(Precision.FLOAT32), "c52e8a5c447e78da"),
     "attention in bfloat16": (lambda: _run_attention(Precision.BFLOAT16), "1a7757545279cadb"),
+    "attention in int8": (lambda: _run_attention(Precision.INT8), "b03ba721b9c7b541"),
     "rotary": (lambda: _run_rotary(24), "855fdf787ac45f00"),
     "partial rotary": (lambda: _run_rotary(48), "1157ca2c9bc3d497"),
     "cross-entropy": (lambda: _run_cross_entropy(0.0), "0b70b58d5c8d392d"),

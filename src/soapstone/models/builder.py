@@ -31,12 +31,6 @@ from soapstone.graph.operators.routing import BalancingLoss, ExpertGates, Router
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.precision import Precision
 
-_ATTENTION_PRECISIONS = {
-    Precision.FLOAT32: Precision.FLOAT32,
-    Precision.BFLOAT16: Precision.BFLOAT16,
-    Precision.INT8: Precision.BFLOAT16,
-}
-
 
 class BuildOptions(NamedTuple):
     """What a graph takes from its job. No parameter's name or shape depends on it."""
@@ -256,7 +250,7 @@ class GraphBuilder:
             dropout=dropout,
             scale=scale,
             mean_sample_tokens=self._options.mean_sample_tokens,
-            precision=_ATTENTION_PRECISIONS[self._options.precision],
+            precision=self._options.precision,
         )
         return self.add_operator(attention)
 

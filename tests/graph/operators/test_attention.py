@@ -53,6 +53,38 @@ def test_bfloat16_results_match_float64_to_its_precision(name):
         np.testing.assert_allclose(actual, exact, atol=0.01 * max(abs(exact).max(), 1e-3))
 
 
+@pytest.mark.parametrize("name", CASES)
+def test_int8_gradients_match_float64_and_the_output_is_that_of_bfloat16(name):
+    case = replace(CASES[name], magnitude=1.0, precision=Precision.INT8)
+    (output, *gradients), (_, *expected) = case.run(), compute_expected(case)
+    np.testing.assert_array_equal(output, replace(case, precision=Precision.BFLOAT16).run()[0])
+    for actual, exact in zip(gradients, expected, strict=True):
+        # With a window of one key, two gradients are zero but for the rounding of their terms.
+        assert np.linalg.norm(actual - exact) < 0.02 * np.linalg.norm(
+            exact if exact.any() else output
+        )
+
+
+def test_int8_query_gradients_do_not_depend_on_later_tokens():
+    case = Case((200,), 1, 2, 32, precision=Precision.INT8)
+    inputs = case.generate_inputs()
+    expected = [array[:100] for array in case.run(inputs=inputs)[:2]]
+    for array in inputs:
+        array[100:] *= 100
+    assert hash_arrays(array[:100] for array in case.run(inputs=inputs)[:2]) == hash_arrays(
+        expected
+    )
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_int8_does_not_hide_an_output_gradient_that_is_not_finite(value):
+    case = Case((100,), 1, 1, 16, precision=Precision.INT8)
+    inputs = case.generate_inputs()
+    inputs[3][70, 3] = value
+    for gradient in case.run(inputs=inputs)[1:]:
+        assert np.isnan(gradient[70]).all()
+
+
 def test_scores_beyond_the_range_of_exp_are_stable():
     case = Case((200,), 1, 2, 64, magnitude=20.0)
     for actual, expected in zip(case.run(), compute_expected(case), strict=True):
@@ -101,11 +133,14 @@ def read_dropout_mask(case, seed=3):
     return output.reshape(case.head_size, -1, case.head_size).transpose(1, 0, 2) > 0
 
 
-def test_dropout_applies_one_mask_in_both_directions():
-    case = Case((150,), 1, 2, 150, dropout=0.25)
+@pytest.mark.parametrize(
+    ("precision", "tolerance"), [(Precision.FLOAT32, 5e-6), (Precision.INT8, 0.05)]
+)
+def test_dropout_applies_one_mask_in_both_directions(precision, tolerance):
+    case = Case((150,), 1, 2, 150, dropout=0.25, precision=precision)
     kept = read_dropout_mask(case)
     for actual, expected in zip(case.run(), compute_expected(case, kept), strict=True):
-        assert get_relative_error(actual, expected) < 5e-6
+        assert get_relative_error(actual, expected) < tolerance
 
 
 def test_dropout_masks_are_independent_and_have_the_right_rate():

@@ -23,6 +23,7 @@ EXPECTED_DIGESTS = {
     "large_heads": "3d2033cebffcd655",
     "dropout": "d92cdabf90e45797",
     "bfloat16": "7b9e6375da1bd04e",
+    "int8": "ce57816f040ce3c4",
     "rotary": "3cc090767655f1e1",
     "loss": 1221560316928,
     "loss_gradients": "d03c38a96ddab218",

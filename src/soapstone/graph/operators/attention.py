@@ -22,8 +22,8 @@ class Attention(Operator):
     """Compute softmax(`scale` * query * key^T) * value for each query head.
 
     The one dimension is the query head dimension. With `sliding_window`, a token attends to that
-    many keys, its own included. `mean_sample_tokens` affects only the declared costs. All tile
-    products have `precision`.
+    many keys, its own included. `mean_sample_tokens` affects only the declared costs. The tile
+    products have `precision`, except that int8 keeps the scores and the forward pass in bfloat16.
     """
 
     output: Tensor

@@ -17,6 +17,7 @@ from soapstone.kernels.attention.dropout import NO_DROPOUT, WeightDropout
 from soapstone.kernels.attention.forward import attend_query_block
 from soapstone.kernels.attention.tiles import SCORE_BYTES, TILE_SIZE, get_head_stride, get_rows
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.fused_checksums import NO_CHECKSUMS, add_checksums_after, claim_checksums
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, load_columns
@@ -56,17 +57,18 @@ def compute_attention(
 ) -> None:
     """Write `output`, and for each head the base-2 logarithm of the softmax's denominator."""
     head_count = log_sums.shape[1]
-    block_size = _choose_block_size(problem, head_count, tiles_per_panel=2)
+    block_size = _choose_block_size(problem, head_count, tiles_per_panel=2, cached_tiles=2)
     blocks = _list_query_blocks(tuple(problem.sample_boundaries.tolist()), problem.rows, block_size)
     settings = (
         problem.rows.start,
         problem.window,
         problem.scale,
-        problem.precision == Precision.BFLOAT16,
+        problem.precision != Precision.FLOAT32,
         *problem.dropout,
     )
     arrays = (query, key, value, output, log_sums)
-    attend_query_block.run_in_order(len(blocks) * head_count, blocks, *settings, *arrays)
+    checksums = claim_checksums(output)
+    attend_query_block.run_in_order(len(blocks) * head_count, blocks, checksums, *settings, *arrays)
 
 
 def compute_deltas(
@@ -77,8 +79,10 @@ def compute_deltas(
     precision: Precision = Precision.FLOAT32,
 ) -> None:
     """Write the dot product of `output` and its `gradient` for each row and head."""
-    bfloat16 = precision == Precision.BFLOAT16
-    _compute_delta_rows.run(count_row_items(output, gradient), output, gradient, deltas, bfloat16)
+    bfloat16 = precision != Precision.FLOAT32
+    arrays = output, gradient, deltas
+    item_count = count_row_items(output, gradient)
+    _compute_delta_rows.run(item_count, claim_checksums(*arrays), *arrays, bfloat16)
 
 
 def compute_attention_gradients(
@@ -94,7 +98,8 @@ def compute_attention_gradients(
     head_count, group_heads = arrays[4].shape[1], len(merge_counts)
     gradients = arrays[7:9]
     terms = arrays[9:] if group_heads > 1 else gradients
-    block_size = _choose_block_size(problem, head_count, tiles_per_panel=5)
+    is_int8 = problem.precision == Precision.INT8
+    block_size = _choose_block_size(problem, head_count, 5, cached_tiles=3 if is_int8 else 5)
     boundaries = tuple(problem.sample_boundaries.tolist())
     blocks = _list_key_blocks(boundaries, problem.rows, problem.window, block_size)
     progress = np.zeros((len(blocks) * head_count, 16), np.int64)  # Two cache lines per item.
@@ -102,10 +107,17 @@ def compute_attention_gradients(
         problem.rows.start,
         problem.window,
         problem.scale,
-        problem.precision == Precision.BFLOAT16,
+        problem.precision != Precision.FLOAT32,
         *problem.dropout,
     )
-    arguments = (blocks, progress, *settings, *arrays[:7], *terms)
+    query, key, value, output_gradient, _, _, query_gradient = arrays[:7]
+    own_queries = (query, output_gradient) if len(query) == len(problem.rows) else ()
+    checksums = (
+        claim_checksums(query_gradient, *own_queries),
+        claim_checksums(key, value) if len(key) == len(problem.rows) else NO_CHECKSUMS,
+        claim_checksums(*terms),
+    )
+    arguments = (blocks, progress, *checksums, is_int8, *settings, *arrays[:7], *terms)
     differentiate_key_block.run_in_order(len(progress), *arguments)
     if group_heads > 1:
         for gradient, head_terms in zip(gradients, terms, strict=True):
@@ -114,15 +126,20 @@ def compute_attention_gradients(
             combine_tree(gradient, sources, merge_counts, "sum")
 
 
-def _choose_block_size(problem: AttentionProblem, head_count: int, tiles_per_panel: int) -> int:
-    """Return the most rows per item that leave enough items and keep an item's tiles in cache."""
+def _choose_block_size(
+    problem: AttentionProblem, head_count: int, tiles_per_panel: int, cached_tiles: int
+) -> int:
+    """Return the most rows per item that leave enough items and keep an item's tiles in cache.
+
+    Each panel has `tiles_per_panel` head tiles, and accesses as many bytes as `cached_tiles` have.
+    """
     tile_bytes = TILE_SIZE * get_head_stride.py_func(problem.head_size)
     # All panels of an item share up to 5 head tiles, 3 score tiles and a few rows.
     if (5 + tiles_per_panel) * tile_bytes + 3.25 * SCORE_BYTES > SCRATCH_BYTES_PER_THREAD:
         raise ValueError(f"head_size={problem.head_size} exceeds the scratch memory of a thread")
     min_item_count = _MIN_ITEMS_PER_THREAD * get_thread_count()
     tile_count = len(problem.rows) * head_count // (TILE_SIZE * min_item_count)
-    return TILE_SIZE * max(1, min(tile_count, _MAX_BLOCK_BYTES // (tiles_per_panel * tile_bytes)))
+    return TILE_SIZE * max(1, min(tile_count, _MAX_BLOCK_BYTES // (cached_tiles * tile_bytes)))
 
 
 def _list_samples(boundaries: tuple[int, ...], rows: range) -> Iterator[tuple[range, range]]:
@@ -152,13 +169,19 @@ def _list_query_blocks(boundaries: tuple[int, ...], rows: range, block_size: int
 def _list_key_blocks(
     boundaries: tuple[int, ...], rows: range, window: int, block_size: int
 ) -> Int64Matrix:
-    """Return the blocks of `differentiate_key_block`, farthest from their sample's end first."""
+    """Return the blocks of `differentiate_key_block`, farthest from their sample's end first.
+
+    Blocks start at multiples of `TILE_SIZE` in their sample.
+    """
     blocks = []
     for sample, own_rows in _list_samples(boundaries, rows):
-        first_key, stored_stop = max(sample.start, own_rows.start - window + 1), own_rows.start
-        earlier_keys = _cut_rows(first_key, own_rows.start, block_size)
-        for start, stop in earlier_keys + _cut_rows(own_rows.start, own_rows.stop, block_size):
-            last_row = own_rows.stop if start < own_rows.start else sample.stop
+        first_key = max(sample.start, own_rows.start - window + 1)
+        first_key -= (first_key - sample.start) % TILE_SIZE
+        own_start = own_rows.start - (own_rows.start - sample.start) % TILE_SIZE
+        earlier_keys = _cut_rows(first_key, own_start, block_size)
+        stored_stop = own_rows.start
+        for start, stop in earlier_keys + _cut_rows(own_start, own_rows.stop, block_size):
+            last_row = own_rows.stop if start < own_start else sample.stop
             query_stop = min(last_row, stop - 1 + window)
             blocks.append(
                 (start - sample.stop, start, stop, query_stop, stored_stop, start - sample.start)
@@ -175,13 +198,15 @@ def _list_key_blocks(
 def _compute_delta_rows(
     item: int,
     scratch: int,
+    checksums: Int64Matrix,
     output: Float32Matrix,
     gradient: Float32Matrix,
     deltas: Float32Matrix,
     bfloat16: bool,
 ) -> None:
     head_size = output.shape[1] // deltas.shape[1]
-    for row in get_item_rows(item, output.shape):
+    rows = get_item_rows(item, output.shape)
+    for row in rows:
         for head in range(deltas.shape[1]):
             left = get_rows(output, row, head * head_size)[0]
             right = get_rows(gradient, row, head * head_size)[0]
@@ -192,3 +217,4 @@ def _compute_delta_rows(
                 gradients = round_to_bfloat16(gradients) if bfloat16 else gradients
                 sums = simd.fma(outputs, gradients, sums)
             deltas[row, head] = simd.sum_lanes(sums)
+    add_checksums_after(checksums, scratch, rows)

@@ -25,6 +25,7 @@ from soapstone.kernels.attention.tiles import (
     fill_vectors,
     get_head_stride,
     get_rows,
+    load_row,
     mask_scores,
     multiply_tiles,
     pair_columns,
@@ -33,6 +34,7 @@ from soapstone.kernels.attention.tiles import (
     transpose_rows,
 )
 from soapstone.kernels.elementary import LOG2_E, exp2, log
+from soapstone.kernels.fused_checksums import add_block_checksums
 from soapstone.kernels.jit.compiler import (
     Float32Matrix,
     Int64Array,
@@ -66,14 +68,22 @@ def _get_panel(address: int, index: int, head_size: int) -> _Panel:
 
 
 @native_function
-def _update_softmax(panel: _Panel, scores: int, key_count: int, head_size: int) -> None:
-    """Replace scores by 2 ** (score - new maximum), and rescale the sums and outputs to match."""
+def _update_softmax(panel: _Panel, scores: int, key_count: int, corrections: int) -> None:
+    """Replace scores by 2 ** (score - new maximum), and write the outputs' `corrections`."""
+    maxima = load_row(panel.maxima)
+    for key in range(key_count):
+        row = load_row(scores + key * PANEL_ROW_BYTES)
+        maxima = (
+            simd.maximum(maxima[0], row[0]),
+            simd.maximum(maxima[1], row[1]),
+            simd.maximum(maxima[2], row[2]),
+            simd.maximum(maxima[3], row[3]),
+        )
     for column in range(0, PANEL_ROW_BYTES, VECTOR_BYTES):
-        previous = maximum = simd.load(np.float32, panel.maxima + column)
-        addresses = range(scores + column, scores + key_count * PANEL_ROW_BYTES, PANEL_ROW_BYTES)
-        for address in addresses:
-            maximum = simd.maximum(maximum, simd.load(np.float32, address))
+        previous = simd.load(np.float32, panel.maxima + column)
+        maximum = maxima[column // VECTOR_BYTES]
         simd.store(panel.maxima + column, maximum)
+        addresses = range(scores + column, scores + key_count * PANEL_ROW_BYTES, PANEL_ROW_BYTES)
         total = simd.broadcast(np.float32, 0.0)
         for address in addresses:
             weights = exp2(simd.load(np.float32, address) - maximum)
@@ -81,9 +91,7 @@ def _update_softmax(panel: _Panel, scores: int, key_count: int, head_size: int) 
             total += weights
         correction, sums = exp2(previous - maximum), simd.load(np.float32, panel.sums + column)
         simd.store(panel.sums + column, simd.fma(sums, correction, total))
-        for feature in range(head_size):
-            address = panel.outputs + feature * PANEL_ROW_BYTES + column
-            simd.store(address, simd.load(np.float32, address) * correction)
+        simd.store(corrections + column, correction)
 
 
 @native_function
@@ -117,6 +125,7 @@ def attend_query_block(
     item: int,
     scratch: int,
     blocks: Int64Matrix,
+    checksums: Int64Matrix,
     first_row: int,
     window: int,
     scale: float,
@@ -137,7 +146,8 @@ def attend_query_block(
     key_column = head // (query.shape[1] // key.shape[1]) * head_size
     sample_start, start, stop = blocks[block, 0], blocks[block, 1], blocks[block, 2]
     stride, scores = get_head_stride(head_size), scratch
-    weights, keys = (scores, PANEL_ROW_BYTES), (scores + SCORE_BYTES, stride)
+    corrections = scores + SCORE_BYTES
+    weights, keys = (scores, PANEL_ROW_BYTES), (corrections + PANEL_ROW_BYTES, stride)
     values, panels = skip_rows(keys, TILE_SIZE), skip_rows(keys, 2 * TILE_SIZE)[0]
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
 
@@ -174,10 +184,10 @@ def attend_query_block(
             queries, outputs = (panel.queries, PANEL_ROW_BYTES), (panel.outputs, PANEL_ROW_BYTES)
             shape, upcoming = (count, head_size), skip_rows(key_rows, TILE_SIZE)
             multiply_tiles(
-                weights, keys, 4, queries, shape, False, upcoming, upcoming_bytes, bfloat16
+                weights, keys, 4, queries, shape, False, 0, upcoming, upcoming_bytes, bfloat16
             )
             mask_scores(scores, count, key_row - row, window)
-            _update_softmax(panel, scores, count, head_size)
+            _update_softmax(panel, scores, count, corrections)
             if drop_threshold:
                 _drop_weights(panel, scores, count, key_row - sample_start, dropout)
             if bfloat16:
@@ -185,7 +195,16 @@ def attend_query_block(
             shape, upcoming = (head_size, count), skip_rows(value_rows, TILE_SIZE)
             left = values[0], 4
             multiply_tiles(
-                outputs, left, stride, weights, shape, True, upcoming, upcoming_bytes, bfloat16
+                outputs,
+                left,
+                stride,
+                weights,
+                shape,
+                True,
+                corrections,
+                upcoming,
+                upcoming_bytes,
+                bfloat16,
             )
             upcoming_bytes = 0
 
@@ -196,6 +215,9 @@ def attend_query_block(
         transpose_rows(keys, (panel.outputs, PANEL_ROW_BYTES), head_size, query_count)
         target = get_rows(output, row - first_row, head * head_size)
         copy_rows(target, keys, query_count, head_size, 1.0)
+        rows = range(row - first_row, row - first_row + query_count)
+        offsets = range(4 * head * head_size, 4 * (head + 1) * head_size)
+        add_block_checksums(checksums, scratch, rows, offsets)
         for index in range(query_count):
             log_sum = simd.load_scalar(np.float32, panel.sums + 4 * index)
             log_sums[row - first_row + index, head] = log_sum

@@ -60,13 +60,20 @@ def skip_rows(rows: Rows, row_count: int) -> Rows:
 
 
 @inline_function
-def _load_row(address: int) -> Any:
+def load_row(address: int) -> Any:
+    """Return the 4 vectors of a panel's row."""
     return (
         simd.load(np.float32, address),
         simd.load(np.float32, address + VECTOR_BYTES),
         simd.load(np.float32, address + 2 * VECTOR_BYTES),
         simd.load(np.float32, address + 3 * VECTOR_BYTES),
     )
+
+
+@inline_function
+def _load_scaled_row(address: int, factors: Any) -> Any:
+    row = load_row(address)
+    return row[0] * factors[0], row[1] * factors[1], row[2] * factors[2], row[3] * factors[3]
 
 
 @inline_function
@@ -96,7 +103,7 @@ def _run_chains(
     """Return the 4 rows `sums` plus the product of 4 rows of `left` and `right`."""
     first, second, third, fourth = sums
     for word in range(word_count):
-        values = _load_row(right[0] + word * right[1])
+        values = load_row(right[0] + word * right[1])
         factors = left[0] + word * left_column_stride
         first = _add_scaled_row(first, values, factors, bfloat16)
         second = _add_scaled_row(second, values, factors + left[1], bfloat16)
@@ -120,6 +127,7 @@ def multiply_tiles(
     right: Rows,
     shape: tuple[int, int],
     accumulate: bool,
+    corrections: int,
     upcoming: Rows,
     upcoming_row_bytes: int,
     bfloat16: bool,
@@ -127,7 +135,8 @@ def multiply_tiles(
     """Compute 64 columns of `left` * `right`, each element as one FMA chain.
 
     `shape` is that of `left` before any pairing; its row count is rounded up to a multiple of 4.
-    With `accumulate`, the chains continue from `target`. `upcoming` is prefetched meanwhile.
+    With `accumulate`, the chains continue from `target`, times the panel row at `corrections`
+    unless that is 0. `upcoming` is prefetched meanwhile.
     """
     stride, zero = target[1], simd.broadcast(np.float32, 0.0)
     pair_count = (shape[1] + 1) >> 1
@@ -137,9 +146,15 @@ def multiply_tiles(
                 _prefetch_four_rows(skip_rows(upcoming, row), upcoming_row_bytes)
             address = target[0] + row * stride + column
             first = second = third = fourth = (zero, zero, zero, zero)
-            if accumulate:
-                first, second = _load_row(address), _load_row(address + stride)
-                third, fourth = _load_row(address + 2 * stride), _load_row(address + 3 * stride)
+            if corrections:
+                scales = load_row(corrections + column)
+                first = _load_scaled_row(address, scales)
+                second = _load_scaled_row(address + stride, scales)
+                third = _load_scaled_row(address + 2 * stride, scales)
+                fourth = _load_scaled_row(address + 3 * stride, scales)
+            elif accumulate:
+                first, second = load_row(address), load_row(address + stride)
+                third, fourth = load_row(address + 2 * stride), load_row(address + 3 * stride)
             sums, factors = (first, second, third, fourth), skip_rows(left, row)
             values = right[0] + column, right[1]
             if bfloat16 and HAS_BFLOAT16_PAIRS:

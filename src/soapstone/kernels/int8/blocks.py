@@ -78,16 +78,28 @@ def get_initial_peaks() -> Any:
 
 
 @inline_function
-def _get_scale(magnitude: Any) -> Any:
+def get_scale(magnitude: Any) -> Any:
     """Return the scale of a block with the largest `magnitude`: NaN unless that is finite."""
     return magnitude * np.float32(1 / 127) + (magnitude - magnitude)
 
 
 @inline_function
-def _round_vector(address: int, multiplier: Any, offset: int) -> Any:
+def round_product(values: Any, multiplier: Any, offset: int) -> Any:
     """Return int32 lanes whose low bytes are the rounded products plus `offset`."""
-    bias = np.float32(_ROUNDING_BIAS + offset)
-    return simd.bitcast(np.int32, simd.fma(simd.load(np.float32, address), multiplier, bias))
+    return simd.bitcast(np.int32, simd.fma(values, multiplier, np.float32(_ROUNDING_BIAS + offset)))
+
+
+@inline_function
+def _round_vector(address: int, multiplier: Any, offset: int) -> Any:
+    return round_product(simd.load(np.float32, address), multiplier, offset)
+
+
+@inline_function
+def pack_word(integers: Any) -> Any:
+    """Return the words that the low bytes of 4 vectors of `integers` form in each lane."""
+    low = (integers[0] & 0xFF) | (integers[1] << 8)
+    high = (integers[2] & 0xFF) | (integers[3] << 8)
+    return (low & 0xFFFF) | (high << 16)
 
 
 @inline_function
@@ -133,7 +145,7 @@ def _quantize_terms(
             _round_vector(address + 192, multiplier, offset),
         )
         simd.store(target + start, concatenate_low_bytes(integers))
-    return _get_scale(magnitude)
+    return get_scale(magnitude)
 
 
 @inline_function
@@ -143,7 +155,8 @@ def quantize_row(target: int, source: int, length: int, is_bfloat16: bool, buffe
 
 
 @inline_function
-def _write_start_values(block: int, word_count: int) -> None:
+def write_start_values(block: int, word_count: int) -> None:
+    """Complete the header of 16 columns of a right block from its even `word_count` words."""
     even = odd = simd.broadcast(np.int32, 0)
     for word in range(HEADER_WORDS, HEADER_WORDS + word_count, 2):
         address = block + word * PANEL_ROW_BYTES
@@ -179,7 +192,7 @@ def pack_rows(
     for word in range(0, row_bytes >> 2, _GROUP_WORDS):
         target = block + (HEADER_WORDS + word) * PANEL_ROW_BYTES
         simd.transpose_tile(target, PANEL_ROW_BYTES, rows + 4 * word, row_bytes, 16, 16)
-    _write_start_values(block, row_bytes >> 2)
+    write_start_values(block, row_bytes >> 2)
 
 
 @inline_function
@@ -264,9 +277,7 @@ def _round_word(address: int, multipliers: Any, offset: int) -> Any:
     second = _round_vector(address + 64, multipliers, offset)
     third = _round_vector(address + 128, multipliers, offset)
     fourth = _round_vector(address + 192, multipliers, offset)
-    low = (first & 0xFF) | (second << 8)
-    high = (third & 0xFF) | (fourth << 8)
-    return (low & 0xFFFF) | (high << 16)
+    return pack_word((first, second, third, fourth))
 
 
 @unspecialized_function
@@ -281,7 +292,7 @@ def pack_columns(block: int, buffer: int, length: int) -> None:
         words = _round_word(buffer + 256 * word, multipliers, 0)
         simd.store(block + (HEADER_WORDS + word) * PANEL_ROW_BYTES, words)
         sums = add_offset_products(sums, words)
-    simd.store(block, _get_scale(magnitudes))
+    simd.store(block, get_scale(magnitudes))
     simd.store(block + PANEL_ROW_BYTES, -sums)
 
 
@@ -298,4 +309,4 @@ def quantize_columns(target: int, stride: int, scales: int, buffer: int, length:
             address = buffer + 64 * start + 256 * word
             simd.store(words + 64 * word, _round_word(address, multipliers, LEFT_OFFSET))
         simd.transpose_tile(target + start, stride, words, 64, 16, 16)
-    simd.store(scales, _get_scale(magnitudes))
+    simd.store(scales, get_scale(magnitudes))
