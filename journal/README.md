@@ -82,6 +82,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [token-file-checks](token-file-checks.md) | Edits that keep the modification time, and globs that match more than tokens |
 | [hash-cache](hash-cache.md) | Hashing a corpus once for all users, checksums that add up, and hashes for old jobs |
 | [corpus-reads](corpus-reads.md) | One reader for each sample, small verified reads, and sample tables |
+| [loss-spikes](loss-spikes.md) | Detecting a spike in the job's record, and which steps a rollback gets |
 | [resume-rules](resume-rules.md) | Matching files by hash instead of guessing; kept settings; updates of single keys |
 | [sample-schedule](sample-schedule.md) | A sample order that survives new seeds and files, and weighted interleaving |
 | [named-sources](named-sources.md) | Sources and phases in the job file: their files, resumes and plans |

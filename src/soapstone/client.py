@@ -334,6 +334,11 @@ class Client:
         """Remove the pin `name`, if it exists."""
         self._call("DELETE", _get_job_path(job_id, "pins", name), api.JobStatus)
 
+    def share_job(self, job_id: str, users: Sequence[str], is_shared: bool = True) -> api.JobStatus:
+        """Let `users` export the job and resume from it, or end that."""
+        change = api.ShareChange(tuple(users), is_shared)
+        return self._call("POST", _get_job_path(job_id, "share"), api.JobStatus, change)
+
     def pause_job(self, job_id: str) -> api.JobStatus:
         """Stop the job at its last committed step until `resume_job`."""
         return self._call("POST", _get_job_path(job_id, "pause"), api.JobStatus)
@@ -457,6 +462,10 @@ class Client:
     def set_draining(self, names: Sequence[str], is_draining: bool) -> None:
         """Take nodes out of service, or return them to it."""
         self._call("POST", "/drains", type(None), api.DrainChange(tuple(names), is_draining))
+
+    def remove_nodes(self, names: Sequence[str]) -> None:
+        """Forget drained and disconnected nodes that hold no needed copy."""
+        self._call("POST", "/nodes/removals", type(None), api.NodeRemoval(tuple(names)))
 
     def list_drain_blockers(self) -> dict[str, api.DrainBlocker | None]:
         """Return, for each node that is out of service, why it is still needed, or None."""

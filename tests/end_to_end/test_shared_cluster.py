@@ -105,6 +105,36 @@ def test_a_user_changes_only_its_own_jobs(cluster):
     assert cluster.operator.cancel_job(own_id).user == "bob"
 
 
+def test_a_shared_job_can_be_exported_and_resumed_but_not_changed(cluster, tmp_path):
+    token = cluster.operator.add_user("reader")
+    reader = Client(cluster.address, token, 120)
+    job_path = cluster.directory / "data/job.toml"
+    settings = ("--set", "seed=5", "--set", 'data.validation_paths=["tokens.bin"]')
+    job_id = cluster.run("submit", job_path, *settings, token=cluster.token).strip()
+    status = wait_for_end(reader, job_id)
+    listing = cluster.run("status", job_id)
+    assert "seed=5" in listing and f"{status.latest.metrics.validation_loss:.4f}" in listing
+    export = ("export", job_id, "--output", tmp_path / "model")
+    cluster.run(*export, token=token, status=2)
+    cluster.run("share", job_id, "--user", "nobody", token=cluster.token, status=2)
+    output = cluster.run("share", job_id, "--user", "reader", "bob", token=cluster.token)
+    assert "shared with bob, reader" in output
+    cluster.run(*export, token=token)
+    resume = ("submit", job_path, "--resume-from", job_id, "--set", "steps=6")
+    assert wait_for_end(reader, cluster.run(*resume, token=token).strip()).step == 6
+
+    cluster.alice.pin_step(job_id, "best", lifetime_seconds=None)
+    reader.unpin_step(job_id, "best")
+    reader.pin_step(job_id, "mine", lifetime_seconds=None)
+    assert {"best", "mine@reader"} <= set(reader.list_checkpoints(job_id)[-1].pins)
+    for call in (reader.delete_job, lambda job_id: reader.share_job(job_id, ["reader"])):
+        with pytest.raises(InputError, match="belongs to user alice"):
+            call(job_id)
+    cluster.run("share", job_id, "--user", "reader", "--revoke", token=cluster.token)
+    with pytest.raises(InputError, match="belongs to user alice"):
+        reader.pin_step(job_id, "mine")
+
+
 def test_operators_routes_refuse_users(cluster):
     alice = cluster.alice
     for call in (

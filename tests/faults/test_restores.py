@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.spec.errors import InputError
+from soapstone.spec.job import Resources
 from soapstone.storage.replica_files import DATABASE_NAME, REPLICA_DIRECTORY_NAME, RESERVE_NAME
 from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.faults import checker, disks
@@ -210,6 +211,33 @@ def test_witnesses_move_until_every_host_is_replaced(launcher, tmp_path):
         controller.start()
         assert client.get_history(job_id) == history
         wait_until(lambda: client.get_status(job_id).copy_count == 2, RECOVERY_LIMIT_SECONDS)
+
+
+def test_a_removed_node_stays_forgotten_and_returns_drained(launcher, tmp_path):
+    job = build_tiny_job(tmp_path, resources=Resources(min_nodes=4))
+    with Cluster(launcher, tmp_path / "cluster", 4) as cluster:
+        client = cluster.client
+        (controller,) = cluster.controllers
+        *others, node = cluster.nodes
+        cluster.wait_for_witnesses(cluster.nodes)
+        with pytest.raises(InputError, match="is in service"):
+            client.remove_nodes([node.name])
+        run_operator_command(cluster, "drain", "--wait", node.name)
+        with pytest.raises(InputError, match="is connected"):
+            client.remove_nodes([node.name])
+        node.kill()
+        wait_until(lambda: sum(status.is_connected for status in client.list_nodes()) == 3)
+        wait_until(lambda: client.list_drain_blockers() == {node.name: None})
+        run_operator_command(cluster, "remove-node", node.name)
+        controller.kill()
+        controller.start()
+        wait_until(lambda: sum(status.is_connected for status in client.list_nodes()) == 3)
+        assert list(client.list_drains()) == [node.name]
+        assert [status.node.name for status in client.list_nodes()] == [n.name for n in others]
+        with pytest.raises(InputError, match="min_nodes"):
+            client.submit_job(job)
+        node.start()
+        wait_until(lambda: any(s.is_connected and s.is_draining for s in client.list_nodes()))
 
 
 def test_a_corrupt_replica_is_replaced_and_then_restores_the_metadata(launcher, tmp_path):

@@ -132,6 +132,20 @@ def run_logs(
             _mirror_job(connection, job, directory, sys.stdout, follow, True, as_json)
 
 
+def run_share(
+    job_id: options.JobId,
+    users: Annotated[list[str], typer.Option("--user", metavar="NAME", help="May be repeated.")],
+    more_users: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...")] = None,
+    is_revoking: Annotated[bool, typer.Option("--revoke", help="End their access.")] = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Let other users export a job and resume from it."""
+    names = [*users, *(more_users or ())]
+    status = create_client(address, ca_file).share_job(job_id, names, not is_revoking)
+    print(f"{job_id}: shared with {', '.join(status.shared_with) or 'nobody'}")
+
+
 def run_pause(
     job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
 ) -> None:

@@ -61,6 +61,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "delete": jobs.run_delete,
         "checkpoints": reports.run_checkpoints,
         "export": export.run_export,
+        "share": jobs.run_share,
         "verify": recomputation.run_verify,
     },
     "Running a cluster": {
@@ -73,6 +74,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "profile": reports.run_profile,
         "drain": operators.run_drain,
         "undrain": operators.run_undrain,
+        "remove-node": operators.run_remove_node,
         "unquarantine": recomputation.run_unquarantine,
         "rebuild": recomputation.run_rebuild,
         "recover": recovery.run_recover,

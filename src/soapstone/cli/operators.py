@@ -1,4 +1,4 @@
-"""An operator's commands: `user`, `reservation`, `drain` and `undrain`."""
+"""An operator's commands: `user`, `reservation`, `drain`, `undrain` and `remove-node`."""
 
 import sys
 import time
@@ -193,6 +193,14 @@ def run_undrain(
     """Return drained nodes to service."""
     create_client(address, ca_file).set_draining(names, False)
     print(f"{', '.join(names)}: in service")
+
+
+def run_remove_node(
+    names: NodeNames, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Forget drained nodes that are switched off for good."""
+    create_client(address, ca_file).remove_nodes(names)
+    print(f"{', '.join(names)}: removed")
 
 
 def _wait_until_drained(client: Client, names: list[str]) -> None:

@@ -3,6 +3,7 @@
 import sys
 import time
 from collections.abc import Iterable, Sequence
+from itertools import compress
 from pathlib import Path
 from typing import Annotated
 
@@ -148,8 +149,15 @@ def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
 
 
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:
-    header = ("JOB", "NAME", "STATE", "STEP", "LOSS", "TOKENS/S", "ETA", "NODES", "REASON")
-    print_table(header, map(_format_job, statuses))
+    """The columns that compare a sweep appear only if a job has a value for them."""
+    header = ["JOB", "NAME", "STATE", "STEP", "LOSS", "VALIDATION", "TOKENS/S", "ETA", "NODES"]
+    header += ["OVERRIDES", "REASON"]
+    rows = list(map(_format_job, statuses))
+    is_shown = [
+        name not in ("VALIDATION", "OVERRIDES") or any(row[index] for row in rows)
+        for index, name in enumerate(header)
+    ]
+    print_table(list(compress(header, is_shown)), [list(compress(row, is_shown)) for row in rows])
 
 
 def _print_profiles(statuses: Iterable[JobStatus], includes_normal: bool) -> None:
@@ -169,14 +177,17 @@ def _format_job(status: JobStatus) -> Sequence[str]:
         status.state,
         f"{status.step}/{status.last_step}",
         "" if status.loss is None else f"{status.loss:.4f}",
+        "" if status.validation_loss is None else f"{status.validation_loss:.4f}",
         "" if status.tokens_per_second is None else f"{status.tokens_per_second:,.0f}",
         eta,
         str(len(status.nodes)),
+        " ".join(status.overrides),
         "; ".join(
             filter(
                 None,
                 [
                     status.reason,
+                    status.loss_spike.describe() if status.loss_spike else None,
                     _describe_backup(status),
                     describe_missing_backups(status),
                     describe_lost_steps(status),

@@ -134,7 +134,7 @@ class ActiveController:
         self.corpus_hashes = CorpusHashes(self.coordinator, options.data_roots)
         self.released_registry = registry
         self._usage_sequence: int | None = None
-        self._maintenance = MetadataMaintenance(
+        self.maintenance = MetadataMaintenance(
             self.coordinator,
             metadata,
             term,
@@ -159,7 +159,7 @@ class ActiveController:
         self._start_task(self.estimates.size_deferred_jobs_forever())
         if not self.options.awaits_client:  # `train` hashes the files of its job itself.
             self._start_task(self.corpus_hashes.upgrade_jobs_forever())
-        for loop in self._maintenance.list_loops():
+        for loop in self.maintenance.list_loops():
             self._start_task(loop)
         try:
             raise await asyncio.shield(self._ended)

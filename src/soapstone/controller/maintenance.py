@@ -71,9 +71,10 @@ class MetadataMaintenance:
     async def _store_nodes_forever(self) -> None:
         while True:
             await asyncio.sleep(self._coordinator.timeouts.heartbeat_seconds)
-            await self._store_changed_nodes()
+            await self.store_changed_nodes()
 
-    async def _store_changed_nodes(self) -> None:
+    async def store_changed_nodes(self) -> None:
+        """Return once the stored profiles are those that were known at the call, or later."""
         async with self._node_write_lock:
             known = self._coordinator.membership.known
             changed = [
@@ -84,6 +85,11 @@ class MetadataMaintenance:
                     CallKind.OTHER, self._metadata.write_nodes, self._term, changed
                 )
                 self._stored_nodes |= {node.name: node for node in changed}
+            for name in self._stored_nodes.keys() - known.keys():
+                await self._threads.repeat_call(
+                    CallKind.OTHER, self._metadata.delete_node, self._term, name
+                )
+                del self._stored_nodes[name]
 
     async def _compact_forever(self) -> None:
         while True:

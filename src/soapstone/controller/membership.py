@@ -191,6 +191,13 @@ class Membership:
             self._departed_at = now
         self.version += 1
 
+    def forget_nodes(self, names: Iterable[str]) -> None:
+        """Remove the disconnected nodes `names` from `known`."""
+        for name in names:
+            self.known.pop(name, None)
+            self._unjoined_names.discard(name)
+        self.version += 1
+
     def is_awaiting_return(self) -> bool:
         """Return whether repairs should wait, because a node has left and may only be restarting.
 

@@ -13,9 +13,13 @@ from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Quarantine, Registry
+from soapstone.spec.job import Job
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
+
+MAX_OVERRIDE_LENGTH = 80
+MAX_OVERRIDE_COUNT = 16
 
 
 def is_served(machine: JobMachine) -> bool:
@@ -54,12 +58,14 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         state = "paused"  # No write can record this.
         reason = log_problem
     priority = 0
+    overrides: tuple[str, ...] = ()
     remaining_seconds = None
     with machine.isolate_errors():
         job = machine.job
         if record.specification_id != machine.record.specification_id:  # An update is pending.
             job = decode_blob(machine.writer.blobs, record.specification_id).job
         priority = job.resources.priority
+        overrides = _list_overrides(job)
         if row is not None and state == "running" and not record.is_recomputing:
             if run is not None:
                 interval = job.validate_every if job.validation else None
@@ -84,6 +90,10 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         tokens_per_second=recent.target_tokens / recent.seconds if recent.seconds > 0 else None,
         remaining_seconds=remaining_seconds,
         profile=run.profile if run and state == "running" else None,
+        validation_loss=record.validation_loss,
+        loss_spike=record.loss_spike,
+        overrides=overrides,
+        shared_with=tuple(owner.partition("#")[0] for owner in record.readers),
         plan_id=record.plan_id,
         nodes=run.outline.nodes if run else (),
         pending_backup_step=backup_pin.stored.step if backup_pin else None,
@@ -110,6 +120,13 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         if latest and survey.are_copies_counted
         else None,
     )
+
+
+def _list_overrides(job: Job) -> tuple[str, ...]:
+    """Return the short `--set` arguments, except the name and URLs, which may have credentials."""
+    overrides = job.invocation.overrides if job.invocation else ()
+    listed = (item for item in overrides if not ("//" in item or item.startswith("name=")))
+    return tuple(item for item in listed if len(item) <= MAX_OVERRIDE_LENGTH)[:MAX_OVERRIDE_COUNT]
 
 
 def select_quarantines(

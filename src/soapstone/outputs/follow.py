@@ -128,6 +128,11 @@ class JobFollower:
         note = describe_quarantines(status)
         if note not in ("", previous and describe_quarantines(previous)):
             self._display.show_message(note)
+        known_spike = previous.loss_spike if previous else None
+        if (spike := status.loss_spike) and not (
+            known_spike and known_spike.number == spike.number
+        ):
+            self._display.show_message(spike.describe())
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status

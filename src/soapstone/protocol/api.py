@@ -10,6 +10,7 @@ from soapstone.protocol.record import (
     FINAL_STATES,
     InheritedSuspicion,
     JobState,
+    LossSpike,
     Origin,
     Recomputation,
 )
@@ -120,6 +121,9 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     them. While `is_awaiting_verification`, one is running or about to start. They include
     the `inherited_suspicion`, which is about a job that this one descends from.
     The job `successor_job_id` continues this one, which `recover --accept-loss` has sealed.
+
+    `validation_loss` and `loss_spike` are the latest ones. `overrides` are the `--set` arguments,
+    without long ones and URLs. The users `shared_with` may export the job and resume from it.
     """
 
     job_id: str
@@ -160,6 +164,10 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     successor_job_id: str | None = None
     remaining_seconds: float | None = None
     profile: StepProfile | None = None
+    validation_loss: float | None = None
+    loss_spike: LossSpike | None = None
+    overrides: tuple[str, ...] = ()
+    shared_with: tuple[str, ...] = ()
 
     @property
     def is_final(self) -> bool:
@@ -231,6 +239,19 @@ class DrainChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     names: tuple[str, ...]
     is_draining: bool
+
+
+class NodeRemoval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Forgets the drained and disconnected nodes `names`."""
+
+    names: tuple[str, ...]
+
+
+class ShareChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Lets `users` export a job and resume from it, or ends that."""
+
+    users: tuple[str, ...]
+    is_shared: bool = True
 
 
 class BackupDescription(msgspec.Struct, frozen=True):

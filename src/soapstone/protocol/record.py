@@ -128,6 +128,35 @@ class DeletedSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     nodes: tuple[str, ...] | None
 
 
+class LossTrend(msgspec.Struct, frozen=True, array_like=True):
+    """The recent `mean` loss and its mean absolute `deviation`, over `step_count` steps."""
+
+    step_count: int = 0
+    mean: float = 0.0
+    deviation: float = 0.0
+
+
+class LossSpike(msgspec.Struct, frozen=True, kw_only=True):
+    """A job's spike `number`, from 1. The pin `before-spike-FIRST_STEP` keeps `kept_step`."""
+
+    number: int
+    first_step: int
+    last_step: int
+    peak_loss: float
+    previous_loss: float
+    kept_step: int | None
+
+    def describe(self) -> str:
+        """Return the spike, and how to roll it back."""
+        text = (
+            f"loss spike {self.number} at step {self.first_step}, from {self.previous_loss:.3g} "
+            f"to {self.peak_loss:.3g}"
+        )
+        if self.kept_step is None:
+            return text
+        return f"{text}; `--resume-from` with `--step {self.kept_step}` rolls it back"
+
+
 def get_origin_step(start_step: int) -> int:
     """Return the `wrong_step` of a job whose initial weights are wrong. No job has a step 0."""
     return max(start_step, 1)
@@ -147,6 +176,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     specification_id: str
     user: str = OPERATOR
     account_id: int | None = None
+    # The accounts, as `owner` names them, that may export the job and resume from it.
+    readers: tuple[str, ...] = ()
     sizing: Sizing | None = None
     # Tells a repeated submission from another with the same idempotency key. None accepts any.
     submission_hash: str | None = None
@@ -190,6 +221,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     trained_tokens: int = 0
     trained_seconds: float = 0.0
     peak_memory_bytes: int = 0
+    # The last validation loss, and the latest spike of the training loss.
+    validation_loss: float | None = None
+    loss_trend: LossTrend = LossTrend()
+    loss_spike: LossSpike | None = None
 
     # The first step that a recomputation has proved wrong, or `get_origin_step` if an ancestor is.
     wrong_step: int | None = None

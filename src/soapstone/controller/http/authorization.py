@@ -35,7 +35,28 @@ async def authorize_request(active: ActiveController, request: web.Request) -> N
 def check_authorization(active: ActiveController, request: web.Request) -> None:
     """Refuse `request` unless its user may make it now."""
     if (job_id := _find_protected_job(active, request)) is not None:
-        _check_loaded_owner(active, authenticate_user(active, request), job_id)
+        user = authenticate_user(active, request)
+        if not (_is_pin_route(request) and is_reader(active, user, job_id)):
+            _check_loaded_owner(active, user, job_id)
+
+
+def is_reader(active: ActiveController, user: str, job_id: str) -> bool:
+    """Return whether the loaded job `job_id` is shared with `user`."""
+    machine = active.coordinator.jobs.get(job_id)
+    owner = active.coordinator.queue.registry.get_owner(user)
+    return machine is not None and owner in machine.record.readers
+
+
+async def check_read_access(active: ActiveController, user: str, job_id: str) -> None:
+    """Refuse `user` unless it may read the stored steps of the job `job_id`."""
+    await active.load_job(job_id)
+    if not is_reader(active, user, job_id):
+        _check_loaded_owner(active, user, job_id)
+
+
+def _is_pin_route(request: web.Request) -> bool:
+    """Only these have both a job and a name."""
+    return {"job_id", "name"} <= request.match_info.keys()
 
 
 async def check_owner(active: ActiveController, user: str, job_id: str) -> None:

@@ -8,7 +8,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.http.ordering import apply_registry_command
 from soapstone.controller.http.routes import Handler, confirm_registry_value, read_body
 from soapstone.controller.queue import accounts, reports, reservations
-from soapstone.controller.replication.draining import find_drain_blocker
+from soapstone.controller.replication import draining
 from soapstone.protocol import api
 from soapstone.protocol.registry import Account, Limits, Reservation
 
@@ -86,11 +86,18 @@ async def set_drained(active: ActiveController, request: web.Request) -> None:
     await apply_registry_command(active, request, command)
 
 
+async def remove_nodes(active: ActiveController, request: web.Request) -> None:
+    names = (await read_body(request, api.NodeRemoval)).names
+    command = partial(draining.remove_nodes, active.coordinator, names)
+    await apply_registry_command(active, request, command)
+    await active.maintenance.store_changed_nodes()
+
+
 async def list_drain_blockers(
     active: ActiveController, request: web.Request
 ) -> dict[str, api.DrainBlocker | None]:
     names = active.coordinator.queue.registry.drained_nodes
-    blockers = {name: find_drain_blocker(active.coordinator, name) for name in names}
+    blockers = {name: draining.find_drain_blocker(active.coordinator, name) for name in names}
     return await confirm_registry_value(active, blockers)
 
 
@@ -115,4 +122,5 @@ QUEUE_ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("GET", "/drains", list_drained),
     ("GET", "/drains/blockers", list_drain_blockers),
     ("POST", "/drains", set_drained),
+    ("POST", "/nodes/removals", remove_nodes),
 )

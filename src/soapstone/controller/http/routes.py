@@ -1,6 +1,7 @@
 """The routes of the HTTP API, which docs/api.md describes."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -8,6 +9,7 @@ from typing import TypeVar
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from soapstone.controller import commands, status
 from soapstone.controller.active import ActiveController
@@ -20,7 +22,8 @@ from soapstone.controller.http.admission import (
 from soapstone.controller.http.authorization import (
     authenticate_user,
     check_authorization,
-    check_owner,
+    check_read_access,
+    is_reader,
 )
 from soapstone.controller.http.listing_routes import find_listed_job, find_submission_id
 from soapstone.controller.http.ordering import (
@@ -31,6 +34,7 @@ from soapstone.controller.http.ordering import (
 )
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.queue import accounts
 from soapstone.controller.queue.deferred_admission import exceeds_node_quota
 from soapstone.controller.shared_calls import InProgressError, compute_for_job
 from soapstone.controller.stragglers.speeds import scale_cluster
@@ -140,7 +144,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     if job_id not in active.coordinator.jobs:
         try:
             if submission.origin is not None:
-                await check_owner(active, user, submission.origin.job_id)
+                await check_read_access(active, user, submission.origin.job_id)
             await check_metadata_space(active)
             sizing = await admit_job(active, submission.specification, user)
             if submission.origin is not None:
@@ -311,8 +315,12 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
-    pin_request, name = await read_body(request, api.PinRequest), request.match_info["name"]
+    pin_request = await read_body(request, api.PinRequest)
     machine = await find_served_job(active, request)
+    name = _get_pin_name(active, request)
+    if name != request.match_info["name"]:
+        lifetime_seconds = min(pin_request.lifetime_seconds or math.inf, CREDENTIAL_SECONDS)
+        pin_request = replace(pin_request, lifetime_seconds=lifetime_seconds)
     await active.wait_until(lambda: active.coordinator.verdicts.update_with_ancestors(machine))
     command = partial(commands.pin_step, machine, name, pin_request)
     apply_job_command(active, request, machine, command)
@@ -344,7 +352,22 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
-    command = partial(commands.unpin_step, machine, request.match_info["name"])
+    command = partial(commands.unpin_step, machine, _get_pin_name(active, request))
+    apply_job_command(active, request, machine, command)
+    return await confirm_and_report(active, machine)
+
+
+def _get_pin_name(active: ActiveController, request: web.Request) -> str:
+    """Return the stored name of a pin. A user with whom the job is shared has a namespace."""
+    user = authenticate_user(active, request)
+    name = request.match_info["name"]
+    return f"{name}@{user}" if is_reader(active, user, request.match_info["job_id"]) else name
+
+
+async def share_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    change = await read_body(request, api.ShareChange)
+    machine = await find_served_job(active, request)
+    command = partial(accounts.share_job, active.coordinator, machine, change)
     apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
 
@@ -370,6 +393,7 @@ ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("PUT", "/jobs/{job_id}/pins/{name}", pin_step),
     ("DELETE", "/jobs/{job_id}/pins/{name}", unpin_step),
     ("POST", "/jobs/{job_id}/{command:" + "|".join(JOB_COMMANDS) + "}", run_command),
+    ("POST", "/jobs/{job_id}/share", share_job),
     ("GET", "/nodes", list_nodes),
     ("GET", "/cluster", get_cluster),
 )

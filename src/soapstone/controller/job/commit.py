@@ -3,6 +3,7 @@
 from collections.abc import Set
 from typing import TYPE_CHECKING
 
+from soapstone.controller.job import loss_spikes
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
@@ -34,6 +35,7 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
     stored = build_checkpoint(machine.context, machine.job, machine.job_hash, run, step)
     is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
+    is_due |= loss_spikes.is_recent_step_due(machine.record, step.seconds)
     has_disk = is_due and _has_disk(machine.context, run)
     written_keys = machine.backups.list_unconfirmed_keys()
     commit_step(machine.context, machine.job, stored, has_disk, written_keys)
@@ -161,14 +163,18 @@ def commit_step(
 ) -> None:
     """Store `latest` in the record, with its history row, and keep it if it is due."""
     writer = context.writer
-    pins = writer.desired.pins
+    record = loss_spikes.observe_loss(job, writer.desired, latest)
+    pins = loss_spikes.keep_recent_step(job, record, latest, has_disk)
     if latest.step % checkpoint_steps.get_kept_interval(job) == 0 and latest.step < job.last_step:
         pins = retention.keep_checkpoint(job, pins, latest, has_disk)
     if latest.step in job.checkpoint.keep_steps and latest.step < job.last_step:
         pins = retention.keep_listed_step(pins, latest)
     used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds
     writer.update(latest=latest, pins=pins, used_seconds=used_seconds)
+    writer.update(loss_trend=record.loss_trend, loss_spike=record.loss_spike)
     row = latest.checkpoint.row
+    if row.metrics.validation_loss is not None:
+        writer.update(validation_loss=row.metrics.validation_loss)
     if not row.metrics.is_skipped:
         writer.update(
             trained_tokens=writer.desired.trained_tokens + row.metrics.input_tokens,

@@ -119,6 +119,10 @@ class Metadata:
             batch = nodes[start : start + MAX_OPERATIONS]
             self.apply_in_term(term, {f"nodes/{node.name}": encode(node) for node in batch})
 
+    def delete_node(self, term: Term, name: str) -> None:
+        """Delete the profile of node `name`."""
+        self.apply_in_term(term, {}, deleted_keys=(f"nodes/{name}",))
+
     def read_nodes(self) -> list[Node]:
         """Return the profile of every node that has joined."""
         return [decode(value, type=Node) for _, value in self.scan_prefix("nodes/", PAGE_SIZE)]
@@ -240,10 +244,14 @@ class Metadata:
         return value if record is loaded else encode_stored(record)
 
     def apply_in_term(
-        self, term: Term, puts: dict[str, bytes], deleted_prefixes: tuple[str, ...] = ()
+        self,
+        term: Term,
+        puts: dict[str, bytes],
+        deleted_prefixes: tuple[str, ...] = (),
+        deleted_keys: tuple[str, ...] = (),
     ) -> None:
         """Change keys atomically, or raise `DeposedError` if `term` has ended."""
-        transaction = Transaction({"term": encode(term)}, puts, deleted_prefixes)
+        transaction = Transaction({"term": encode(term)}, puts, deleted_prefixes, deleted_keys)
         if not self.store.apply(transaction).is_applied:
             raise DeposedError(f"another controller has ended term {term.number}")
 

@@ -7,6 +7,8 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.job.machine import JobMachine
+from soapstone.protocol.api import ShareChange
 from soapstone.protocol.identity import OPERATOR, hash_token
 from soapstone.protocol.record import FINAL_STATES
 from soapstone.protocol.registry import (
@@ -123,3 +125,16 @@ def check_new_entry(kind: str, name: str, names: Collection[str], max_count: int
         raise InputError(f"{kind} name {name!r} does not match {_NAME.pattern}")
     if name not in names and len(names) >= max_count:
         raise InputError(f"the cluster has the maximum of {max_count} {kind}s")
+
+
+def share_job(coordinator: Coordinator, machine: JobMachine, change: ShareChange) -> None:
+    """Change the readers of a job. Its owner and operators need no share, and get none."""
+    registry = coordinator.queue.registry
+    readers = {
+        item for item in machine.record.readers if item.partition("#")[0] not in change.users
+    }
+    for user in change.users if change.is_shared else ():
+        find_account(coordinator, user)
+        if registry.get_owner(user) != machine.record.owner and not is_operator(registry, user):
+            readers.add(registry.get_owner(user))
+    machine.writer.update(readers=tuple(sorted(readers)))

@@ -9,6 +9,7 @@ from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.protocol.api import DrainBlocker
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
+from soapstone.spec.errors import InputError
 
 
 def find_drain_blocker(coordinator: Coordinator, name: str) -> DrainBlocker | None:
@@ -19,6 +20,21 @@ def find_drain_blocker(coordinator: Coordinator, name: str) -> DrainBlocker | No
             return blocker
         permanent = permanent or blocker
     return permanent
+
+
+def remove_nodes(coordinator: Coordinator, names: Sequence[str]) -> None:
+    """Forget the profiles of all of `names`, or raise InputError. The names stay drained."""
+    membership = coordinator.membership
+    for name in names:
+        if name not in membership.drained_by_operator:
+            if name not in membership.known:
+                raise InputError(f"there is no node named {name!r}")
+            raise InputError(f"node {name} is in service; run `soapstone drain {name} --wait`")
+        if name in membership.members:
+            raise InputError(f"node {name} is connected; stop it first")
+        if name in membership.known and (blocker := find_drain_blocker(coordinator, name)):
+            raise InputError(f"node {name} is still needed: {blocker.reason}")
+    membership.forget_nodes(names)
 
 
 def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBlocker | None]:

@@ -1,0 +1,69 @@
+"""Which losses are spikes, and which steps are kept for a rollback."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.job.loss_spikes import keep_recent_step, observe_loss
+from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
+from soapstone.protocol.record import JobRecord, StoredCheckpoint
+from soapstone.spec import job as job_spec
+from soapstone.spec.metrics import StepMetrics
+from tests.simulation.training import build_job
+
+
+def commit_losses(losses, step_seconds=1.0, has_disk=True, last_step=10**6, **checkpoint):
+    job = build_job(last_step, checkpoint=job_spec.Checkpoint(**checkpoint))
+    names = {"job_id": "job", "name": "", "specification_id": ""}
+    record = JobRecord(submitted_at=0, start_step=0, last_step=last_step, **names)
+    for step, loss in enumerate(losses, 1):
+        metrics = StepMetrics(step, loss, 1.0, 0.1, 1)
+        times = {"committed_at": 0.0, "step_seconds": step_seconds}
+        row = HistoryRow(metrics=metrics, digest="", generation=1, node_count=1, **times)
+        state = Checkpoint(key=StateKey(step, 1), chunk_count=1, job_hash="", row=row)
+        latest = StoredCheckpoint(state, "")
+        record = observe_loss(job, record, latest)
+        pins = keep_recent_step(job, record, latest, has_disk)
+        record = replace(record, pins=pins, latest=latest, trained_seconds=step * step_seconds)
+    return record
+
+
+def draw_losses(noise, seed=0):
+    steps = np.arange(2500)
+    factors = np.random.default_rng(seed).lognormal(0, noise, len(steps))
+    return list((2 + 9 * np.exp(-steps / 150)) * factors)
+
+
+@pytest.mark.parametrize("noise", [0.0, 0.01, 0.05, 0.15])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_noisy_run_has_no_spike(noise, seed):
+    assert commit_losses(draw_losses(noise, seed)).loss_spike is None
+
+
+@pytest.mark.parametrize("step_seconds", [10.0, 60.0, 480.0])
+@pytest.mark.parametrize("step", range(900, 907))
+def test_a_rollback_loses_at_most_an_hour(step_seconds, step):
+    losses = [*draw_losses(0.01)[: step - 1], 4.0, None, 2.0, 6.0, *[2.0] * 600]
+    record = commit_losses(losses, step_seconds)
+    spike = record.loss_spike
+    assert (spike.number, spike.first_step, spike.peak_loss) == (1, step, 6.0)
+    assert 2 <= step - spike.kept_step <= 3600 / step_seconds
+    assert record.find_checkpoint(spike.kept_step) is not None
+    assert len(record.pins) == 3
+
+
+def test_a_lasting_rise_is_one_spike_and_only_two_spikes_keep_steps():
+    assert commit_losses([2.0] * 50 + [4.0] * 1000).loss_spike.number == 1
+    record = commit_losses(([2.0] * 49 + [9.0]) * 3)
+    assert [(pin.name, pin.stored.step) for pin in record.pins] == [
+        ("before-spike-100", 99),
+        ("before-spike-150", 149),
+    ]
+
+
+@pytest.mark.parametrize(
+    "options", [{"has_disk": False}, {"keep_every": 10**5}, {"keep_latest": 1}, {"last_step": 100}]
+)
+def test_recent_steps_need_disk_and_default_settings_and_end_with_the_job(options):
+    assert len(commit_losses([2.0] * 100, 600.0).pins) == 2
+    assert commit_losses([2.0] * 100, 600.0, **options).pins == ()
