@@ -234,6 +234,7 @@ def test_a_removed_node_stays_forgotten_and_returns_drained(launcher, tmp_path):
         wait_until(lambda: sum(status.is_connected for status in client.list_nodes()) == 3)
         assert list(client.list_drains()) == [node.name]
         assert [status.node.name for status in client.list_nodes()] == [n.name for n in others]
+        wait_until(lambda: client.list_drains()[node.name])  # The controller has started.
         with pytest.raises(InputError, match="min_nodes"):
             client.submit_job(job)
         node.start()
