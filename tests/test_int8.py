@@ -8,7 +8,6 @@ from soapstone import reference
 from soapstone.data.job_reader import JobReader
 from soapstone.graph import grid
 from soapstone.graph.batch import MicroBatch, Sample
-from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector
 from soapstone.models.registry import FAMILIES
 from soapstone.optimizer.scale import StepScale
@@ -18,7 +17,7 @@ from soapstone.spec.job import Optimizer
 from soapstone.spec.precision import Precision
 from tests.support import transformers_peer as peer
 from tests.support.engines import run_reference
-from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
+from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import NON_FINITE_CONFIG, build_padded_job
 
 WIDE_CONFIG = {
@@ -70,7 +69,7 @@ def test_each_gradient_is_close_to_that_of_transformers(tmp_path, family, config
     assert max(errors.values()) < 0.07, errors
 
 
-@pytest.mark.parametrize("family", [name for name in FAMILIES if name not in SPARSE_FAMILIES])
+@pytest.mark.parametrize("family", FAMILIES)
 def test_losses_follow_float32(tmp_path, family):
     job = build_tiny_job(tmp_path, family, last_step=6, validation_token_count=200)
     exact, rounded = (
@@ -190,11 +189,3 @@ def test_a_gradient_that_is_not_finite_fails_the_step(tmp_path):
     job, index = build_padded_job(tmp_path, NON_FINITE_CONFIG, 1, precision=Precision.INT8)
     with pytest.raises(GradientOverflowError, match=f"not finite.* sample {index} "):
         run_reference(job)
-
-
-@pytest.mark.parametrize("family", ["llama", SPARSE_FAMILIES[0]])
-def test_a_resident_matrix_element_takes_six_bytes(tmp_path, family):
-    for parameter in build_graph(build_int8_job(tmp_path, family)).parameters:
-        encodings = (parameter.encoding, parameter.accumulator_encoding)
-        is_quantized = parameter.columns is not None and ".router." not in parameter.name
-        assert sum(item.get_row_bytes(1) for item in encodings) == (6 if is_quantized else 12)

@@ -12,6 +12,7 @@ from soapstone.data.reader import SampleReader, SegmentCache
 from soapstone.failpoints import set_failpoint
 from soapstone.graph.operators import rotary
 from soapstone.graph.operators.rotary import list_rotary_tables
+from soapstone.kernels.int8 import products
 from soapstone.kernels.threadpool import pool
 from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
@@ -73,7 +74,7 @@ def test_flip_in_owned_weights_during_the_last_validation_is_detected(tmp_path):
         run_engines(*build_case(tmp_path, node_count=1))
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
 @pytest.mark.parametrize(("strategy", "kind"), [("data", "resident"), ("fsdp", "gathered")])
 @pytest.mark.parametrize("step", [1, 2])
 def test_flip_in_a_copy_of_weights_is_detected(tmp_path, step, strategy, kind, precision):
@@ -86,6 +87,25 @@ def test_flip_in_rounded_weights_before_their_frame_is_hashed_is_detected(tmp_pa
     flip_once("weights.rounded")
     with pytest.raises(CorruptionError, match="a resident copy of"):
         run_engines(*build_case(tmp_path, precision="bf16"))
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("name", "kind", "message"),
+    [
+        ("engine.after_passes", "prepared_weights", "a quantized copy of"),
+        ("engine.after_passes", "multipliers", "a copy of the row multipliers"),
+        ("engine.before_passes", "owned_multipliers", "multipliers"),
+        ("multipliers.received", None, "a copy of the row multipliers"),
+        ("engine.before_passes", "resident_accumulator", "gradient"),
+        ("engine.after_update", "owned_accumulator", "gradient"),
+        ("engine.after_update", "second_moment", "second moment|multipliers"),
+    ],
+)
+def test_flip_in_the_memory_of_an_int8_job_is_detected(tmp_path, name, kind, message, seed):
+    flip_once(name, kind, seed=seed, bit=(0, EXPONENT_BIT)[seed])
+    with pytest.raises(CorruptionError, match=message):
+        run_engines(*build_case(tmp_path, precision="int8"))
 
 
 @pytest.mark.parametrize("is_packed", [False, True])
@@ -138,7 +158,7 @@ def test_flip_before_a_random_pass_of_a_random_strategy_is_detected(tmp_path, se
         run_engines(*draw_case(tmp_path, seed))
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
 @pytest.mark.parametrize("strategy", ["pipeline", "tensor"])
 @pytest.mark.parametrize("name", ["activation.sending", "activation.received"])
 def test_flip_in_a_transferred_activation_is_detected(tmp_path, name, strategy, precision):
@@ -203,12 +223,13 @@ def test_flip_in_cached_document_boundaries_is_detected(tmp_path, row):
         reader.read_tokens(0)
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
 def test_no_packed_operand_rests_in_memory_between_passes(tmp_path, precision):
-    """Kernels pack their operands into the threads' scratch memory."""
+    """Kernels pack their operands into the threads' scratch memory, or int8's workspace."""
     overwritten_pools = set()
 
     def overwrite_scratch(**_):
+        products._workspace.memory.fill(0xFF)
         for item in pool.list_pools():
             item._scratch_memory.fill(0xFF)
             overwritten_pools.add(item)

@@ -5,11 +5,18 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from soapstone.kernels.int8 import products, quantize
+from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
+from soapstone.program.arena_layout import ArenaLayout, StateLayout
+from soapstone.program.lowering import lower_strategy
 from soapstone.runtime.integrity import recomputation, slices
 from soapstone.spec.precision import Precision
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
-from tests.support.jobs import FAMILY_CONFIGS, SPARSE_FAMILIES, build_tiny_job
+from tests.support.jobs import (
+    FAMILY_CONFIGS,
+    build_tiny_job,
+)
 from tests.support.large_gradients import LARGE_CONFIG, SPIKE_CONFIG, build_padded_job
 from tests.support.random_cases import draw_case
 from tests.support.sharding import use_threads
@@ -33,16 +40,17 @@ def check_plan(job, node_count, strategy, seed=0):
 
 
 @pytest.mark.parametrize("seed", range(32))
-def test_random_strategies_equal_the_reference(tmp_path, seed):
+def test_random_strategies_equal_the_reference(tmp_path, monkeypatch, seed):
     job, plan = draw_case(tmp_path, seed, precision=Precision.INT8)
+    expected = run_reference(job)
+    monkeypatch.delattr(products, "allocate_huge_pages")  # The planned workspace must suffice.
     with use_threads(4) if seed % 4 == 0 else use_one_cpu():
-        results = run_engines(job, plan)
-    assert results == run_reference(job)
+        assert run_engines(job, plan) == expected
 
 
 @pytest.mark.parametrize(
     ("index", "family"),
-    list(enumerate(name for name in FAMILY_CONFIGS if name not in SPARSE_FAMILIES)),
+    list(enumerate(FAMILY_CONFIGS)),
 )
 def test_each_family_equals_the_reference(tmp_path, index, family):
     options = {"last_step": 2, "global_batch_size": 4, "z_loss": 0.01, "token_count": 1000}
@@ -81,3 +89,35 @@ def test_a_refined_spike_and_a_skipped_step_do_not_depend_on_the_plan(tmp_path):
     job, _ = build_padded_job(tmp_path, SPIKE_CONFIG, 2, precision=Precision.INT8, skip_steps=(3,))
     job = replace(job, optimizer=replace(job.optimizer, max_gradient_norm=0.0))
     assert check_plan(job, 3, "fsdp")[1][0].gradient_exponent > 0
+
+
+def test_resident_weights_are_quantized_once_a_step(tmp_path, monkeypatch):
+    job = build_tiny_job(tmp_path, precision=Precision.INT8, last_step=2)
+    plan = plan_job(job, build_cluster(2), "pipeline")
+    plan = replace(plan, strategy=replace(plan.strategy, micro_batch_tokens=64))
+    targets = []
+    quantize_operand = quantize.quantize
+
+    def record_target(target, *arguments):
+        targets.append(target.memory.ctypes.data)
+        quantize_operand(target, *arguments)
+
+    monkeypatch.setattr(quantize, "quantize", record_target)  # Products keep their own reference.
+    run_engines(job, plan)
+    assert len(set(targets)) == 3 * 6 + 2
+    assert len(targets) == job.last_step * len(set(targets))
+
+
+def test_a_resident_layer_parameter_takes_at_most_seven_bytes(tmp_path):
+    def measure_model(layer_count):
+        config = {"hidden_size": 2048, "intermediate_size": 5632, "num_hidden_layers": layer_count}
+        config |= {"num_attention_heads": 32, "num_key_value_heads": 4}
+        job = build_tiny_job(tmp_path, config=config, feature_block=512, precision=Precision.INT8)
+        graph = build_graph(job)
+        strategy = plan_job(job, build_cluster(1), "data").strategy
+        templates = lower_strategy(job, graph, strategy).templates[0]
+        layout = ArenaLayout(graph, templates, 0, StateLayout([], templates))
+        return layout.size_bytes, graph.parameter_count
+
+    (first_bytes, first_count), (second_bytes, second_count) = map(measure_model, (1, 2))
+    assert 6.5 < (second_bytes - first_bytes) / (second_count - first_count) <= 7

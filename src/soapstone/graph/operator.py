@@ -46,6 +46,14 @@ class ParameterShard(NamedTuple):
     region: Region
 
 
+class Preparation(NamedTuple):
+    """`run(target, weights)` fills `size_bytes` with a form of `shard` that saves passes work."""
+
+    shard: ParameterShard
+    size_bytes: int
+    run: Callable[[NDArray[np.uint8], Matrix], None]
+
+
 class Cost(NamedTuple):
     """The work of a pass on a full micro-batch. Kernels of one `kind` run at similar rates."""
 
@@ -142,6 +150,17 @@ class Operator(ABC):
     @abstractmethod
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the passes of `shard` in execution order: the same sequence for every shard."""
+
+    def list_preparations(self, shard: Shard) -> list[Preparation]:
+        """Return what a node computes once a step from resident weights of `shard`.
+
+        Passes find the results in `PassContext.prepared`, and give the same bits without them.
+        """
+        return []
+
+    def get_workspace_bytes(self, shard: Shard, row_count: int) -> int:
+        """Return the most memory that one int8 product of `shard` quantizes its operands into."""
+        return 0
 
     def extend_shard(self, shard: Shard) -> Shard:
         """Return `shard` with any further subtrees that only the check of slices may cut.

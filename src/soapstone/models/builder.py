@@ -29,6 +29,7 @@ from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
 from soapstone.graph.operators.routing import BalancingLoss, ExpertGates, Router, SelectionCounts
 from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
 
@@ -150,14 +151,24 @@ class GraphBuilder:
 
     def _add_linear(self, name: str, source: Tensor, weight: Parameter, has_bias: bool) -> Tensor:
         if weight.is_quantized:
-            is_narrow = get_output_features(source, weight) in (self.hidden, self.intermediate)
-            linear: Linear = Int8Linear(name, source, weight, BFLOAT16 if is_narrow else FLOAT32)
+            linear: Linear = self._create_int8_linear(name, source, weight)
         else:
             linear = Linear(name, source, weight, self._options.precision)
         product = self.add_operator(linear)
         if not has_bias:
             return product
         return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))
+
+    def _create_int8_linear(self, name: str, source: Tensor, weight: Parameter) -> Int8Linear:
+        """Return a projection whose output is bfloat16, unless attention reads it.
+
+        The product that sums over the hidden dimension gets prepared weights, because it must also
+        transpose them. Leaving out attention's output keeps a layer below 7 bytes a parameter.
+        """
+        is_narrow = get_output_features(source, weight) in (self.hidden, self.intermediate)
+        phases = {self.hidden: [Phase.FORWARD], self.intermediate: [Phase.INPUT_GRADIENT]}
+        encoding = BFLOAT16 if is_narrow else FLOAT32
+        return Int8Linear(name, source, weight, encoding, phases.get(source.features, ()))
 
     def add_ungated_mlp(
         self,

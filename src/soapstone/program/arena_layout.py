@@ -128,6 +128,12 @@ class ArenaLayout(_Layout):
             (shard for item in templates for shard in item.resident_accumulators),
             attrgetter("accumulator_encoding"),
         )
+        self.preparations = {s: p for item in templates for s, p in item.preparations.items()}
+        self.prepared_weights = {
+            s: self._reserve(p.size_bytes) for s, p in self.preparations.items()
+        }
+        self.workspace_bytes = max((item.workspace_bytes for item in templates), default=0)
+        self.workspace = self._reserve(self.workspace_bytes)
         self.multipliers = {
             parameter: self._reserve(FLOAT32.get_size_bytes(2, parameter.rows.size))
             for parameter in _list_parameters(templates)

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.encoding import Encoding
-from soapstone.graph.operator import ParameterShard, Pass, Shard
+from soapstone.graph.operator import ParameterShard, Pass, Preparation, Shard
 from soapstone.graph.tensor import Reduction, Region
 from soapstone.spec.plan import Phase
 
@@ -229,6 +229,7 @@ class Template:
     Transfers between stages are posted and completed outside the tasks, so that they overlap other
     tasks: `inbox` is posted before a phase starts, and `outbox` is awaited after it has ended.
 
+    `preparations` are those of the resident weights, and `workspace_bytes` the most of any pass.
     `checksum_writers` has the instruction that wrote the view behind each of the template's sums.
     The row indices of the checksums' terms refer to the budget rows `checksum_rows`.
     """
@@ -239,6 +240,8 @@ class Template:
     pool_bytes: dict[Pool, int] = field(default_factory=dict)
     resident_weights: dict[ParameterShard, None] = field(default_factory=dict)
     resident_accumulators: dict[ParameterShard, None] = field(default_factory=dict)
+    preparations: dict[ParameterShard, Preparation] = field(default_factory=dict)
+    workspace_bytes: int = 0
     checksum_writers: list[Instruction | None] = field(default_factory=lambda: [None])
     checksum_rows: list[int] = field(default_factory=list)
 

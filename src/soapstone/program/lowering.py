@@ -86,6 +86,7 @@ class _Lowerer:
         self, graph: Graph, strategy: Strategy, budget: TokenBudget, templates: list[list[Template]]
     ) -> None:
         self._graph, self._stages, self._templates = graph, strategy.stages, templates
+        self._budget = budget
         self._dataflow = Dataflow(graph, templates, budget)
         self._splits = [split for stage in strategy.stages for split in stage.splits]
         stops = accumulate(len(stage.splits) for stage in strategy.stages)
@@ -107,8 +108,20 @@ class _Lowerer:
                 rounds = self._select_rounds(operator, [Phase.FORWARD])
                 rounds = [r for r in rounds if mode is Mode.TRAINING or not r[0][1].is_gradient]
                 self._emit_operator(stage, operator, rounds, Phase.FORWARD)
+                self._declare_memory(stage, operator)
         for stage in reversed(range(len(self._stages))) if mode is Mode.TRAINING else ():
             self._emit_backward(stage)
+
+    def _declare_memory(self, stage: int, index: int) -> None:
+        """Record what operator number `index` needs besides its tensors and parameters."""
+        operator = self._graph.operators[index]
+        for shard, rank in dict.fromkeys(p for shards in self._rounds[index] for p, _ in shards):
+            template = self._templates[stage][rank]
+            row_count = self._budget.get_capacity(shard.tokens.start, shard.tokens.stop)
+            workspace_bytes = operator.get_workspace_bytes(shard, row_count)
+            template.workspace_bytes = max(template.workspace_bytes, workspace_bytes)
+            if self._stages[stage].resident_weights:
+                template.preparations |= {p.shard: p for p in operator.list_preparations(shard)}
 
     def _emit_backward(self, stage: int) -> None:
         self._recomputed_by = {

@@ -13,6 +13,7 @@ from soapstone.data.schedule import SampleSchedule
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import PassResults, get_block_limit
 from soapstone.graph.grid import GradientGrid
+from soapstone.kernels.int8.products import use_workspace
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector
 from soapstone.optimizer.norms import sum_layer_squares
@@ -314,6 +315,7 @@ class Engine:
             WeightCopyCheck(templates, parameters.list_weight_copies),
             parameters.accumulator_check,
             parameters.multipliers,
+            parameters.prepared,
             self._activation_check,
             RotaryTableCheck(self.graph.operators if templates else ()),
         )
@@ -345,7 +347,8 @@ class Engine:
                 batch.coverage.block_count,
             ),
         )
-        return self._executor.run_batch(self.assignment, batch, settings)
+        with use_workspace(self._parameters.workspace):
+            return self._executor.run_batch(self.assignment, batch, settings)
 
     def _prepare_proposal(self, number: int, build: AssignmentBuilder) -> Proposal:
         assignment = build(self._lowerings, self._node_index)

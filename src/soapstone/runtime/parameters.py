@@ -23,6 +23,7 @@ from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers
+from soapstone.runtime.prepared_weights import PreparedWeights
 from soapstone.runtime.row_exchange import RowExchange, RowFetch
 from soapstone.runtime.row_multipliers import RowMultipliers
 from soapstone.runtime.weight_exchange import (
@@ -92,6 +93,12 @@ class Parameters:
             for parameter, offset in layout.multipliers.items()
         }
         self.multipliers = RowMultipliers(multipliers)
+        prepared = {
+            shard: arena.get_array(offset, (layout.preparations[shard].size_bytes,), np.uint8)
+            for shard, offset in layout.prepared_weights.items()
+        }
+        self.prepared = PreparedWeights(layout.preparations, prepared)
+        self.workspace = arena.get_array(layout.workspace, (layout.workspace_bytes,), np.uint8)
         self._weights = WeightExchange(
             peers, monitor, ownership, routes, state, self.multipliers, staging, window
         )
@@ -114,6 +121,7 @@ class Parameters:
             "mean_gradient": list(state.gradients.values()),
             "owned_multipliers": list(state.multipliers.values()),
             "multipliers": list(multipliers.values()),
+            "prepared_weights": [array.view(np.uint32) for array in prepared.values()],
             "owned_accumulator": [owned.matrix for owned in sums.values()],
             "resident_weights": [
                 self.get_weights(ParameterUse(s, None)) for s in layout.resident_weights
@@ -132,6 +140,7 @@ class Parameters:
         """Switch to the weights of `step`, and start fetching the resident ones in order of use."""
         self._step = step
         self.multipliers.start_step()
+        self.prepared.reset()
         for shard in self._layout.resident_weights:
             self.gather_weights(ParameterUse(shard, None))
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.encoding import OPERAND_ENCODINGS
-from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
+from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Preparation, Shard, build_access
 from soapstone.graph.operators.int8_linear import Int8Logits
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter, Tensor
@@ -57,13 +57,21 @@ class LinearCrossEntropy(Operator):
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the logits, the softmax passes, and the two gradient products."""
-        features = (*shard.features, self.inputs[0].features.root)
-        logits, *gradients = self._projection.list_passes(shard._replace(features=features))
+        logits, *gradients = self._projection.list_passes(self._get_projection_shard(shard))
         return [
             logits,
             *self._list_softmax_passes(shard),
             *(self._move_to_forward_phase(product) for product in gradients),
         ]
+
+    def list_preparations(self, shard: Shard) -> list[Preparation]:
+        return self._projection.list_preparations(self._get_projection_shard(shard))
+
+    def get_workspace_bytes(self, shard: Shard, row_count: int) -> int:
+        return self._projection.get_workspace_bytes(self._get_projection_shard(shard), row_count)
+
+    def _get_projection_shard(self, shard: Shard) -> Shard:
+        return shard._replace(features=(*shard.features, self.inputs[0].features.root))
 
     def _move_to_forward_phase(self, product: Pass) -> Pass:
         """Return a gradient product that reads the logit gradient from the logits' own buffer."""

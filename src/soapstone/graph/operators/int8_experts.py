@@ -4,10 +4,11 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.encoding import BFLOAT16
-from soapstone.graph.operator import Matrix
+from soapstone.graph.operator import Matrix, ParameterShard, Preparation, Shard
 from soapstone.graph.operators.experts import (
     Experts,
     GradientCall,
@@ -15,6 +16,8 @@ from soapstone.graph.operators.experts import (
     SlotProduct,
     list_gradient_operands,
 )
+from soapstone.graph.tensor import Region
+from soapstone.kernels.experts.layout import get_prepared_bytes
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
@@ -27,6 +30,23 @@ class Int8Experts(Experts):
 
     result_encoding = BFLOAT16
     weight_bytes = 1
+
+    def list_preparations(self, shard: Shard) -> list[Preparation]:
+        """Return both layouts of each matrix: an expert's few rows cannot pay for quantizing it."""
+        features = shard.features[0]
+        region = Region(features.start, features.stop, 0, self.output.features.size)
+        expert_count = features.size * self.expert_count // self.dimensions[0].size
+
+        def quantize_weights(target: NDArray[np.uint8], weights: Matrix) -> None:
+            from soapstone.kernels.experts.int8_products import prepare_weights
+
+            prepare_weights(target, weights, expert_count)
+
+        size_bytes = get_prepared_bytes((region.row_count, region.column_count), expert_count)
+        return [
+            Preparation(ParameterShard(weight, region), size_bytes, quantize_weights)
+            for weight in self.weights
+        ]
 
     def multiply_weights(
         self,

@@ -6,6 +6,8 @@ thread's workspace, whose size `layout` bounds. docs/int8.md defines the bits.
 
 import itertools
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -60,6 +62,17 @@ class _Workspace(threading.local):
 
 
 _workspace = _Workspace()
+
+
+@contextmanager
+def use_workspace(memory: NDArray[np.uint8]) -> Iterator[None]:
+    """Make the body's products on this thread use `memory`, unless it is too small."""
+    previous_memory = _workspace.memory
+    _workspace.memory = memory
+    try:
+        yield
+    finally:
+        _workspace.memory = previous_memory
 
 
 def _get_operand_arguments(left: Quantized, right: Quantized) -> tuple[Any, ...]:

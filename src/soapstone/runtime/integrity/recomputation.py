@@ -64,7 +64,7 @@ class _Recomputation:
         has_all_rows = len(part.shard.tokens) == rows.stop - rows.start
         self._has_all_terms = has_all_rows and part.work.term_count == call.compute.work.term_count
         cut_batch = batch.cut_blocks(part.shard.tokens)
-        self._context = dataclasses.replace(call.context, batch=cut_batch, totals={})
+        self._context = dataclasses.replace(call.context, batch=cut_batch, totals={}, prepared={})
         self._originals = select_arrays(call.get_arrays(), call.compute.work, part.work, batch)
         self._copies = self._copy_arrays(self._originals, scratch.allocate_like)
 
