@@ -18,6 +18,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [totals-and-masks](totals-and-masks.md) | Sums that operators declare, the divisor of a masked loss, a step without targets, and norms by layer |
 | [document-attention](document-attention.md) | Concatenated documents that do not attend to each other, and finding their ends |
 | [encodings](encodings.md) | The job's precision, and the encodings of tensors, buffers and transfers |
+| [int8-arithmetic](int8-arithmetic.md) | Which values are quantized, first tokens, bfloat16 activations and prepared weights |
+| [int8-gradients](int8-gradients.md) | A grid from the second moment, and saturation instead of repeated steps |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
 | [step-time](step-time.md) | Where a step on one machine spends its time, and the changes outside the kernels |

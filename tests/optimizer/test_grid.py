@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from soapstone.models.build import build_graph
 from soapstone.optimizer.adamw import GridSums, convert_gradients
@@ -20,13 +21,20 @@ def compute_spacings(tmp_path):
     job = build_tiny_job(tmp_path, precision=Precision.INT8)
     chunk = build_graph(job).chunks[0]
 
-    def compute(*roots, is_serial=False):
+    def compute(*roots, is_serial=False, batch_size=8):
         squares = np.full(chunk.region.row_count, roots[-1] ** 2)
         squares[: len(roots)] = np.square(roots)
         squares *= 1 - job.optimizer.betas[1] ** (STEP - 1)
         moment = np.repeat(squares, chunk.region.column_count).astype(np.float32)
         multipliers = np.empty(len(squares), np.float32)
-        compute_row_multipliers(job, STEP, chunk, moment, multipliers, is_serial=is_serial)
+        compute_row_multipliers(
+            replace(job, global_batch_size=batch_size),
+            STEP,
+            chunk,
+            moment,
+            multipliers,
+            is_serial=is_serial,
+        )
         return 1 / multipliers[: len(roots)]
 
     return compute
@@ -52,8 +60,9 @@ def test_an_idle_chunk_takes_a_floor_from_epsilon(compute_spacings):
     assert compute_spacings(1e-15) == get_expected_spacing(1e-8)
 
 
-def test_a_chunk_without_a_moment_resolves_the_range_of_its_terms(compute_spacings):
-    assert compute_spacings(0.0) == 2048 / 2**24
+@pytest.mark.parametrize(("batch_size", "spacing"), [(8, 2.0**-13), (8192, 2.0**-7)])
+def test_a_chunk_without_a_moment_has_a_fixed_spacing(compute_spacings, batch_size, spacing):
+    assert compute_spacings(0.0, batch_size=batch_size) == spacing
 
 
 @pytest.mark.parametrize("shape", [(1, 1), (300, 37), (3, 5000)])

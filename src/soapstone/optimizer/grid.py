@@ -24,8 +24,9 @@ _MASKED_TARGET_FRACTION = 1 / 8
 _MIN_ROW_FRACTION = 2.0**-12
 """A row's moment counts as at least this fraction of its chunk's mean."""
 
-_INITIAL_RANGE_BITS = 12
-"""Without a moment, a block's gradient of the summed loss saturates between 2,048 and 4,096."""
+_MAX_INITIAL_EXPONENT = 13
+_MIN_INITIAL_RANGE_BITS = 8
+"""Without a moment, a block's gradient of the summed loss saturates no earlier than at 2 ** 8."""
 
 
 def compute_row_multipliers(
@@ -52,11 +53,12 @@ def compute_row_multipliers(
     spacing_factor = _RELATIVE_SPACING * target_count
     square_factor = spacing_factor * spacing_factor / block_count
     epsilon = job.optimizer.epsilon
+    initial_exponent = get_term_limit(block_count).bit_length() - 1 - _MIN_INITIAL_RANGE_BITS
     settings = GridSettings(
         square_factor=square_factor / get_bias_correction(job.optimizer.betas[1], max(1, step - 1)),
         min_row_fraction=_MIN_ROW_FRACTION,
         min_square=square_factor * epsilon * epsilon,
-        initial_multiplier=2.0 ** (get_term_limit(block_count).bit_length() - _INITIAL_RANGE_BITS),
+        initial_multiplier=2.0 ** min(initial_exponent, _MAX_INITIAL_EXPONENT),
     )
     moments = second_moment.reshape(chunk.region.row_count, -1)
     compute_multipliers(multipliers, moments, settings, is_serial=is_serial)
