@@ -5,7 +5,7 @@ import time
 from collections import Counter
 
 from soapstone.kernels.threadpool.pool import get_thread_count
-from soapstone.runtime import gradient_sender, weight_exchange
+from soapstone.runtime import gradient_sender, weight_server
 from soapstone.runtime.integrity import recomputation
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
@@ -14,7 +14,7 @@ from soapstone.transport import frames
 
 TIMED_FUNCTIONS = {
     "frames": [(frames, "_hash_buffers")],
-    "weight copies": [(weight_exchange, "compute_checksum"), (WeightCopyCheck, "_verify_uses")],
+    "weight copies": [(weight_server, "compute_checksum"), (WeightCopyCheck, "_verify_uses")],
     "sent accumulators": [
         (gradient_sender, "compute_integer_checksum"),
         (AccumulatorCheck, "verify_batch"),

@@ -13,6 +13,7 @@ import numpy as np
 from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.storage.errors import CorruptDataError
+from soapstone.storage.packed_gradients import read_gradient
 from soapstone.storage.segment import ChunkEntry, read_index
 from tests.faults.patches import get_fsync_log_path
 
@@ -53,11 +54,16 @@ def replay_states(node, job_id, step, generation) -> dict[int, tuple[Copy, np.nd
             stream = io.BytesIO(data)
             state = None if previous is None else previous[number][1].copy()
             for link in copy.entry.links:
-                values = np.frombuffer(stream.read(link.byte_count), np.float32).copy()
                 if link.update is None:
-                    state = values.reshape(3, -1)
-                else:
-                    apply_adamw(*state, values, Coefficients(*link.update.coefficients))
+                    state = np.frombuffer(stream.read(link.byte_count), np.float32)
+                    state = state.reshape(3, -1).copy()
+                    continue
+                values = np.full(state.shape[1], np.nan, np.float32)  # Where a link is malformed.
+                start = 0
+                for part in read_gradient(len(values), link.byte_count, stream.readinto):
+                    values[start : start + len(part)] = part
+                    start += len(part)
+                apply_adamw(*state, values, Coefficients(*link.update.coefficients))
             if format_digest(hash_chunk(number, step, state)) == link.digest:
                 states[number] = copy, state
     return states

@@ -36,7 +36,9 @@ def check_plan(job, cluster, plan):
         owned = [chunk for chunk in graph.chunks if owners[chunk.number] == index]
         templates = program.lowering.get_templates(index)
         task_bytes = program.expand_node(index).task_bytes
-        arena_bytes = measure_worker_bytes(graph, templates.values(), task_bytes, owned)
+        arena_bytes = measure_worker_bytes(
+            graph, templates.values(), task_bytes, owned, plan.strategy.has_weight_deltas
+        )
         assert arena_bytes < min(plan.predicted.peak_memory_bytes, node.memory_bytes)
     assert plan.predicted.peak_memory_bytes <= max(node.memory_bytes for node in cluster.nodes)
 

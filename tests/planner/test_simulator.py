@@ -36,7 +36,7 @@ def test_data_parallel_traffic_is_weights_gradients_and_the_second_copy():
 
 
 def test_a_replica_without_micro_batches_still_receives_its_weights():
-    job, cluster = describe_job(checkpoint=FULL_STATE), describe_cluster(2)
+    job, cluster = describe_job(is_tied=True, checkpoint=FULL_STATE), describe_cluster(2)
     strategy = replace(plan_job(job, cluster, "data").strategy, micro_batch_tokens=24 * 256)
     simulated = simulate_plan(job, cluster, build_plan(job, cluster, strategy))
     assert simulated.plan.schedule.routes == ((0,),)

@@ -35,7 +35,7 @@ def test_host_relays_send_each_chunk_once_to_each_other_host():
 
 @pytest.mark.parametrize("is_packed", [True, False])
 def test_bfloat16_halves_the_weights_of_products(is_packed):
-    job, cluster = describe_job(checkpoint=FULL_STATE), describe_cluster(2)
+    job, cluster = describe_job(is_tied=True, checkpoint=FULL_STATE), describe_cluster(2)
     plan, problem, *_ = find_plan(job, cluster, "data")
     strategy = replace(plan.strategy, pack_gradients=is_packed)
     full, halved = (

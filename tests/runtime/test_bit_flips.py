@@ -96,6 +96,7 @@ def test_flip_in_rounded_weights_before_their_frame_is_hashed_is_detected(tmp_pa
         ("engine.after_passes", "prepared_weights", "a quantized copy of"),
         ("engine.after_passes", "multipliers", "a copy of the row multipliers"),
         ("engine.before_passes", "owned_multipliers", "multipliers"),
+        ("engine.after_passes", "owned_multipliers", "the row multipliers of chunk"),
         ("multipliers.received", None, "a copy of the row multipliers"),
         ("engine.before_passes", "resident_accumulator", "gradient"),
         ("engine.after_update", "owned_accumulator", "gradient"),
@@ -106,6 +107,48 @@ def test_flip_in_the_memory_of_an_int8_job_is_detected(tmp_path, name, kind, mes
     flip_once(name, kind, seed=seed, bit=(0, EXPONENT_BIT)[seed])
     with pytest.raises(CorruptionError, match=message):
         run_engines(*build_case(tmp_path, precision="int8"))
+
+
+@pytest.mark.parametrize("precision", ["fp32", "int8"])
+def test_flip_in_looked_up_rows_before_their_frame_is_hashed_is_detected(tmp_path, precision):
+    flip_once("rows.read")
+    with pytest.raises(CorruptionError, match="a resident copy of embedding"):
+        run_engines(*build_case(tmp_path, precision=precision))
+
+
+@pytest.mark.parametrize("precision", ["fp32", "int8"])
+def test_flip_in_packed_weights_is_detected(tmp_path, precision):
+    """Bit 0 of a block's second byte is in its first weight, whatever its width."""
+
+    def flip_first_weight(arrays, **_):
+        arrays[0][1] ^= 1
+
+    set_failpoint("weights.packed", flip_first_weight)
+    with pytest.raises(CorruptionError, match=r"a resident copy of|packed weights"):
+        run_engines(*build_case(tmp_path, precision=precision))
+
+
+def test_flip_in_the_weights_that_differences_apply_to_is_detected(tmp_path):
+    def flip_signs(memory, step, **_):
+        for weights in memory["resident_weights"] if step == 1 else ():
+            if weights.dtype == np.uint16:
+                weights ^= 0x8000
+
+    set_failpoint("engine.before_update", flip_signs)
+    with pytest.raises(CorruptionError, match="a resident copy of"):
+        run_engines(*build_case(tmp_path, precision="int8"))
+
+
+@pytest.mark.parametrize("name", ["gradient.summed", "gradient.sending"])
+def test_flip_in_an_int32_sum_is_detected(tmp_path, name):
+    def flip_sign(arrays, **_):
+        if arrays[0].dtype == np.int32 and lock.acquire(blocking=False):
+            arrays[0][0, 0] ^= np.int32(-(2**31))
+
+    lock = threading.Lock()
+    set_failpoint(name, flip_sign)
+    with pytest.raises(CorruptionError, match="the accumulated gradient"):
+        run_engines(*build_case(tmp_path, precision="int8", pack_gradients=False))
 
 
 @pytest.mark.parametrize("is_packed", [False, True])

@@ -31,3 +31,8 @@ PACKED_BLOCK_SIZE = 64
 def get_max_packed_bytes(row_count: int, column_count: int, item_bytes: int = 8) -> int:
     """Return the buffer size that `integers.pack_integers` needs for a matrix of this shape."""
     return -(-row_count * column_count // PACKED_BLOCK_SIZE) * (1 + item_bytes * PACKED_BLOCK_SIZE)
+
+
+def get_max_delta_bytes(row_count: int, column_count: int, item_bytes: int) -> int:
+    """Return the buffer size that `deltas.pack_deltas` needs for weights of `item_bytes` each."""
+    return row_count * (item_bytes * column_count - (-column_count // PACKED_BLOCK_SIZE))

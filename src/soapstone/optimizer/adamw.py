@@ -163,10 +163,9 @@ def update_chunk(
     gradient: NDArray[np.float32],
     update: Update,
     chunk: Chunk,
-    checksums: NDArray[np.int64] | None = None,
 ) -> int:
     """Apply the step to `state`, given the mean `gradient` from `convert_gradients`.
 
-    Return 1 if the new state is not finite, and otherwise 0. `checksums` is as in `apply_adamw`.
+    Return 1 if the new state is not finite, and otherwise 0.
     """
-    return apply_adamw(*state, gradient, update.get_coefficients(chunk), checksums)
+    return apply_adamw(*state, gradient, update.get_coefficients(chunk))

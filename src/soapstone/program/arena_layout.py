@@ -10,7 +10,7 @@ from soapstone.graph.encoding import FLOAT32, Encoding
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter
-from soapstone.kernels.constants import get_max_packed_bytes
+from soapstone.kernels.constants import get_max_delta_bytes, get_max_packed_bytes
 from soapstone.program.instructions import Compute, Template
 from soapstone.program.layout import align_size
 from soapstone.spec.plan import Phase
@@ -20,7 +20,12 @@ RECEIVE_BUFFER_COUNT = 6
 """The most gradient messages that converge on one owner at a time."""
 
 STAGING_BUFFER_COUNT = 4
-"""The most chunks of weights that a node has rounded to bfloat16 and not yet sent."""
+"""The most chunks of weights that a node has packed or rounded and not yet sent."""
+
+_DELTA_BUFFER_BYTES = 16 << 20
+_MIN_DELTA_BUFFER_COUNT = 3
+_MAX_DELTA_BUFFER_COUNT = 32
+"""A node requests as many chunks of packed weights at a time as fit those bytes, in this range."""
 
 _MIN_RECOMPUTATION_BYTES = 256 << 10
 _MAX_RECOMPUTATION_BYTES = 8 << 20
@@ -113,10 +118,16 @@ class ArenaLayout(_Layout):
 
     `resident_weights` are in order of use, and `weights` has those that `state` lacks.
     `multipliers` has two copies of the row multipliers of each quantized parameter in `templates`.
+    With `has_deltas`, each owned chunk of a matrix has `symbols` (`kernels/deltas.py`).
     """
 
     def __init__(
-        self, graph: Graph, templates: Collection[Template], task_bytes: int, state: StateLayout
+        self,
+        graph: Graph,
+        templates: Collection[Template],
+        task_bytes: int,
+        state: StateLayout,
+        has_deltas: bool,
     ) -> None:
         self._reserve(task_bytes)
         self.resident_weights = dict.fromkeys(s for t in templates for s in t.resident_weights)
@@ -148,27 +159,43 @@ class ArenaLayout(_Layout):
             self.sums[chunk.number] = SumOffset(offset, shard)
         self.message_bytes = max(get_max_packed_bytes(*shape) for shape in graph.chunk_shapes)
         self.send_buffers = [self._reserve(self.message_bytes) for _ in range(SEND_BUFFER_COUNT)]
-        self.staging_elements = max(rows * columns for rows, columns in graph.chunk_shapes)
-        has_rounded_weights = any(
-            graph.get_sent_encoding(p) is not FLOAT32 for p in graph.parameters
-        )
-        self.staging_buffers = [
-            self._reserve(2 * self.staging_elements)
-            for _ in range(STAGING_BUFFER_COUNT if has_rounded_weights else 0)
-        ]
         self.receive_buffers = [
             self._reserve(self.message_bytes) for _ in range(RECEIVE_BUFFER_COUNT)
         ]
         self.recomputation_bytes = get_recomputation_bytes(graph)
         self.recomputation_buffer = self._reserve(self.recomputation_bytes)
+        self._reserve_weight_buffers(graph, state.owned, has_deltas)
+
+    def _reserve_weight_buffers(
+        self, graph: Graph, owned: Sequence[Chunk], has_deltas: bool
+    ) -> None:
+        item_sizes = {graph.get_sent_encoding(p).get_row_bytes(1) for p in graph.parameters}
+        item_bytes = max(item_sizes) if has_deltas else min(item_sizes)
+        self.weight_bytes = max(get_max_delta_bytes(*s, item_bytes) for s in graph.chunk_shapes)
+        staging_count = STAGING_BUFFER_COUNT if has_deltas or len(item_sizes) > 1 else 0
+        self.staging_buffers = [self._reserve(self.weight_bytes) for _ in range(staging_count)]
+        count = _DELTA_BUFFER_BYTES // self.weight_bytes
+        count = min(max(count, _MIN_DELTA_BUFFER_COUNT), _MAX_DELTA_BUFFER_COUNT) * has_deltas
+        self.delta_buffers = [self._reserve(self.weight_bytes) for _ in range(count)]
+        self.symbols = {
+            number: self._reserve(region.element_count)
+            for number, parameter, region in owned
+            if has_deltas and parameter.columns
+        }
 
 
 def measure_worker_bytes(
-    graph: Graph, templates: Collection[Template], task_bytes: int, owned: Sequence[Chunk]
+    graph: Graph,
+    templates: Collection[Template],
+    task_bytes: int,
+    owned: Sequence[Chunk],
+    has_deltas: bool,
 ) -> int:
     """Return the size of a new worker's state and arena together."""
     state = StateLayout(owned, templates)
-    return state.size_bytes + ArenaLayout(graph, templates, task_bytes, state).size_bytes
+    return (
+        state.size_bytes + ArenaLayout(graph, templates, task_bytes, state, has_deltas).size_bytes
+    )
 
 
 def _list_parameters(templates: Iterable[Template]) -> Collection[Parameter]:

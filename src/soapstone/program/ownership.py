@@ -56,8 +56,9 @@ def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[
                         roles[number][stage, rank] = saved_bytes
                     elif region.intersect(chunk_region):
                         roles[number].setdefault((stage, rank), 0)
+    state_bytes = _STATE_BYTES_PER_ELEMENT + lowering.strategy.has_weight_deltas
     keys = [
-        (tuple(chunk_roles.items()), _STATE_BYTES_PER_ELEMENT + _get_sum_bytes(chunk.parameter))
+        (tuple(chunk_roles.items()), state_bytes + _get_sum_bytes(chunk.parameter))
         for chunk, chunk_roles in zip(graph.chunks, roles, strict=True)
     ]
     users = {key: _build_users(lowering, dict(key[0]), key[1], node_count) for key in set(keys)}
@@ -158,4 +159,4 @@ class _Loads:
         self._free_bytes[node] -= self._get_bytes(chunk, node)
 
     def _get_bytes(self, chunk: int, nodes: int | NDArray[np.int64]) -> NDArray[np.int64]:
-        return self._users[chunk].element_bytes[nodes] // 4 * align_size(4 * self._sizes[chunk])
+        return self._users[chunk].element_bytes[nodes] * (align_size(4 * self._sizes[chunk]) // 4)

@@ -1,6 +1,5 @@
 """One node's share of training: its program, its exchanges and the optimizer step."""
 
-import functools
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -169,6 +168,10 @@ class Engine:
         """The fraction of the current step's instructions that have run."""
         return min(1.0, self._executor.completed_fraction)
 
+    def is_starting_step(self) -> bool:
+        """Return whether other work on the node would delay the pipeline's fill."""
+        return self._parameters.is_starting_step()
+
     def measure_partial_step(self) -> tuple[StepWork | None, float]:
         """Return the running step's work and seconds so far. Any thread may call this."""
         return self._meter.measure_partial_step(self._executor.timings)
@@ -188,7 +191,7 @@ class Engine:
         self.state.confirm_step(step, gradient_exponent)
         self.state.compute_multipliers(self._job, step + 1, self.state.multipliers)
         self._reach_failpoint("engine.started", step)
-        self._publish_chunks(step, len(self.graph.chunks))
+        self._parameters.publish_chunks(step, len(self.graph.chunks))
         self._prepare_step_after(step)
 
     def run_step(self, step: int, hooks: StepHooks | None = None) -> StepMetrics:
@@ -259,8 +262,7 @@ class Engine:
         self._batches.pop(metrics.step, None)
         self._prepare_step_after(metrics.step)
         self._executor.completed_fraction = 0.0
-        publish = functools.partial(self._publish_chunks, metrics.step)
-        self.state.apply_update(self._job, metrics, publish)
+        self._parameters.apply_update(self._job, metrics)
         self._reach_failpoint("engine.after_update", metrics.step)
         self._hooks.after_update(metrics)
 
@@ -297,7 +299,8 @@ class Engine:
         if self.state.layout.owned != owned:
             raise ValueError(f"the plan gives node {self._node_index} other chunks than its state")
         max_task_bytes = max(self.assignment.task_bytes, peak_bytes)
-        layout = ArenaLayout(self.graph, templates, max_task_bytes, self.state.layout)
+        has_deltas = self._lowerings[Mode.TRAINING].strategy.has_weight_deltas
+        layout = ArenaLayout(self.graph, templates, max_task_bytes, self.state.layout, has_deltas)
         self.arena = Arena(layout.size_bytes, max_task_bytes, self.assignment.task_bytes)
         touch_arenas([self.arena] if state else [self.state.memory, self.arena], reservation)
         return layout
@@ -328,10 +331,6 @@ class Engine:
 
     def _reach_failpoint(self, name: str, step: int) -> None:
         reach_failpoint(name, memory=self._parameters.memory, step=step, node=self._node_index)
-
-    def _publish_chunks(self, step: int, last_chunk: int) -> None:
-        self._parameters.publish_chunks(step, last_chunk)
-        self._monitor.progress_count += 1
 
     def _run_batch(self, step: int, scale: StepScale, batch: Batch, mode: Mode) -> PassResults:
         is_training = mode is Mode.TRAINING

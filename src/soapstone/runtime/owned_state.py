@@ -5,7 +5,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from numpy.typing import NDArray
 
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Matrix
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
@@ -19,6 +21,9 @@ from soapstone.runtime.arena import Arena
 from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
+
+Symbols = dict[int, NDArray[np.uint8]]
+"""The matrices of `kernels/deltas.py`, by chunk number."""
 
 
 class OwnedState:
@@ -77,13 +82,18 @@ class OwnedState:
                 self._launch_multipliers(job, step, number, target)
         stream.finish_launches()
 
-    def apply_update(self, job: Job, metrics: StepMetrics, publish: Callable[[int], None]) -> None:
-        """Advance to `metrics.step`. Call `publish(number)` once the chunks up to it have."""
+    def apply_update(
+        self, job: Job, metrics: StepMetrics, symbols: Symbols, publish: Callable[[int], None]
+    ) -> None:
+        """Advance to `metrics.step`. Call `publish(number)` once the chunks up to it have.
+
+        Unless the step is skipped, `symbols` receive the changes of their chunks' weights.
+        """
         if metrics.is_skipped:
             self.compute_multipliers(job, metrics.step + 1, self.multipliers)
             publish(len(self.graph.chunks))
         else:
-            self._run_adamw(job, metrics, publish)
+            self._run_adamw(job, metrics, symbols, publish)
         self.step = metrics.step
         self.gradient_exponent = metrics.next_gradient_exponent
 
@@ -104,14 +114,22 @@ class OwnedState:
         moment = self.chunks[number].second_moment
         compute_row_multipliers(job, step, self.graph.chunks[number], moment, target)
 
-    def _run_adamw(self, job: Job, metrics: StepMetrics, publish: Callable[[int], None]) -> None:
+    def _run_adamw(
+        self, job: Job, metrics: StepMetrics, symbols: Symbols, publish: Callable[[int], None]
+    ) -> None:
         # Each computation of the update has its own coefficients, which checks those too.
         self.check.compute_expected_update(adamw.build_update(job, metrics))
         self.update = adamw.build_update(job, metrics)
         stream = LaunchStream()
         for number in self.chunks:
             with stream.capture_launches():
-                self.check.update_chunk(number, self.update)
+                encoding = self.graph.get_sent_encoding(self.graph.chunks[number].parameter)
+                self.check.update_chunk(
+                    number,
+                    self.update,
+                    symbols=symbols[number].reshape(-1) if number in symbols else None,
+                    is_rounded=encoding is BFLOAT16,
+                )
                 if number in self.multipliers:
                     self._launch_multipliers(
                         job, metrics.step + 1, number, self.multipliers[number]

@@ -3,6 +3,7 @@
 import threading
 from collections import defaultdict
 from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -26,13 +27,10 @@ from soapstone.runtime.peers import Peers
 from soapstone.runtime.prepared_weights import PreparedWeights
 from soapstone.runtime.row_exchange import RowExchange, RowFetch
 from soapstone.runtime.row_multipliers import RowMultipliers
-from soapstone.runtime.weight_exchange import (
-    DEFAULT_WINDOW,
-    UPLINK_WINDOW,
-    Fetch,
-    WeightCopy,
-    WeightExchange,
-)
+from soapstone.runtime.weight_fetcher import Fetch, WeightCopy, WeightFetcher
+from soapstone.runtime.weight_server import DEFAULT_WINDOW, UPLINK_WINDOW, WeightServer
+from soapstone.spec.job import Job
+from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase
 
@@ -60,6 +58,7 @@ class Parameters:
     ) -> None:
         graph = state.graph
         self._state = state
+        self._monitor = monitor
         self._arena = arena
         self._layout = layout
         self._step = 0
@@ -85,8 +84,14 @@ class Parameters:
             for offsets in (layout.send_buffers, layout.receive_buffers)
         )
         ownership = Ownership(graph, owners)
-        shape = (layout.staging_elements,)
-        staging = [arena.get_array(offset, shape, np.uint16) for offset in layout.staging_buffers]
+        staging, delta_buffers = (
+            [arena.get_array(offset, (layout.weight_bytes,), np.uint8) for offset in offsets]
+            for offsets in (layout.staging_buffers, layout.delta_buffers)
+        )
+        symbols = {
+            number: arena.get_matrix(offset, graph.chunks[number].region, np.uint8)
+            for number, offset in layout.symbols.items()
+        }
         window = UPLINK_WINDOW if has_limited_uplinks else DEFAULT_WINDOW
         multipliers = {
             parameter: arena.get_array(offset, (2, parameter.rows.size), np.float32)
@@ -99,8 +104,9 @@ class Parameters:
         }
         self.prepared = PreparedWeights(layout.preparations, prepared)
         self.workspace = arena.get_array(layout.workspace, (layout.workspace_bytes,), np.uint8)
-        self._weights = WeightExchange(
-            peers, monitor, ownership, routes, state, self.multipliers, staging, window
+        self._server = WeightServer(peers, monitor, ownership, state, symbols, staging, window)
+        self._weights = WeightFetcher(
+            peers, monitor, ownership, routes, self._server, self.multipliers, delta_buffers
         )
         self._rows = RowExchange(peers, monitor, ownership, state, self.multipliers)
         self.accumulator_check = AccumulatorCheck(graph.parameters)
@@ -129,12 +135,24 @@ class Parameters:
             "resident_accumulator": [
                 self.get_accumulator(ParameterUse(shard, None)) for shard in layout.accumulators
             ],
-            "message_buffer": [*send_buffers, *receive_buffers, *staging],
+            "message_buffer": [*send_buffers, *receive_buffers, *staging, *delta_buffers],
+            "symbols": list(symbols.values()),
         }
         self._fetches: dict[ParameterUse, Fetch] = {}
+        self._resident_fetches: list[Fetch] = []
         self._row_fetches: dict[ParameterUse, RowFetch] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
+
+    def is_starting_step(self) -> bool:
+        """Return whether the node moves the step's weights, or uses them for the first time.
+
+        Every later stage waits for that. Any thread may call this.
+        """
+        with self._monitor.lock:
+            fetches = [fetch for fetch in self._resident_fetches if not fetch.is_complete]
+            is_idle = self._monitor.is_waiting and all(map(self._weights.has_arrived, fetches))
+            return bool(fetches) and (self._server.is_sending or not is_idle)
 
     def fetch_resident_weights(self, step: int) -> None:
         """Switch to the weights of `step`, and start fetching the resident ones in order of use."""
@@ -143,6 +161,7 @@ class Parameters:
         self.prepared.reset()
         for shard in self._layout.resident_weights:
             self.gather_weights(ParameterUse(shard, None))
+        self._resident_fetches = [fetch for fetch in self._fetches.values() if fetch.is_resident]
 
     def gather_weights(self, use: ParameterUse) -> None:
         """Start fetching the weights of `use`, or prepare for `request_rows`."""
@@ -168,7 +187,14 @@ class Parameters:
     def publish_chunks(self, step: int, last_chunk: int) -> None:
         """Declare that the owned chunks up to number `last_chunk` hold the update of `step`."""
         self._rows.publish_chunks(step, last_chunk)
-        self._weights.publish_chunks(step, last_chunk)
+        self._server.publish_chunks(step, last_chunk)
+        self._monitor.progress_count += 1
+
+    def apply_update(self, job: Job, metrics: StepMetrics) -> None:
+        """Advance the owned state to `metrics.step`, and serve each chunk as soon as it has."""
+        self._server.symbol_step = None if metrics.is_skipped else metrics.step
+        publish = partial(self.publish_chunks, metrics.step)
+        self._state.apply_update(job, metrics, self._server.symbols, publish)
 
     def get_weights(self, use: ParameterUse) -> Matrix:
         """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""

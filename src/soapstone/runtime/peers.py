@@ -49,8 +49,9 @@ class Multipliers(msgspec.Struct, array_like=True, gc=False):
 class WeightRequest(_Message):
     """Asks for the part of `chunks` inside `region`, as of the update of `step`.
 
-    Weights that do not travel as float32 are requested one chunk at a time. `operator` is the
-    number of the first operator that needs them.
+    `operator` is the number of the first operator that needs them. With `has_previous`, the sender
+    has those of the step before, and a buffer for packed differences. Weights that may be packed or
+    rounded are requested one chunk at a time.
     """
 
     request: int
@@ -58,6 +59,7 @@ class WeightRequest(_Message):
     chunks: list[int]
     region: tuple[int, int, int, int]
     operator: int = 0
+    has_previous: bool = False
 
 
 class WeightData(_Message):
@@ -66,7 +68,8 @@ class WeightData(_Message):
     lane = 1
     request: int
     checksums: list[int]
-    multipliers: Multipliers | None = None
+    multipliers: Multipliers | None
+    is_packed: bool
 
 
 class WeightAck(_Message):

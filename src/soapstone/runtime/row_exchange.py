@@ -21,7 +21,7 @@ from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Multipliers, Peers, RowData, RowRequest
 from soapstone.runtime.row_multipliers import RowMultipliers, encode_multipliers
-from soapstone.runtime.weight_exchange import WeightCopy, reach_copy_failpoint
+from soapstone.runtime.weight_fetcher import WeightCopy, reach_copy_failpoint
 from soapstone.spec.waits import WaitReason
 
 _MAX_REQUEST_ELEMENTS = 1 << 17
@@ -48,7 +48,7 @@ class RowFetch:
 class RowExchange:
     """Fetches each row that a node looks up once a step, and serves the rows of `state`.
 
-    Rows come directly from their owners, on the lane of activations. As in `WeightExchange`, a node
+    Rows come directly from their owners, on the lane of activations. As in `WeightServer`, a node
     joins the step's barrier only with all its answers, so no row changes while it is read.
     """
 

@@ -18,6 +18,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
 from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
+from soapstone.runtime.commit_pacer import CommitPacer
 from soapstone.runtime.engine import Engine, StepHooks
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.reservation import Reservation
@@ -103,6 +104,7 @@ class _Worker:
         )
         partial_digest = self._load_state(job, engine)
         own_name = self._plan.nodes[start.node_index]
+        self._pacer = CommitPacer(engine.is_starting_step, settings.peer_timeout_seconds / 2)
         writer = self._writer = StateWriter(
             start.job_id,
             engine.state.chunks,
@@ -115,6 +117,7 @@ class _Worker:
                 includes_gradients=self._plan.snapshot_interval > 1,
             ),
             replaying_holder=min(start.holders, key=lambda name: name == own_name, default=None),
+            wait_for_turn=self._pacer.wait_for_turn,
         )
         chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
         sizes = {number: len(state.weights) for number, state in engine.state.chunks.items()}
@@ -230,6 +233,7 @@ class _Worker:
         final_metrics: Future[StepMetrics] = Future()
 
         def start_storing(metrics: StepMetrics) -> None:
+            self._pacer.start_commit()
             write_state = functools.partial(
                 writer.write_state,
                 StateKey(self._step, self._start.generation),

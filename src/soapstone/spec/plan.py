@@ -68,7 +68,7 @@ class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     through one node of each host, or through one of each host and then one of each rack. The last
     two relay resident weights in the other direction. `hosts` and `racks` number each node's host
     and rack; for `rack`, empty `hosts` mean one node on each. Without `pack_gradients`, gradients
-    travel as 8-byte integers, which takes twice the bytes and no packing.
+    and weights travel unpacked, which takes two to three times the bytes and less CPU time.
     """
 
     stages: tuple[Stage, ...]
@@ -77,6 +77,12 @@ class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     racks: tuple[int, ...] = ()
     hosts: tuple[int, ...] = ()
     pack_gradients: bool = True
+
+    @property
+    def has_weight_deltas(self) -> bool:
+        """Whether resident weights travel as packed differences from the previous step's."""
+        is_replicated = any(s.resident_weights and len(s.replicas) > 1 for s in self.stages)
+        return self.pack_gradients and is_replicated
 
 
 def can_reassign(stages: Sequence[Stage], micro_batch_count: int) -> bool:

@@ -44,7 +44,8 @@ class StateWriter:
 
     `verify_chunks` gets the numbers of a segment's chunks after their memory was last read. If it
     raises, no store keeps the segment. The store `replaying_holder` replays each extended chain.
-    The others have the same links, as their checksums show.
+    The others have the same links, as their checksums show. `wait_for_turn` precedes the work on
+    each piece, and may block for less than the stores' timeout.
     """
 
     def __init__(
@@ -57,7 +58,9 @@ class StateWriter:
         base_key: StateKey | None = None,
         verify_chunks: Callable[[Sequence[int]], None] = lambda numbers: None,
         replaying_holder: str | None = None,
+        wait_for_turn: Callable[[], None] = lambda: None,
     ) -> None:
+        self._wait_for_turn = wait_for_turn
         self._replaying_holder = replaying_holder
         self._verify_chunks = verify_chunks
         self.progress_count = self.sent_bytes = 0
@@ -145,6 +148,7 @@ class StateWriter:
     def _build_link(
         self, number: int, step: int, gradient: AppliedGradient | None
     ) -> messages.NewLink:
+        self._wait_for_turn()
         state = self._states[number]
         if gradient is None:
             return messages.NewLink(number, sum(array.nbytes for array in state))
@@ -178,6 +182,7 @@ class StateWriter:
                 self._send_batch()
 
     def _send_batch(self) -> None:
+        self._wait_for_turn()
         for holder in self._holders:
             with self._use_connection(holder) as connection:
                 connection.send_buffers(self._batch)

@@ -7,12 +7,21 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import add_checksum_terms, get_checksum_terms
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.compiler import Float32Array, Float64Array, Int32Array, Int64Array
+from soapstone.kernels.deltas import compute_symbols, store_lanes
+from soapstone.kernels.jit.compiler import (
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
 from soapstone.kernels.rowwise.rows import load_columns, store_columns
 from soapstone.kernels.threadpool.pool import kernel
 
 _SEGMENT_ELEMENTS = 4096
 """The elements of one work item. The order of the sum of squares depends on this number."""
+
+_NO_SYMBOLS = np.empty(0, np.uint8)
 
 UPDATE_CHECKSUM_COUNT = 7
 """The weights, both moments and the gradient as an update read them, then the first three's new
@@ -185,6 +194,8 @@ def _update_segment(
     gradient: Float32Array,
     checksums: Int64Array,
     is_dry_run: bool,
+    symbols: UInt8Array,
+    is_rounded: bool,
     gradient_scale: np.float32,
     first_decay: np.float32,
     first_rate: np.float32,
@@ -217,7 +228,11 @@ def _update_segment(
         first = simd.fma(clipped, first_rate, first * first_decay)
         second = simd.fma(clipped * second_rate, clipped, second * second_decay)
         direction = first / simd.fma(simd.sqrt(second), root_scale, epsilon)
+        old_values = values
         values = simd.fma(direction, -step_size, values * weight_scale)
+        if len(symbols):
+            vector = compute_symbols(old_values, values, is_rounded)
+            store_lanes(simd.get_address(symbols) + index, vector, stop - index)
         if not is_dry_run:
             store_columns(simd.get_address(first_moment), index, stop, first)
             store_columns(simd.get_address(second_moment), index, stop, second)
@@ -245,13 +260,17 @@ def apply_adamw(
     checksums: Int64Array | None = None,
     *,
     is_dry_run: bool = False,
+    symbols: UInt8Array | None = None,
+    is_rounded: bool = False,
 ) -> int:
     """Update `weights` and both moments in place, with the formulas of `Coefficients`.
 
     Return 1 if a new weight or moment is not finite, and otherwise 0. The `UPDATE_CHECKSUM_COUNT`
     checksums are added to `checksums`. A dry run changes nothing else, and gives each segment to
-    another thread than an update does.
+    another thread than an update does. `symbols` receives the result of `deltas.compute_symbols`.
     """
     arrays = (weights, first_moment, second_moment, gradient)
+    segment_count = _count_segments(*arrays, weights if symbols is None else symbols)
     options = (_check_checksums(checksums, UPDATE_CHECKSUM_COUNT), is_dry_run)
-    return _update_segment.run(_count_segments(*arrays), *arrays, *options, *coefficients)
+    deltas = (_NO_SYMBOLS if symbols is None else symbols, is_rounded)
+    return _update_segment.run(segment_count, *arrays, *options, *deltas, *coefficients)

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -62,7 +63,9 @@ class MemoryBudget:
             program_bytes += _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
-        sizes = {key: measure_worker_bytes(problem.graph, key, 0, []) for key in set(keys)}
+        has_deltas = lowerings[0].strategy.has_weight_deltas
+        self._measure_worker = partial(measure_worker_bytes, problem.graph, has_deltas=has_deltas)
+        sizes = {key: self._measure_worker(key, 0, []) for key in set(keys)}
         self._total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
         self._reserves = (self._total_bytes * RESERVED_FRACTIONS[0]).astype(int)
         self._frame_bytes = [
@@ -115,7 +118,7 @@ class MemoryBudget:
             owned[owner].append(chunk)
         max_chunk_count = max(map(len, owned.values()))
         return [
-            measure_worker_bytes(graph, templates.values(), int(task_bytes[node]), owned[node])
+            self._measure_worker(templates.values(), int(task_bytes[node]), owned[node])
             + self._fixed_bytes[node]
             + self._estimate_chunk_bytes(len(owned[node]), max_chunk_count)
             for node, templates in enumerate(self._templates)

@@ -152,11 +152,11 @@ class OwnedChunkCheck(IntegrityCheck):
                 apply_adamw(*self._arrays[number], coefficients, checksums, is_dry_run=True)
         stream.finish_launches()
 
-    def update_chunk(self, number: int, update: adamw.Update) -> None:
-        """Launch AdamW for a chunk. Call `finish_update` when all chunks' launches have ended."""
-        *state, gradient = self._arrays[number]
+    def update_chunk(self, number: int, update: adamw.Update, **options: Any) -> None:
+        """Launch `apply_adamw` for a chunk. Call `finish_update` when all launches have ended."""
         checksums = self._update_checksums[1, self._rows[number]]
-        adamw.update_chunk(ChunkState(*state), gradient, update, self._chunks[number], checksums)
+        coefficients = update.get_coefficients(self._chunks[number])
+        apply_adamw(*self._arrays[number], coefficients, checksums, **options)
 
     def finish_update(self, update: adamw.Update) -> None:
         """Verify what the update read and wrote, and record the new state's checksums."""

@@ -11,7 +11,7 @@ from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.kernels.threadpool.pool import Launch
 from soapstone.program.instructions import Compute, ParameterUse, Template
 from soapstone.runtime.integrity.check import IntegrityCheck, PassCall
-from soapstone.runtime.weight_exchange import WeightCopy
+from soapstone.runtime.weight_fetcher import WeightCopy
 from soapstone.spec.errors import CorruptionError
 
 

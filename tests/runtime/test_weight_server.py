@@ -10,7 +10,7 @@ from soapstone.models.build import build_graph
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers, WeightAck, WeightRequest
-from soapstone.runtime.weight_exchange import WeightExchange, Window
+from soapstone.runtime.weight_server import WeightServer, Window
 from tests.support.jobs import build_tiny_job
 
 OWNER, WORKER_COUNT = 40, 100
@@ -34,7 +34,7 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     window = Window(window_chunks * weights.nbytes, 4)
     peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
     state = SimpleNamespace(weights={0: weights}, multipliers={})
-    exchange = WeightExchange(peers, monitor, ownership, None, state, None, [], window)
+    exchange = WeightServer(peers, monitor, ownership, state, {}, [], window)
     peers.connect(lambda _: mesh)
     expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]
     for peer in sorted(expected_order):

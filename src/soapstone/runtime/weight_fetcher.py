@@ -1,0 +1,266 @@
+"""The side of the weight exchange that fills a node's copies of whole shards."""
+
+import heapq
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from itertools import count
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.failpoints import has_failpoint, reach_failpoint
+from soapstone.graph.batch import Indices
+from soapstone.graph.encoding import BFLOAT16, FLOAT32
+from soapstone.graph.operator import ParameterShard
+from soapstone.kernels.deltas import apply_deltas
+from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
+from soapstone.program.exchange_routes import ExchangeRoutes
+from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.ownership import Ownership, Piece
+from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
+from soapstone.runtime.row_multipliers import RowMultipliers
+from soapstone.runtime.weight_server import ServedPiece, WeightServer
+from soapstone.spec.errors import CorruptionError
+from soapstone.spec.waits import WaitReason
+
+
+class WeightCopy(NamedTuple):
+    """A piece of a fetched shard, and the checksum that its owner computed from its own memory.
+
+    With `rows`, the piece is only those rows of `matrix`.
+    """
+
+    matrix: NDArray[Any]
+    checksum: int
+    rows: Indices | None = None
+
+
+def reach_copy_failpoint(copies: list[WeightCopy], step: int, is_resident: bool) -> None:
+    """Pass the memory of the complete `copies` to a failpoint."""
+    name = "weights.resident" if is_resident else "weights.gathered"
+    if copies and has_failpoint(name):
+        arrays = [matrix if rows is None else matrix[rows[0]] for matrix, _, rows in copies]
+        reach_failpoint(name, arrays=arrays, step=step)
+
+
+@dataclass
+class Fetch:
+    """The filling of `matrix` with the weights of `shard`, as of the update of `step`.
+
+    `copies` are the pieces so far, without the owned chunks that are stored inside `matrix`.
+    """
+
+    step: int
+    shard: ParameterShard
+    matrix: NDArray[Any]
+    is_resident: bool
+    pending_count: int = 0
+    copies: list[WeightCopy] = field(default_factory=list)
+    is_complete: bool = False
+
+
+class _Source(NamedTuple):
+    """The `pieces` of one request to `node`. With `may_pack`, it is one, and `node` owns it."""
+
+    node: int
+    pieces: list[Piece]
+    may_pack: bool
+
+
+@dataclass
+class _Target:
+    """Where the answer to a request goes: into `buffer` if it is packed, else into `matrices`."""
+
+    fetch: Fetch
+    pieces: list[Piece]
+    matrices: list[NDArray[Any]]
+    buffer: NDArray[np.uint8] | None = None
+    payload_bytes: int = 0
+
+
+class WeightFetcher:
+    """Fetches shards from the owners or relays that `routes` name, and lets `server` relay them.
+
+    A resident matrix that has the previous step's weights gets only their packed differences. Each
+    such request holds one of `buffers`. They take turns among the owners, from the node's successor
+    on, so that all owners send at a time. Without `buffers`, nothing is packed.
+
+    Weights of a quantized parameter come with their rows' `multipliers`, and stay bfloat16. Others
+    that travel as bfloat16 are widened in their destination.
+    """
+
+    def __init__(
+        self,
+        peers: Peers,
+        monitor: Monitor,
+        ownership: Ownership,
+        routes: ExchangeRoutes,
+        server: WeightServer,
+        multipliers: RowMultipliers,
+        buffers: list[NDArray[np.uint8]],
+    ) -> None:
+        self._peers = peers
+        self._monitor = monitor
+        self._ownership = ownership
+        self._routes = routes
+        self._server = server
+        self._multipliers = multipliers
+        self._has_buffers = bool(buffers)
+        self._free_buffers = buffers
+        self._request_ids = count()
+        self._sources: dict[tuple[ParameterShard, bool], list[_Source]] = {}
+        self._targets: dict[int, _Target] = {}
+        self._resident_steps: dict[ParameterShard, int] = {}  # Of each shard's last whole fetch.
+        self._unsent: list[tuple[int, bool, int, WeightRequest]] = []
+        self._turns: Counter[int] = Counter()  # The requests for each node in `_unsent` so far.
+        peers.register(WeightData, self._handle_data, self._get_buffers)
+
+    def start_fetch(
+        self,
+        step: int,
+        shard: ParameterShard,
+        matrix: NDArray[Any],
+        is_resident: bool,
+        operator: int,
+    ) -> Fetch:
+        """Ask for `shard` as of the update of `step`. Operator number `operator` uses it first."""
+        sources = self._list_sources(shard, is_resident)
+        fetch = Fetch(step, shard, matrix, is_resident, len(sources))
+        has_previous = is_resident and self._resident_steps.get(shard) == step - 1
+        for node, pieces, may_pack in sources:
+            number = next(self._request_ids)
+            chunks = [piece.chunk for piece in pieces]
+            is_packed = may_pack and has_previous
+            request = WeightRequest(number, step, chunks, shard.region, operator, is_packed)
+            self._targets[number] = _Target(fetch, pieces, [matrix[p.shard_index] for p in pieces])
+            if is_packed:
+                self._queue_request(node, request)
+            else:
+                self._peers.send(node, request)
+        return fetch
+
+    def has_arrived(self, fetch: Fetch) -> bool:
+        """Return whether other nodes have answered every request of `fetch`."""
+        return not fetch.pending_count
+
+    def finish_fetch(self, fetch: Fetch) -> None:
+        """Copy this node's own pieces, and wait for the others'."""
+        if fetch.is_complete:
+            return
+        for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ()):
+            self._copy_owned_piece(fetch, piece)
+        self._monitor.wait_until(lambda: self.has_arrived(fetch), WaitReason.WEIGHTS)
+        fetch.is_complete = True
+        if fetch.is_resident:
+            self._resident_steps[fetch.shard] = fetch.step
+        reach_copy_failpoint(fetch.copies, fetch.step, fetch.is_resident)
+
+    def _copy_owned_piece(self, fetch: Fetch, piece: Piece) -> None:
+        parameter, region = fetch.shard
+        target = fetch.matrix[piece.shard_index]
+        if self._server.is_stored_in(piece.chunk, target):
+            return
+        source = self._server.get_owned_piece(fetch.step, (piece.chunk, region), parameter.encoding)
+        fetch.copies.append(WeightCopy(target, source.checksum))
+        if source.multipliers:
+            convert_matrix(target, source.matrix, is_serial=True)
+            with self._monitor.lock:
+                self._multipliers.store_rows(parameter, _get_rows(piece), source.multipliers)
+        else:
+            target[:] = source.matrix
+
+    def _list_sources(self, shard: ParameterShard, is_resident: bool) -> list[_Source]:
+        """Return the requests for `shard`. One for owned pieces never waits for a relayed piece.
+
+        Otherwise two relays could each wait for the other's answer.
+        """
+        if (shard, is_resident) not in self._sources:
+            node = self._peers.node
+            has_deltas = self._has_buffers and is_resident and shard.parameter.columns is not None
+            groups = defaultdict(list)
+            for owner, pieces in self._ownership.get_pieces(shard).items():
+                for piece in pieces if owner != node else ():
+                    source = owner
+                    if is_resident:
+                        source = self._routes.get_weight_source(shard, piece.chunk, owner, node)
+                    is_staged = self._ownership.get_sent_encoding(piece.chunk) is not FLOAT32
+                    is_staged |= has_deltas and source == owner
+                    groups[source, source == owner, piece.chunk * is_staged].append(piece)
+            self._sources[shard, is_resident] = [
+                _Source(source, sorted(pieces), has_deltas and is_owner)
+                for (source, is_owner, _), pieces in groups.items()
+            ]
+        return self._sources[shard, is_resident]
+
+    def _queue_request(self, node: int, request: WeightRequest) -> None:
+        with self._monitor.lock:
+            if not self._unsent:
+                self._turns.clear()
+            self._turns[node] += 1
+            heapq.heappush(
+                self._unsent, (self._turns[node], node < self._peers.node, node, request)
+            )
+            self._send_queued_requests()
+
+    def _send_queued_requests(self) -> None:
+        while self._unsent and self._free_buffers:
+            *_, node, request = heapq.heappop(self._unsent)
+            self._targets[request.request].buffer = self._free_buffers.pop()
+            self._peers.send(node, request)
+
+    def _is_widened(self, target: _Target) -> bool:
+        encoding = self._ownership.get_sent_encoding(target.pieces[0].chunk)
+        return encoding.dtype != target.fetch.matrix.dtype
+
+    def _get_buffers(self, message: WeightData, payload_bytes: int) -> list[memoryview]:
+        target = self._targets[message.request]
+        if message.is_packed and target.buffer is not None:
+            target.payload_bytes = payload_bytes
+            return [target.buffer[:payload_bytes].data]
+        if self._is_widened(target):
+            return get_byte_views(get_upper_half(target.matrices[0]))
+        return [view for matrix in target.matrices for view in get_byte_views(matrix)]
+
+    def _handle_data(self, peer: int, message: WeightData) -> None:
+        self._peers.send(peer, WeightAck(message.request))
+        target = self._targets.pop(message.request)
+        fetch = target.fetch
+        parameter, region = fetch.shard
+        self._decode_payload(target, message)
+        if target.buffer is not None:
+            self._free_buffers.append(target.buffer)
+            self._send_queued_requests()
+        if message.multipliers:
+            self._multipliers.store_rows(
+                parameter, _get_rows(target.pieces[0]), message.multipliers
+            )
+        copies = list(map(WeightCopy, target.matrices, message.checksums))
+        fetch.copies += copies
+        fetch.pending_count -= 1
+        if fetch.is_resident:
+            self._server.add_arrivals(
+                {
+                    (piece.chunk, region): ServedPiece(
+                        fetch.step, matrix, checksum, message.multipliers
+                    )
+                    for piece, (matrix, checksum, _) in zip(target.pieces, copies, strict=True)
+                }
+            )
+        if not fetch.pending_count:
+            self._monitor.notify()
+
+    def _decode_payload(self, target: _Target, message: WeightData) -> None:
+        matrix = target.matrices[0]
+        if message.is_packed and target.buffer is not None:
+            is_rounded = self._ownership.get_sent_encoding(target.pieces[0].chunk) is BFLOAT16
+            try:
+                apply_deltas(matrix, target.buffer[: target.payload_bytes], is_rounded)
+            except ValueError as error:
+                raise CorruptionError(f"packed weights changed in memory: {error}") from None
+        elif self._is_widened(target):
+            convert_matrix(matrix, get_upper_half(matrix), is_serial=True)
+
+
+def _get_rows(piece: Piece) -> slice:
+    return slice(piece.region.row_start, piece.region.row_stop)

@@ -1,0 +1,87 @@
+"""The payload bytes that the workers of a step send to each other."""
+
+from collections import Counter
+
+import numpy as np
+from msgspec.structs import replace
+
+from soapstone.data.job_reader import JobReader
+from soapstone.data.schedule import SampleSchedule
+from soapstone.models.build import build_graph
+from soapstone.planner.planning import plan_job
+from soapstone.spec.job import Optimizer
+from soapstone.spec.mode import Mode
+from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.jobs import build_tiny_job
+
+WIDTH = 128
+CONFIG = {
+    "hidden_size": WIDTH,
+    "intermediate_size": 256,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 2,
+    "num_hidden_layers": 1,
+    "vocab_size": 512,
+}
+
+
+def build_job(directory, precision="fp32", is_tied=False):
+    return build_tiny_job(
+        directory,
+        config=CONFIG | {"tie_word_embeddings": is_tied},
+        feature_block=128,
+        last_step=3,
+        precision=precision,
+        optimizer=Optimizer(learning_rate=1e-4),
+    )
+
+
+def count_sent_bytes(job, plan):
+    """Return the bytes of all steps by message type. Weights are fetched once for each step."""
+    engines = set()
+    results = run_engines(job, plan, before_step=lambda _, engine, step: engines.add(engine))
+    assert results == run_reference(job)
+    return sum((engine._monitor.sent_bytes for engine in engines), Counter())
+
+
+def count_distinct_tokens(job):
+    reader, schedule = JobReader(job, Mode.TRAINING), SampleSchedule(job)
+    steps = (reader.read_samples(schedule.get_step(step + 1)) for step in range(job.last_step))
+    return sum(len(np.unique([sample.tokens[:-1] for sample in step])) for step in steps)
+
+
+def count_whole_elements(job):
+    """Return the parameters besides the embedding, which is the first."""
+    return sum(parameter.region.element_count for parameter in build_graph(job).parameters[1:])
+
+
+def test_unpacked_weights_move_once_a_step_and_embedding_rows_at_most_once(tmp_path):
+    job = build_job(tmp_path)
+    plan = plan_job(job, build_cluster(2), "data")
+    plan = replace(plan, strategy=replace(plan.strategy, pack_gradients=False))
+    sent = count_sent_bytes(job, plan)
+    assert sent["WeightData"] == 4 * job.last_step * count_whole_elements(job)
+    assert 0 < sent["RowData"] <= 4 * WIDTH * count_distinct_tokens(job)
+
+
+def test_only_the_head_fetches_a_tied_table_whole(tmp_path):
+    job = build_job(tmp_path, is_tied=True)
+    plan = plan_job(job, build_cluster(2), "pipeline")
+    (head_node,), *_ = plan.strategy.stages[-1].replicas
+    plan = replace(plan, owners=((len(plan.list_owners()), head_node),))
+    sent = count_sent_bytes(job, plan)
+    assert sent["RowData"] == 4 * WIDTH * count_distinct_tokens(job)
+    assert sent["WeightData"] < 4 * job.last_step * count_whole_elements(job)
+
+
+def test_weights_move_as_differences_and_int8_sends_under_60_percent_of_bfloat16(tmp_path):
+    plan = plan_job(build_job(tmp_path), build_cluster(2), "data")
+    plan = replace(plan, strategy=replace(plan.strategy, pack_gradients=True))
+    sent = {}
+    for precision, first_bytes, max_bits in [("fp32", 4, 22), ("bf16", 2, 6), ("int8", 2, 6)]:
+        job = build_job(tmp_path, precision)
+        sent[precision] = count_sent_bytes(job, plan)
+        later_bytes = sent[precision]["WeightData"] / count_whole_elements(job) - first_bytes
+        assert 8 * later_bytes / (job.last_step - 1) < max_bits
+    assert sent["int8"]["GradientData"] < 0.4 * sent["bf16"]["GradientData"]
+    assert sent["int8"].total() < 0.6 * sent["bf16"].total()
