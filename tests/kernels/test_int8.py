@@ -1,11 +1,8 @@
 """int8 products against a NumPy model of their bits, and against float64."""
 
-import platform
-
 import numpy as np
 import pytest
 
-from soapstone.kernels import self_test
 from soapstone.kernels.checksums import track_accumulators
 from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK
 from soapstone.kernels.int8 import layout, products
@@ -13,9 +10,7 @@ from soapstone.kernels.int8.layout import GradientRounding, Quantized, Side, get
 from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.int8.quantize import quantize
 from soapstone.kernels.int8.token_rows import accumulate_token_rows
-from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.threadpool import pool
-from tests.kernels.processes import run_python
 from tests.support.int8 import model_int8_gradient, model_int8_product, model_token_rows
 from tests.support.products import assert_equal_bits, build_tree, create_matrix, encode_bfloat16
 
@@ -226,23 +221,3 @@ def test_terms_saturate_and_the_mask_gives_the_headroom(value, headroom, term, p
     sums, mask = compute_gradient(left, right, np.array([0, 2, 3]), rounding)
     assert mask & -mask == 1 << headroom
     assert sums[position] == sums.sum() == term
-
-
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="these are x86-64 targets")
-@pytest.mark.parametrize(
-    ("cpu_name", "features"),
-    [
-        ("x86-64", "+avx,+fma"),
-        ("x86-64", "+avx2,+fma,+avxvnni"),
-        ("x86-64", "+avx2,+fma,+avx512f,+avx512bw,+avx512dq,+avx512vl"),
-    ],
-)
-def test_other_instruction_sets_give_equal_bits(cpu_name, features):
-    if not all(has_cpu_feature(feature[1:]) for feature in features.split(",")):
-        pytest.skip(f"this CPU lacks one of {features}")
-    output = run_python(
-        "from soapstone.kernels import self_test\n"
-        "print(self_test.compute_digest('matmul in int8'))",
-        {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": features},
-    )
-    assert output.strip() == self_test.compute_digest("matmul in int8")

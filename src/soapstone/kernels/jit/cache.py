@@ -38,8 +38,12 @@ def has_cpu_feature(name: str) -> bool:
 
 @functools.cache
 def get_cache_directory() -> Path:
-    """Return the cache directory for the present sources, compiler and CPU target."""
-    digest = hashlib.sha256(repr((get_target(), numba.__version__, sys.version)).encode())
+    """Return the cache directory for the present sources, compiler, CPU target and paths."""
+    from soapstone.kernels.simd.paths import select_paths
+
+    digest = hashlib.sha256(
+        repr((get_target(), select_paths(), numba.__version__, sys.version)).encode()
+    )
     for path in sorted(PACKAGE_DIRECTORY.rglob("*.py")):
         digest.update(path.read_bytes())
     return get_cache_root() / "kernels" / digest.hexdigest()[:24]

@@ -1,6 +1,6 @@
 """Rounding to bfloat16, and products of *words*.
 
-A word is one float32 value, or a pair of bfloat16 values on a CPU with `vdpbf16ps`. That
+A word is one float32 value, or a pair of bfloat16 values on a CPU with a fast `vdpbf16ps`. That
 instruction equals two FMAs: one for the high halves of the words, then one for the low halves.
 Other CPUs get the same bits from float32 words that hold rounded values.
 """
@@ -12,7 +12,6 @@ from numba import types
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
     INT32,
@@ -22,20 +21,16 @@ from soapstone.kernels.simd.codegen import (
     emit_math,
     emit_shuffle,
 )
+from soapstone.kernels.simd.paths import BFloat16Type, select_paths
 
-HAS_BFLOAT16_PAIRS = has_cpu_feature("avx512bf16")
+HAS_BFLOAT16_PAIRS = select_paths().bfloat16_dot_product
 
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _WORDS = ir.VectorType(INT32, LANE_COUNT)
 _HALVES = ir.VectorType(ir.IntType(16), LANE_COUNT)
 
 
-class _BFloat16Type(ir.Type):
-    def _to_string(self) -> str:
-        return "bfloat"
-
-
-_PAIRS = ir.VectorType(_BFloat16Type(), 2 * LANE_COUNT)
+_PAIRS = ir.VectorType(BFloat16Type(), 2 * LANE_COUNT)
 
 
 def emit_rounding(builder: Any, vector: Any) -> Any:
@@ -95,7 +90,7 @@ def narrow_to_bfloat16(typing: Any, vector: Any) -> Any:
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         if HAS_BFLOAT16_PAIRS:
             name = "llvm.x86.avx512bf16.cvtneps2bf16.512"
-            result_type = ir.VectorType(_BFloat16Type(), LANE_COUNT)
+            result_type = ir.VectorType(BFloat16Type(), LANE_COUNT)
             return builder.bitcast(emit_call(builder, name, result_type, values), _HALVES)
         words = builder.bitcast(emit_rounding(builder, values[0]), _WORDS)
         return builder.trunc(builder.lshr(words, emit_broadcast(builder, INT32(16))), _HALVES)

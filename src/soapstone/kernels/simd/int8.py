@@ -26,10 +26,11 @@ from soapstone.kernels.simd.codegen import (
     emit_math,
     emit_shuffle,
 )
+from soapstone.kernels.simd.paths import emit_int8_dot_product, emit_signed_products, select_paths
 from soapstone.kernels.simd.tile import TILE, TILE_COLUMNS, TILE_ROWS, TILE_VECTORS
 
-_HAS_WIDE_DOT_PRODUCT = has_cpu_feature("avx512vnni")
-HAS_DOT_PRODUCT = _HAS_WIDE_DOT_PRODUCT or has_cpu_feature("avxvnni")
+HAS_DOT_PRODUCT = select_paths().int8_dot_product
+_HAS_WIDE_DOT_PRODUCT = HAS_DOT_PRODUCT and has_cpu_feature("avx512vnni")
 LEFT_OFFSET = 128 if HAS_DOT_PRODUCT else 0
 
 HEADER_WORDS = 2
@@ -68,23 +69,14 @@ def _emit_load_at(builder: Any, llvm_type: Any, address: Any, *offsets: Any) -> 
 def _emit_dot_product(builder: Any, addend: Any, left: Any, right: Any) -> Any:
     """Emit `addend` plus the dot product of the 4 bytes in each lane of two registers."""
     if HAS_DOT_PRODUCT:
-        name = f"llvm.x86.avx512.vpdpbusd.{32 * _REGISTER_LANES}"
-        return emit_call(builder, name, _REGISTER, [addend, left, right])
+        return emit_int8_dot_product(builder, addend, left, right)
     if not has_cpu_feature("avx2"):
         for shift in (0, 8, 16, 24):
             raised = (builder.shl(words, _REGISTER(shift)) for words in (left, right))
             terms = (builder.ashr(words, _REGISTER(24)) for words in raised)
             addend = builder.add(addend, builder.mul(*terms))
         return addend
-    left, right = (builder.bitcast(words, _BYTES) for words in (left, right))
-    magnitudes = emit_call(builder, "llvm.abs.v32i8", _BYTES, [right, ir.IntType(1)(0)])
-    signed = emit_call(builder, "llvm.x86.avx2.psign.b", _BYTES, [left, right])
-    halves = ir.VectorType(ir.IntType(16), 2 * _REGISTER_LANES)
-    pairs = emit_call(builder, "llvm.x86.avx2.pmadd.ub.sw", halves, [magnitudes, signed])
-    sums = emit_call(builder, "llvm.x86.avx2.pmadd.wd", _REGISTER, [pairs, halves(1)])
-    # Without this barrier, LLVM reassociates the sums of an iteration and runs out of registers.
-    barrier_type = ir.FunctionType(_REGISTER, [_REGISTER])
-    return builder.asm(barrier_type, "", "=x,0", [builder.add(addend, sums)], False)
+    return emit_signed_products(builder, addend, left, right)
 
 
 def _emit_vectors(builder: Any, registers: list[Any]) -> list[Any]:
