@@ -28,7 +28,7 @@ from soapstone.program.instructions import Compute
 from soapstone.runtime.engine import Engine
 from soapstone.runtime.executor import Executor
 from soapstone.spec.job import Job, Model
-from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
+from soapstone.spec.plan import Plan, Prediction, Schedule, Split, Stage, Strategy
 from soapstone.spec.precision import Precision
 from tests.support.mesh import create_mesh_factories
 
@@ -89,12 +89,11 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
 def create_engine(job: Job, options: argparse.Namespace) -> Engine:
     """Return a started engine that runs all of `job` on one node."""
     graph, count = build_graph(job), options.micro_batches
-    tasks = tuple(Task(0, index, phase) for index in range(count) for phase in list(Phase)[:2])
     plan = Plan(
         nodes=("node",),
         node_count=1,
         strategy=Strategy((Stage((Split(),) * len(graph.operators), ((0,),)),), options.tokens),
-        schedule=Schedule(((0,) * count,), tasks),
+        schedule=Schedule(count, ((1,),), ((1.0,),)),
         owners=((len(graph.chunks), 0),),
         predicted=Prediction(0, 0, 0),
         search_seconds=0,

@@ -3,9 +3,8 @@
     python -m benchmarks.stragglers job.toml --address ADDRESS --reference steps.jsonl
 
 Run it on the machine of the node that is to be slowed, under `taskset` if nodes share that machine.
-The token is read from SOAPSTONE_TOKEN. A mode is a strategy, or a given data-parallel plan with
-small micro-batches, which gets no new schedule: `static` without and `reassign` with reassignment
-within a step. `--loops 0` compares the modes at the machines' own drift.
+The token is read from SOAPSTONE_TOKEN. A mode is a strategy, or `routed`: a given data-parallel
+plan with small micro-batches. `--loops 0` compares the modes at the machines' own drift.
 """
 
 import argparse
@@ -49,13 +48,13 @@ def occupy_cores(loop_count: int) -> Iterator[list[psutil.Popen]]:
 
 
 def submit_mode(client: Client, job: Job, mode: str, micro_batch_tokens: int) -> str:
-    if mode not in ("static", "reassign"):
+    if mode != "routed":
         return client.submit_job(job, strategy=mode)
     cluster = client.get_cluster()
     strategy = replace(
         plan_job(job, cluster, "data").strategy, micro_batch_tokens=micro_batch_tokens
     )
-    plan = replace(build_plan(job, cluster, strategy), may_reassign=mode == "reassign")
+    plan = build_plan(job, cluster, strategy)
     return client.submit_job(job, plan=plan)
 
 
@@ -117,7 +116,7 @@ def main() -> None:
     parser.add_argument("--address", required=True)
     parser.add_argument("--ca-file", type=Path)
     parser.add_argument("--reference", type=Path, help="the reference's steps.jsonl")
-    parser.add_argument("--modes", nargs="+", default=["static", "reassign", "data", "search"])
+    parser.add_argument("--modes", nargs="+", default=["routed", "data", "search"])
     parser.add_argument("--phase-steps", type=int, nargs=3, default=[6, 8, 2])
     parser.add_argument("--loops", type=int, default=2, help="for each CPU; see cores_of_the_loops")
     parser.add_argument("--micro-batch-tokens", type=int, default=512)

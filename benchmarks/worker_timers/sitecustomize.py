@@ -79,7 +79,7 @@ def install_timers(worker_module):
     check_timers = CheckTimers()
     time_kernels(timers)
     timers.wrap_method(Executor, "_execute", name_instruction)
-    timers.wrap_method(Executor, "_run_action", lambda *_: "interpreter")
+    timers.wrap_method(Executor, "_continue_piece", lambda *_: "interpreter")
     timers.wrap_method(Monitor, "wait_until", lambda *_: f"wait in {''.join(timers.names[-1:])}")
     timers.wrap_method(worker_module.AgentLink, "wait_for_commit", lambda *_: "wait for commit")
     timers.wrap_method(engine, "compute_gradients", lambda *_: "gradient conversion")

@@ -12,7 +12,7 @@ from tests.support.commands import (
     write_job_file,
 )
 
-# Step 7 is wrong on every node, because a rebalanced schedule can move all micro-batches to either,
+# Step 7 is wrong on every node, because routing can move all micro-batches to either,
 # until a check blames the first node in step 10. `node` is an index in the plan, which the
 # verifying node has too, so the marker identifies the blamed node by its zygote's process id.
 DEFECTIVE_CORE = """

@@ -27,7 +27,7 @@ ROOTS = {
         "protocol.messages",
         "protocol.worker_messages",
         "runtime.peers",
-        "program.policies.claims",
+        "program.policy.messages",
         "storage.messages",
     ),
     "Chunk store": (

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from soapstone.planner.cost.drift import compute_expected_rise, get_reassigned_seconds
-from tests.support.adaptation import simulate_dispatch
+from tests.support.policy_cluster import build_data_parallel
 
 
 @pytest.mark.parametrize("deviation", [0.02, 0.1, 0.3])
@@ -19,12 +19,12 @@ def test_exact_speeds_lose_nothing():
 
 
 @pytest.mark.parametrize("share", [4, 16])
-def test_the_reassignment_loss_equals_that_of_the_dispatcher(share):
-    random, previous_seconds, ends = np.random.default_rng(0), {}, []
+def test_the_reassignment_loss_equals_that_of_the_router(share):
+    random, cluster, ends = np.random.default_rng(0), build_data_parallel(32), []
     for _ in range(40):
         speeds = random.lognormal(0, 0.1, 32)
         seconds = speeds.mean() / speeds
-        ends.append(simulate_dispatch([share] * 32, seconds.__getitem__, previous_seconds)[0])
+        ends.append(cluster.run_step(32 * share, lambda node, _, s=seconds: s[node]))
     assert get_reassigned_seconds([1.0] * 32, 32 * share) == pytest.approx(np.mean(ends), abs=0.15)
 
 

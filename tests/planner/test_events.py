@@ -1,11 +1,12 @@
 """Max-min fair sharing and the event loop."""
 
 import random
+from functools import partial
 
 import numpy as np
 import pytest
 
-from soapstone.planner.simulator.events import ActivityGraph, Load, run_activities, solve_max_min
+from soapstone.planner.simulator.events import ActivityGraph, Load, solve_max_min
 
 
 def test_a_flow_takes_what_a_flow_limited_elsewhere_leaves():
@@ -30,30 +31,34 @@ def test_each_slowed_load_is_the_fastest_on_a_saturated_resource(seed):
         assert speed == 1 or any(speed > fastest[r] - 1e-6 for r in bottlenecks)
 
 
-def test_speeds_change_when_flows_start_and_end():
+@pytest.mark.parametrize(
+    ("contention", "starts", "ends"),
+    [(True, [0, 1, 3.25], [5, 3, 3.75]), (False, [0, 1, 2.25], [4, 2, 2.75])],
+)
+def test_speeds_change_when_flows_start_and_end(contention, starts, ends):
     graph = ActivityGraph(1)
     graph.add_activity(Load({0: 4.0}))
-    second = graph.add_activity(Load({0: 1.0}), latency=1.0)
-    graph.add_activity(Load({}, 0.5), [second], latency=0.25)
-    starts, ends = run_activities(graph)
-    assert starts == pytest.approx([0, 1, 3.25])
-    assert ends == pytest.approx([5, 3, 3.75])
-    assert run_activities(graph, contention=False).ends == pytest.approx([4, 2, 2.75])
+    add_third = partial(graph.add_activity, Load({}, 0.5), latency=0.25)
+    graph.add_activity(Load({0: 1.0}), latency=1.0, on_end=add_third)
+    assert graph.run(contention=contention) == (pytest.approx(starts), pytest.approx(ends))
     assert graph.sum_busy_seconds() == pytest.approx([5])
 
 
 def test_a_solve_interval_changes_the_result_little():
-    generator, graph = random.Random(1), ActivityGraph(8)
-    for index in range(600):
-        usage = {resource: generator.random() for resource in generator.sample(range(8), 2)}
-        graph.add_activity(Load(usage), [index - 12] if index >= 12 else [])
-    exact = max(run_activities(graph).ends)
-    assert max(run_activities(graph, exact / 500).ends) == pytest.approx(exact, rel=0.02)
+    def measure_seconds(solve_interval):
+        generator, graph = random.Random(1), ActivityGraph(8)
+        for index in range(600):
+            usage = {resource: generator.random() for resource in generator.sample(range(8), 2)}
+            graph.add_activity(Load(usage), [index - 12] if index >= 12 else [])
+        return max(graph.run(solve_interval).ends)
+
+    exact = measure_seconds(0.0)
+    assert measure_seconds(exact / 500) == pytest.approx(exact, rel=0.02)
 
 
-def test_a_wait_cycle_is_reported():
+def test_an_activity_that_never_starts_is_reported():
     graph = ActivityGraph(1)
-    first = graph.add_activity(Load({0: 1.0}))
-    graph.add_dependencies([graph.add_activity(Load({0: 1.0}), [first])], first)
+    graph.add_hold(first := graph.add_activity(Load({0: 1.0})))
+    graph.add_activity(Load({0: 1.0}), [first])
     with pytest.raises(ValueError, match="2 activities"):
-        run_activities(graph)
+        graph.run()

@@ -66,7 +66,7 @@ def test_the_trace_has_each_task_once_without_overlap():
     simulated = find_plan(describe_job(), describe_cluster(3), "pipeline")
     events = json.loads(json.dumps(build_predicted_trace(simulated)))["traceEvents"]
     tasks = [event for event in events if "stage" in event.get("args", {})]
-    assert len(tasks) == len(simulated.plan.schedule.order)
+    assert len(tasks) == 2 * 3 * simulated.plan.schedule.micro_batch_count
     for node in range(3):
         spans = sorted((e["ts"], e["ts"] + e["dur"]) for e in tasks if e["pid"] == node)
         assert all(earlier[1] <= later[0] for earlier, later in pairwise(spans))

@@ -13,13 +13,12 @@ from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
 from soapstone.program.arena_layout import measure_worker_bytes
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.lowering import lower_strategy
-from soapstone.program.node_program import Program
+from soapstone.program.slots import TaskLayout, count_lanes
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from soapstone.spec.plan import Plan
 from tests.support.jobs import build_tiny_job
 from tests.support.planning import GIB, describe_cluster, describe_job
-from tests.support.wait_cycles import find_blocked_nodes
 
 NAMES = ("data", "fsdp", "pipeline", "tensor", "3d", "random", "search")
 
@@ -29,13 +28,13 @@ def check_plan(job, cluster, plan):
     graph, owners = build_graph(job), plan.list_owners()
     check_strategy(job, graph, plan.strategy, len(plan.nodes))
     check_schedule(plan.strategy, plan.schedule)
-    program = Program(lower_strategy(job, graph, plan.strategy), plan.schedule)
-    assert find_blocked_nodes(program, len(plan.nodes)) == []
+    lowering = lower_strategy(job, graph, plan.strategy)
+    lane_counts = count_lanes(plan.strategy.stages, plan.schedule.lane_count)
     assert len(owners) == len(graph.chunks)
     for index, node in enumerate(cluster.nodes):
         owned = [chunk for chunk in graph.chunks if owners[chunk.number] == index]
-        templates = program.lowering.get_templates(index)
-        task_bytes = program.expand_node(index).task_bytes
+        templates = lowering.get_templates(index)
+        task_bytes = TaskLayout([lowering], plan.schedule, lane_counts, index).size_bytes
         arena_bytes = measure_worker_bytes(
             graph, templates.values(), task_bytes, owned, plan.strategy.has_weight_deltas
         )
@@ -176,7 +175,7 @@ def test_a_plan_file_is_mapped_to_other_nodes():
     cluster = describe_cluster(4, name=["a", "node0", "b", "c"], gflops_per_core=50.0)
     adapted = adapt_plan(job, cluster, plan)
     assert adapted.nodes == ("node0", "a", "b")
-    assert (adapted.schedule, adapted.owners) == (plan.schedule, plan.owners)
+    assert (adapted.schedule.slots, adapted.owners) == (plan.schedule.slots, plan.owners)
     assert adapted.predicted.step_seconds > 1.8 * plan.predicted.step_seconds
 
 

@@ -30,7 +30,7 @@ def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
     survivors = describe_cluster(7, gflops_per_core=[80.0] * 3 + [100.0] * 4, disk_write_mb_s=20.0)
     plan = plan_job(job, survivors, "fsdp", previous=previous)
     assert plan.strategy.stages[0].replicas == ((3,), (4,), (5,), (6,))
-    assert plan.schedule.routes == ((0, 1, 2, 3),)
+    assert plan.schedule.micro_batch_count == 4
     assert plan.strategy.micro_batch_tokens == 2 * previous.strategy.micro_batch_tokens
     assert set(plan.list_owners()) == set(range(7))
 

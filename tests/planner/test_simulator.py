@@ -39,7 +39,7 @@ def test_a_replica_without_micro_batches_still_receives_its_weights():
     job, cluster = describe_job(is_tied=True, checkpoint=FULL_STATE), describe_cluster(2)
     strategy = replace(plan_job(job, cluster, "data").strategy, micro_batch_tokens=24 * 256)
     simulated = simulate_plan(job, cluster, build_plan(job, cluster, strategy))
-    assert simulated.plan.schedule.routes == ((0,),)
+    assert simulated.simulation.shares == [[1, 0]]
     remote_count, own_count = simulated.assembly.owned_elements
     expected = (4 + 12) * remote_count + rates.PACKED_GRADIENT_BYTES * own_count
     assert get_link_bytes(simulated, "NIC in", "host1", 10) == pytest.approx(expected, rel=0.02)
@@ -99,15 +99,6 @@ def test_a_slow_disk_bounds_the_step():
     assert simulated.plan.predicted.step_seconds == pytest.approx(write_seconds, rel=0.02)
 
 
-def test_a_straggler_stalls_equal_shares_but_not_adapted_ones():
-    job, even = describe_job(batch_size=940), describe_cluster(32)
-    slow = describe_cluster(32, gflops_per_core=[100 / 3] + [100.0] * 31)
-    plan = plan_job(job, even, "data")
-    assert get_step_seconds(job, slow, plan) > 2.5 * plan.predicted.step_seconds
-    adapted = plan_job(job, slow, previous=plan).predicted.step_seconds
-    assert adapted < 1.1 * plan.predicted.step_seconds * 32 / (31 + 1 / 3)
-
-
 def test_faster_bfloat16_products_shorten_only_bfloat16_jobs():
     def predict_step(precision, speedup):
         job = describe_job(2048, 4, sequence_length=512, batch_size=8, precision=precision)
@@ -119,14 +110,14 @@ def test_faster_bfloat16_products_shorten_only_bfloat16_jobs():
     assert 0.5 * seconds < predict_step("bf16", 2.0) < 0.65 * seconds
 
 
-def test_uncertain_speeds_cost_the_wait_for_the_slowest_node_unless_work_is_reassigned():
+@pytest.mark.parametrize(("tokens", "expected"), [(32 * 256, 1.155), (256, 1.02)])
+def test_uncertain_speeds_cost_the_wait_for_the_slowest_node_unless_work_moves(tokens, expected):
     job, exact = describe_job(batch_size=256), describe_cluster(8)
-    strategy = replace(plan_job(job, exact, "data").strategy, micro_batch_tokens=256)
+    strategy = replace(plan_job(job, exact, "data").strategy, micro_batch_tokens=tokens)
     plan, drifting = build_plan(job, exact, strategy), describe_cluster(8, speed_deviation=0.1)
-    seconds = plan.predicted.step_seconds
     # The expected maximum of 8 normal variables is 1.42 deviations.
-    assert get_step_seconds(job, drifting, plan) == pytest.approx(1.155 * seconds, rel=0.01)
-    assert get_step_seconds(job, drifting, replace(plan, may_reassign=True)) < 1.04 * seconds
+    ratio = get_step_seconds(job, drifting, plan) / plan.predicted.step_seconds
+    assert ratio == pytest.approx(expected, abs=0.03)
 
 
 def test_the_delay_between_racks_applies_only_to_replicas_that_span_them():

@@ -2,14 +2,14 @@ import msgspec
 import pytest
 
 from soapstone.models.build import build_graph
+from soapstone.program import preemption
 from soapstone.program.checker import check_schedule, check_strategy
-from soapstone.program.instructions import Compute, Pool, Send, Wait
+from soapstone.program.instructions import Compute, Pool, Send
 from soapstone.program.lowering import lower_strategy
-from soapstone.program.node_program import Program
+from soapstone.program.slots import TaskLayout, count_lanes
 from soapstone.spec.errors import InputError
-from soapstone.spec.plan import Phase, Schedule, Split, Stage, Strategy, Task
+from soapstone.spec.plan import Phase, Schedule, Split, Stage, Strategy
 from tests.support.jobs import build_tiny_job
-from tests.support.wait_cycles import find_blocked_nodes
 
 TOKENS, HIDDEN_SIZE = 64, 48
 
@@ -28,15 +28,6 @@ def build_pipeline(graph):
     cut = next(i for i, op in enumerate(graph.operators) if op.name.startswith("layers.1."))
     counts = (cut, len(graph.operators) - cut)
     return Strategy(tuple(Stage((Split(),) * n, ((i,),)) for i, n in enumerate(counts)), TOKENS)
-
-
-def build_schedule(forward_first, micro_batch_count=4):
-    forward = [[Task(s, m, Phase.FORWARD) for s in (0, 1)] for m in range(micro_batch_count)]
-    backward = [
-        [Task(s, m, Phase.INPUT_GRADIENT) for s in (1, 0)] for m in range(micro_batch_count)
-    ]
-    groups = forward + backward if forward_first else map(list.__add__, forward, backward)
-    return Schedule(((0,) * micro_batch_count,) * 2, tuple(t for group in groups for t in group))
 
 
 def list_instructions(template, kind):
@@ -70,36 +61,33 @@ def test_recomputation_trades_passes_for_saved_memory(job, graph):
     assert len(list_instructions(recomputed, Compute)) > len(list_instructions(saved, Compute))
 
 
-def test_task_memory_follows_the_micro_batches_in_flight(job, graph):
-    lowering = lower_strategy(job, graph, build_pipeline(graph))
+def test_task_memory_follows_the_slots(job, graph):
+    lowering = lower_strategy(job, graph, strategy := build_pipeline(graph))
+    lane_counts = count_lanes(strategy.stages, 2)
     one, four = (
-        Program(lowering, build_schedule(f)).expand_node(1).task_bytes for f in (False, True)
+        TaskLayout([lowering], Schedule(4, ((1,), (count,))), lane_counts, 1).size_bytes
+        for count in (1, 4)
     )
     frame_bytes = lowering.templates[1][0].pool_bytes[Pool.FRAME]
     assert 3 * frame_bytes <= four - one < 4 * frame_bytes
 
 
-def test_the_checker_finds_a_wait_cycle(job, graph):
-    lowering = lower_strategy(job, graph, build_pipeline(graph))
-    assert find_blocked_nodes(Program(lowering, build_schedule(False)), 2) == []
-    template = lowering.templates[0][0]
-    template.phases[Phase.FORWARD].insert(0, Wait(template.inbox[Phase.INPUT_GRADIENT][0]))
-    assert find_blocked_nodes(Program(lowering, build_schedule(False)), 2) == [0, 1]
+@pytest.mark.parametrize("recompute", [False, True])
+def test_weight_gradients_are_cut_into_pieces_without_more_memory(
+    job, graph, monkeypatch, recompute
+):
+    splits = tuple(Split(recompute=recompute and bool(op.output)) for op in graph.operators)
+    strategy = Strategy((Stage(splits, ((0,),), defer_weight_gradients=True),), TOKENS)
+    ((whole,),) = lower_strategy(job, graph, strategy).templates
+    monkeypatch.setattr(preemption, "MIN_PIECE_FLOPS", 0)
+    ((cut,),) = lower_strategy(job, graph, strategy).templates
+    assert len(whole.pieces) == 3 < len(cut.pieces)
+    assert cut.pool_bytes == whole.pool_bytes
 
 
-@pytest.mark.parametrize(
-    ("change", "message"),
-    [
-        (lambda order: order[::-1], "before"),
-        (lambda order: order[1:], "each of the 16 tasks once"),
-        (lambda order: (order[1], *order[1:]), "each of the 16 tasks once"),
-    ],
-)
-def test_an_invalid_order_is_refused(graph, change, message):
-    schedule = build_schedule(False)
-    check_schedule(build_pipeline(graph), schedule)
-    with pytest.raises(InputError, match=message):
-        check_schedule(build_pipeline(graph), Schedule(schedule.routes, change(schedule.order)))
+def test_slots_that_do_not_match_the_replicas_are_refused(graph):
+    with pytest.raises(InputError, match=r"lists \[1, 2\] replicas by stage, expected \[1, 1\]"):
+        check_schedule(build_pipeline(graph), Schedule(4, ((1,), (1, 1))))
 
 
 @pytest.mark.parametrize(

@@ -17,9 +17,8 @@ MIB = 1 << 20
 @pytest.mark.parametrize("reserved_bytes", [1, 9 * MIB + 1, 30 * MIB, 100 * MIB])
 def test_an_arena_is_zeroed_and_has_distinct_pages_with_any_reservation(reserved_bytes):
     size_bytes = 50 * MIB + 64
-    arena = Arena(size_bytes, 25 * MIB + 64, 11 * MIB + 64)
+    arena = Arena(size_bytes)
     touch_arenas([Arena(5 * MIB + 64), arena], Reservation(reserved_bytes, 2))
-    assert arena.resident_bytes == 36 * MIB + 64
     values = arena.get_array(0, (size_bytes // 8,), np.int64)
     assert not values.any()
     values[:] = np.arange(len(values))

@@ -20,7 +20,7 @@ def interrupt_second_step(job, plan):
 
     def record_state(index, engine, step):
         states[index] = engine.state
-        arenas.append(weakref.ref(engine.arena._memory))
+        arenas.append(weakref.ref(engine.arena.memory))
 
     def fail_after_passes(step, **_):
         if step == 2:

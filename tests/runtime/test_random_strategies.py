@@ -11,11 +11,9 @@ from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.instructions import Gather, Pool, Send
 from soapstone.program.lowering import lower_strategy
-from soapstone.program.node_program import Program
 from tests.support.engines import run_engines, run_reference, use_one_cpu
 from tests.support.random_cases import draw_case
 from tests.support.sharding import use_threads
-from tests.support.wait_cycles import find_blocked_nodes
 
 CASE_COUNT, GROUP_COUNT = 240, 24
 
@@ -27,8 +25,6 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
         graph = build_graph(job)
         check_strategy(job, graph, plan.strategy, len(plan.nodes))
         check_schedule(plan.strategy, plan.schedule)
-        program = Program(lower_strategy(job, graph, plan.strategy), plan.schedule)
-        assert find_blocked_nodes(program, len(plan.nodes)) == [], f"seed {seed}"
         # With threads, launches are asynchronous.
         with use_threads(4) if group % 4 == 0 else use_one_cpu():
             results = run_engines(job, plan)

@@ -4,7 +4,6 @@ from functools import partial
 
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.coordinator import Coordinator
-from soapstone.controller.environment import Rebalance
 from soapstone.controller.listing import JobListing
 from soapstone.controller.log.witness_sets import describe_roles
 from soapstone.controller.membership import Membership
@@ -155,11 +154,6 @@ class SimulatedController(Process):
             lambda rows: self.coordinator.handle_history(request, rows),
             mean_seconds=0.3,
         )
-
-    def request_rebalance(self, request):
-        result = Rebalance(b"", self.queue.random.random())
-        delay = self.queue.draw_delay(0.5)
-        self.schedule(delay, self.coordinator.handle_rebalance, request, result)
 
     def _is_valid_join(self, session, message):
         is_new = isinstance(message, messages.Join) and session not in self._ended_sessions

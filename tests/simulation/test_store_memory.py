@@ -64,7 +64,7 @@ def test_an_earlier_releases_plan_that_exceeds_the_memory_is_replaced(planned_co
     world.step_errors[40] = "memory"
     job_id = start_job(world, last_step=50, resources=Resources(min_nodes=4))
     plans = world.coordinator.jobs[job_id].plans
-    plans.current = replace(plans.current, given_plan_id=None)
+    plans.current = replace(plans.current, given_plan_hash=None)
     planned_counts.clear()
     while not (planned_counts or world.checker.records[job_id].state == "failed"):
         world.queue.run_for(0.001)

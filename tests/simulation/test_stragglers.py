@@ -16,7 +16,7 @@ from tests.simulation.world import World
 
 def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
     counts = Counter()
-    switch, handle = PlanSelector.switch_to_candidate, adaptation.Rebalancer.handle_rebalance
+    switch = PlanSelector.switch_to_candidate
 
     def count_evictions(plans, *arguments):
         has_switched = switch(plans, *arguments)
@@ -24,12 +24,7 @@ def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
         counts["evictions"] += has_switched and len(plan.outline.nodes) < len(plan.offer)
         return has_switched
 
-    def count_rebalances(*arguments):
-        counts["rebalances"] += 1
-        handle(*arguments)
-
     monkeypatch.setattr(PlanSelector, "switch_to_candidate", count_evictions)
-    monkeypatch.setattr(adaptation.Rebalancer, "handle_rebalance", count_rebalances)
     monkeypatch.setattr(adaptation, "MIN_SEARCH_INTERVAL_SECONDS", 0.5)
     monkeypatch.setattr(adaptation, "SEARCH_INTERVAL_STARTS", 0)
     for seed in range(300):
@@ -43,7 +38,7 @@ def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
         except Exception as error:
             error.add_note(f"with seed {seed}")
             raise
-    assert min(counts["evictions"], counts["rebalances"]) >= 30, counts
+    assert counts["evictions"] >= 30, counts
 
 
 def report_store_waits(agent, slow_names):

@@ -21,7 +21,6 @@ from soapstone.controller.environment import (
     HistoryRequest,
     PlanFailure,
     PlanRequest,
-    RebalanceRequest,
     RecordWrite,
 )
 from soapstone.controller.job.writer import RecordWriter
@@ -286,9 +285,6 @@ class ActiveController:
     def request_history(self, request: HistoryRequest) -> None:
         self._start_job_task(request.job_id, partial(self._read_history, request))
 
-    def request_rebalance(self, request: RebalanceRequest) -> None:
-        self._start_job_task(request.job_id, partial(self._rebalance, request))
-
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         member = self.coordinator.membership.members[name]
 
@@ -423,14 +419,6 @@ class ActiveController:
         rows = await self._repeat_call(self.metadata.read_history, *arguments)
         self.coordinator.handle_history(request, rows)
         self._has_event.set()
-
-    async def _rebalance(self, request: RebalanceRequest) -> None:
-        result = await self._planners.rebalance(request)
-        if isinstance(result, PlanFailure):
-            logger.warning("job %s has no new schedule: %s", request.job_id, result.reason)
-        else:
-            logger.info("job %s: rebalancing gains %.3f", request.job_id, result.relative_gain)
-        self.coordinator.handle_rebalance(request, result)
 
     async def _store_registry_forever(self) -> None:
         """Write an operator's change at once, and usage periodically while jobs hold nodes."""

@@ -11,8 +11,6 @@ from soapstone.controller.environment import (
     PlanFailure,
     PlanOutline,
     PlanRequest,
-    Rebalance,
-    RebalanceRequest,
 )
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.lost_blobs import drop_lost_blobs
@@ -297,13 +295,6 @@ class Coordinator:
         if (job := self.jobs.get(request.job_id)) is not None:
             job.recomputer.digests.handle_history(request, rows)
             job.backups.digests.handle_history(request, rows)
-
-    def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
-        """Pass the planner's `result` to the job that asked for it, if it is still running."""
-        job = self.jobs.get(request.job_id)
-        if job is not None and job.plans.rebalancer and job.plans.rebalancer.run is job.run:
-            with job.isolate_errors():
-                job.plans.rebalancer.handle_rebalance(request, result)
 
     def advance(self) -> None:
         """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""

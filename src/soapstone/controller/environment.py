@@ -46,24 +46,6 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     running: bytes | None = None
 
 
-class RebalanceRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """Find a schedule at `speeds` for the workers of `plan`, which run `schedule` or its own."""
-
-    job_id: str
-    specification: bytes
-    cluster: Cluster
-    speeds: Speeds
-    plan: bytes
-    schedule: bytes | None
-
-
-class Rebalance(msgspec.Struct, frozen=True, tag=True):
-    """A compressed `Schedule`, and the part of the running one's step time that it saves."""
-
-    schedule: bytes
-    relative_gain: float
-
-
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):
     """Find the `Sizing` of the compressed `Specification` on `cluster`."""
 
@@ -71,7 +53,7 @@ class SizingRequest(msgspec.Struct, frozen=True, tag=True):
     cluster: Cluster
 
 
-Request = PlanRequest | RebalanceRequest | SizingRequest
+Request = PlanRequest | SizingRequest
 
 
 class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -79,8 +61,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
     `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
     which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
-    `running` plan, rebalanced for the same speeds, and `unbalanced_step_seconds` is that of the
-    same plan with its first schedule. `owned_bytes` divides `state_bytes` among `nodes`, and is
+    `running` plan at the same speeds. `owned_bytes` divides `state_bytes` among `nodes`, and is
     empty in a plan that an earlier release stored.
     """
 
@@ -94,7 +75,6 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     log_bytes: int = 0
     step_seconds: float
     running_step_seconds: float | None = None
-    unbalanced_step_seconds: float | None = None
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):
@@ -140,6 +120,3 @@ class Environment(Protocol):
 
     def request_history(self, request: HistoryRequest) -> None:
         """Start reading, and later call `handle_history` with `request` and at least its rows."""
-
-    def request_rebalance(self, request: RebalanceRequest) -> None:
-        """Start planning, and later call `handle_rebalance` with `request` and its result."""

@@ -43,7 +43,9 @@ def write_timelines(directory: OutputDirectory, job: Job, measured: MeasuredStep
     write_json(directory.timeline_path, build_measured_trace(measured))
     plan, path = measured.plan, directory.predicted_timeline_path
     path.unlink(missing_ok=True)
-    task_count = sum(plan.strategy.stages[task.stage].width for task in plan.schedule.order)
+    task_count = plan.schedule.micro_batch_count * sum(
+        (2 + stage.defer_weight_gradients) * stage.width for stage in plan.strategy.stages
+    )
     if task_count <= MAX_PREDICTED_TASK_COUNT:
         with suppress(DoesNotFitError):  # A node has joined again with less free disk.
             write_json(path, build_predicted_trace(simulate_plan(job, measured.cluster, plan)))

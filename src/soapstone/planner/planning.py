@@ -147,7 +147,7 @@ def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
         return simulate_plan(job, cluster, plan).plan
     except DoesNotFitError as error:
         raise InputError(
-            f"the given plan does not fit: {error}. Change its owners, schedule or "
+            f"the given plan does not fit: {error}. Change its owners, lane_count or "
             "snapshot_interval, or use larger nodes"
         ) from None
 
@@ -167,8 +167,17 @@ def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = Tru
             f"one of {len(plan.nodes)} nodes"
         )
     assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
-    finalist = Finalist(assembly, simulate_step(problem, assembly, contention, plan.may_reassign))
+    finalist = Finalist(assembly, simulate_step(problem, assembly, contention))
     return _build_result(problem, finalist, plan.search_seconds)
+
+
+@pause_collector()
+def predict_running_step(job: Job, cluster: Cluster, plan: Plan) -> float:
+    """Return the step time of `plan` at the speeds in `cluster`. Its workers have their memory."""
+    nodes = _select_plan_nodes(cluster, plan)
+    problem = Problem(job, nodes, plan.snapshot_interval)
+    assembly = Assembler(problem, plan.strategy).measure(plan.schedule, plan.list_owners())
+    return simulate_step(problem, assembly).step_seconds
 
 
 def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
@@ -214,9 +223,9 @@ def _build_plan(
         step_count += run_count * sample_count / job.global_batch_size / 3
     return Plan(
         nodes=tuple(node.name for node in problem.hardware.nodes),
-        node_count=sum(bool(program.actions) for program in assembly.node_programs),
+        node_count=sum(map(bool, assembly.lowering.roles.values())),
         strategy=assembly.strategy,
-        schedule=assembly.program.schedule,
+        schedule=assembly.schedule,
         owners=encode_runs(assembly.owners),
         predicted=Prediction(step_seconds, max(assembly.memory_bytes), step_seconds * step_count),
         search_seconds=search_seconds,

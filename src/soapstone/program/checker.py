@@ -7,7 +7,7 @@ from soapstone.graph.operator import Operator
 from soapstone.program.shards import TokenBudget
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Phase, Schedule, Split, Strategy, Task
+from soapstone.spec.plan import Schedule, Split, Strategy
 
 
 def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) -> None:
@@ -52,33 +52,7 @@ def _is_valid_split(split: Split, operator: Operator, budget: TokenBudget, width
 
 
 def check_schedule(strategy: Strategy, schedule: Schedule) -> None:
-    """Raise InputError unless `schedule` has each task once, after the tasks that it needs."""
-    stages, routes = strategy.stages, schedule.routes
-    if len(routes) != len(stages) or not all(
-        0 < len(route) == len(routes[0]) and all(0 <= r < len(stage.replicas) for r in route)
-        for stage, route in zip(stages, routes, strict=True)
-    ):
-        raise InputError("schedule.routes does not give each stage a replica for each micro-batch")
-    indices = {task: index for index, task in enumerate(schedule.order)}
-    dependencies = [
-        (Task(stage, batch, phase), _get_predecessor(Task(stage, batch, phase), len(stages)))
-        for stage, options in enumerate(stages)
-        for phase in list(Phase)[: 2 + options.defer_weight_gradients]
-        for batch in range(schedule.micro_batch_count)
-    ]
-    if len(schedule.order) != len(dependencies) or any(t not in indices for t, _ in dependencies):
-        raise InputError(f"schedule.order does not list each of the {len(dependencies)} tasks once")
-    for task, predecessor in dependencies:
-        if predecessor and indices[predecessor] > indices[task]:
-            raise InputError(f"schedule.order has {task} before {predecessor}")
-
-
-def _get_predecessor(task: Task, stage_count: int) -> Task | None:
-    stage, batch = task.stage, task.micro_batch
-    if task.phase == Phase.FORWARD:
-        return Task(stage - 1, batch, Phase.FORWARD) if stage else None
-    if task.phase == Phase.WEIGHT_GRADIENT:
-        return Task(stage, batch, Phase.INPUT_GRADIENT)
-    if stage == stage_count - 1:
-        return Task(stage, batch, Phase.FORWARD)
-    return Task(stage + 1, batch, Phase.INPUT_GRADIENT)
+    """Raise InputError unless `schedule` has slots for each replica of each stage."""
+    expected = [len(stage.replicas) for stage in strategy.stages]
+    if (counts := list(map(len, schedule.slots))) != expected:
+        raise InputError(f"schedule.slots lists {counts} replicas by stage, expected {expected}")

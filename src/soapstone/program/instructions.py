@@ -1,9 +1,10 @@
 """The instructions that one rank of a stage runs for one micro-batch."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -14,12 +15,14 @@ from soapstone.graph.operator import ParameterShard, Pass, Preparation, Shard
 from soapstone.graph.tensor import Reduction, Region
 from soapstone.spec.plan import Phase
 
+_FLOPS_PER_BYTE = 4.0
+
 
 class Pool(IntEnum):
     """A block of memory whose buffers are reserved and released together."""
 
-    SCRATCH = 0  # Buffers that live within one task.
-    FRAME = 1  # Buffers that live from one phase of a micro-batch to a later one.
+    SCRATCH = 0  # Buffers that live within one piece.
+    FRAME = 1  # Buffers that live from one piece of a micro-batch to a later one.
     FORWARD_INBOX = 2
     GRADIENT_INBOX = 3
     FORWARD_OUTBOX = 4
@@ -184,7 +187,12 @@ class WaitFlush:
     use: ParameterUse
 
 
-Instruction = Compute | Combine | Send | Receive | Wait | Gather | Clear | Flush | WaitFlush
+@dataclass(frozen=True, eq=False, slots=True)
+class Yield:
+    """End a piece, so that other tasks may use the scratch. All ranks of a stage have the same."""
+
+
+Instruction = Compute | Combine | Send | Receive | Wait | Gather | Clear | Flush | WaitFlush | Yield
 
 
 def list_buffers(instruction: Instruction) -> Iterator[Buffer]:
@@ -200,7 +208,7 @@ def list_buffers(instruction: Instruction) -> Iterator[Buffer]:
             yield instruction.view.buffer
         case Wait():
             yield instruction.transfer.view.buffer
-        case _ if instruction.use.buffer:
+        case Gather() | Clear() | Flush() | WaitFlush() if instruction.use.buffer:
             yield instruction.use.buffer
 
 
@@ -222,18 +230,33 @@ def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]
     ]
 
 
+class Piece(NamedTuple):
+    """The unit of work that the task policy orders: `fraction` of a task of `phase`.
+
+    `work` is about proportional to its time. It needs the `inputs` from other stages.
+    """
+
+    phase: Phase
+    instructions: list[Instruction]
+    inputs: list[Receive]
+    work: float
+    fraction: float
+
+
 @dataclass(eq=False)
 class Template:
     """The work of one rank of one stage, the same for every replica and micro-batch.
 
     Transfers between stages are posted and completed outside the tasks, so that they overlap other
-    tasks: `inbox` is posted before a phase starts, and `outbox` is awaited after it has ended.
+    tasks: `inbox` is posted as soon as its sender is known, and `outbox` holds the slot until it is
+    sent. `task_phases` are the phases that the stage runs.
 
     `preparations` are those of the resident weights, and `workspace_bytes` the most of any pass.
     `checksum_writers` has the instruction that wrote the view behind each of the template's sums.
     The row indices of the checksums' terms refer to the budget rows `checksum_rows`.
     """
 
+    task_phases: tuple[Phase, ...] = tuple(Phase)
     phases: dict[Phase, list[Instruction]] = field(default_factory=lambda: {p: [] for p in Phase})
     inbox: dict[Phase, list[Receive]] = field(default_factory=lambda: {p: [] for p in Phase})
     outbox: dict[Phase, list[Send]] = field(default_factory=lambda: {p: [] for p in Phase})
@@ -246,6 +269,37 @@ class Template:
     checksum_rows: list[int] = field(default_factory=list)
 
     @cached_property
-    def has_local_weight_gradients(self) -> bool:
-        """Whether the weight-gradient phase of the finished template needs no other rank."""
-        return not any(type(i) in (Send, Receive) for i in self.phases[Phase.WEIGHT_GRADIENT])
+    def pieces(self) -> list[Piece]:
+        """The instructions of the finished template, cut at each phase's end and each `Yield`."""
+        inbox = {receive.channel for receive in chain(*self.inbox.values())}
+        pieces = []
+        for phase in self.task_phases:
+            parts = split_instructions(self.phases[phase])
+            works = list(map(estimate_work, parts))
+            for part, work in zip(parts, works, strict=True):
+                waited = (item.transfer for item in part if type(item) is Wait)
+                inputs = [t for t in waited if type(t) is Receive and t.channel in inbox]
+                pieces.append(Piece(phase, part, inputs, work, work / sum(works)))
+        return pieces
+
+    @cached_property
+    def input_pieces(self) -> dict[int, int]:
+        """The index of the piece that waits for each channel of `inbox`."""
+        return {r.channel: index for index, piece in enumerate(self.pieces) for r in piece.inputs}
+
+
+def split_instructions(instructions: Iterable[Instruction]) -> list[list[Instruction]]:
+    """Return the runs of `instructions` before, between and after the `Yield`s."""
+    parts: list[list[Instruction]] = [[]]
+    for instruction in instructions:
+        if type(instruction) is Yield:
+            parts.append([])
+        else:
+            parts[-1].append(instruction)
+    return parts
+
+
+def estimate_work(instructions: Iterable[Instruction]) -> float:
+    """Return the FLOPs that take about as long as `instructions`, which is a positive number."""
+    costs = (item.work.cost for item in instructions if type(item) is Compute)
+    return 1.0 + sum(cost.flops + _FLOPS_PER_BYTE * cost.memory_bytes for cost in costs)

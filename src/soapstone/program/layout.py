@@ -5,8 +5,14 @@ from collections.abc import Sequence
 from itertools import chain
 from typing import NamedTuple
 
-from soapstone.program.instructions import Buffer, Pool, Template, list_buffers, list_in_place_pairs
-from soapstone.spec.plan import Phase
+from soapstone.program.instructions import (
+    Buffer,
+    Pool,
+    Template,
+    Yield,
+    list_buffers,
+    list_in_place_pairs,
+)
 
 ALIGNMENT_BYTES = 64
 
@@ -60,28 +66,30 @@ def _add_gap(gaps: list[tuple[int, int]], start: int, stop: int) -> None:
     gaps.insert(index, (start, stop))
 
 
-_Uses = dict[Buffer, tuple[Phase, int]]
-"""The phase and the position of one use of each buffer."""
+_Uses = dict[Buffer, tuple[int, int]]
+"""The piece and the position of one use of each buffer."""
 
 
 def lay_out_template(template: Template) -> None:
     """Give each buffer of `template` its pool and offset, and record the size of each pool."""
     first_uses: _Uses = {}
     last_uses: _Uses = {}
-    position = 0
-    for phase, instructions in template.phases.items():
+    piece = position = 0
+    for instructions in template.phases.values():
+        piece += 1
         for instruction in instructions:
             position += 1
+            piece += type(instruction) is Yield
             for buffer in list_buffers(instruction):
-                last_uses[buffer] = (phase, position)
-                first_uses.setdefault(buffer, (phase, position))
+                last_uses[buffer] = (piece, position)
+                first_uses.setdefault(buffer, (piece, position))
     aliases = _merge_in_place_buffers(template, first_uses, last_uses)
     pools: dict[Pool, dict[Buffer, Lifetime]] = {pool: {} for pool in Pool}
-    for buffer, (first_phase, first) in first_uses.items():
-        last_phase, last = last_uses[buffer]
+    for buffer, (first_piece, first) in first_uses.items():
+        last_piece, last = last_uses[buffer]
         if buffer.pool != Pool.SCRATCH:
             first, last = 0, position
-        elif first_phase != last_phase:
+        elif first_piece != last_piece:
             buffer.pool = Pool.FRAME
         pools[buffer.pool][buffer] = Lifetime(first, last, buffer.size_bytes)
     for pool, lifetimes in pools.items():

@@ -24,12 +24,14 @@ from soapstone.program.instructions import (
     ParameterUse,
     Template,
     WaitFlush,
+    Yield,
 )
 from soapstone.program.layout import lay_out_template
+from soapstone.program.preemption import select_yields
 from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
-from soapstone.spec.plan import Phase, Strategy
+from soapstone.spec.plan import Phase, Stage, Strategy
 
 _Round = list[tuple[PlacedShard, Pass]]
 """The same pass of each shard of an operator."""
@@ -57,6 +59,14 @@ class Lowering:
         """Return the template of `node` in each stage that it is a member of."""
         return {stage: self.templates[stage][rank] for stage, (_, rank) in self.roles[node].items()}
 
+    def list_variants(self, stage: int, rank: int) -> list[Template]:
+        """Return the templates between which a rank chooses for each micro-batch."""
+        return [self.templates[stage][rank]]
+
+    def get_variants(self, node: int) -> dict[int, list[Template]]:
+        """Return the `list_variants` of `node` in each stage that it is a member of."""
+        return {s: self.list_variants(s, rank) for s, (_, rank) in self.roles[node].items()}
+
 
 def lower_strategy(
     job: Job, graph: Graph, strategy: Strategy, mode: Mode = Mode.TRAINING, node: int | None = None
@@ -65,18 +75,27 @@ def lower_strategy(
 
     Those of `node` get their checksums, which only the worker that runs a template needs.
     """
-    templates = [[Template() for _ in range(stage.width)] for stage in strategy.stages]
+    templates = [
+        [Template(_list_task_phases(stage, mode)) for _ in range(stage.width)]
+        for stage in strategy.stages
+    ]
     budget = TokenBudget(job, strategy.micro_batch_tokens)
     _Lowerer(graph, strategy, budget, templates).run(mode)
     for stage_templates in templates:
         for template in stage_templates:
             for phase, instructions in template.phases.items():
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
+        select_yields(stage_templates)
+        for template in stage_templates:
             lay_out_template(template)
     lowering = Lowering(strategy, mode, templates)
     for template in () if node is None else lowering.get_templates(node).values():
         add_checksums(template)
     return lowering
+
+
+def _list_task_phases(stage: Stage, mode: Mode) -> tuple[Phase, ...]:
+    return tuple(Phase)[: 2 + stage.defer_weight_gradients if mode is Mode.TRAINING else 1]
 
 
 class _Lowerer:
@@ -188,6 +207,8 @@ class _Lowerer:
             self._emit_round(stage, operator, shards, phase, weights, accumulators)
         for (rank, _), use in accumulators.items():
             templates[rank].phases[phase].append(Flush(use))
+        for template in templates if accumulators and phase == Phase.WEIGHT_GRADIENT else ():
+            template.phases[phase].append(Yield())
 
     def _emit_round(
         self,

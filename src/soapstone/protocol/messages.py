@@ -123,7 +123,7 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
     A worker reports from a thread of its own, so `silent_seconds` grows only if it is frozen.
     `progress_count` rises with any work: loading, instructions, messages and stored bytes.
     `step_fraction` of `step` is computed. `is_waiting` is true while the worker is blocked on
-    another worker or on the controller. A long step has done `work` in its first `work_seconds`.
+    another worker or on the controller.
     `overflow_count` computations of `step` have overflowed so far.
     """
 
@@ -134,8 +134,6 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
     step_fraction: float = 0.0
     is_waiting: bool = False
     silent_seconds: float = 0.0
-    work: "StepWork | None" = None
-    work_seconds: float = 0.0
     overflow_count: int = 0
 
 
@@ -537,16 +535,6 @@ class StepCommitted(JobMessage, frozen=True, kw_only=True):
     step: int
 
 
-class Reschedule(JobMessage, frozen=True, kw_only=True):
-    """Use the compressed `schedule` from the first step before which all workers have it.
-
-    `number` rises with each schedule of a generation. There is no answer.
-    """
-
-    number: int
-    schedule: bytes
-
-
 class StopWorker(JobMessage, frozen=True, kw_only=True):
     """Kill the job's worker if it is of `generation` or an older one. There is no answer.
 
@@ -582,7 +570,7 @@ class WorkerFailed(JobMessage, frozen=True, kw_only=True):
     peer: str | None = None
 
 
-ToWorker = ConnectMesh | RunSteps | StepCommitted | Reschedule
+ToWorker = ConnectMesh | RunSteps | StepCommitted
 FromWorker = WorkerListening | WorkerLoaded | StepStored | WorkerFailed
 ToAgent = (
     Welcome

@@ -1,69 +1,81 @@
 """Activation transfers. Data moves only after the receiver has reserved its buffer."""
 
 import time
+from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Matrix
 from soapstone.runtime.monitor import Monitor
-from soapstone.runtime.peers import (
-    ActivationCredit,
-    ActivationData,
-    ChannelKey,
-    Peers,
-    get_byte_views,
-)
-from soapstone.spec.waits import WaitReason
+from soapstone.runtime.peers import ActivationCredit, ActivationData, ChannelKey, Peers
+
+Callback = Callable[[], None] | None
+
+
+class _Send(NamedTuple):
+    source: NDArray[np.uint8]
+    checksum: int
+    post_time: float
+    on_sent: Callback
+
+
+@dataclass(slots=True)
+class _Receive:
+    """A reserved `target`, of which the first `size_bytes` arrive from `first_byte_time` on."""
+
+    target: NDArray[np.uint8]
+    on_arrival: Callback
+    size_bytes: int = 0
+    first_byte_time: float | None = None
 
 
 class Channels:
-    """Matches sends with receives by key. Both ends skip a transfer that has no rows.
+    """Matches sends with receives by key. Calls and callbacks have the monitor's lock.
 
     A sender learns its receiver from the credit, so it needs no route.
     """
 
     def __init__(self, peers: Peers, monitor: Monitor) -> None:
-        self._peers, self._monitor = peers, monitor
-        self._sends: dict[ChannelKey, tuple[Matrix, int, float]] = {}  # With the time of the post.
-        self._first_byte_times: dict[ChannelKey, float] = {}
+        self._peers = peers
+        self._monitor = monitor
+        self._sends: dict[ChannelKey, _Send] = {}
+        self._receives: dict[ChannelKey, _Receive] = {}
         self._received_checksums: dict[ChannelKey, int] = {}
-        self._receives: dict[ChannelKey, Matrix] = {}
         self._credits: dict[ChannelKey, int] = {}  # The node that each credit is from.
         peers.register(ActivationCredit, self._handle_credit)
         peers.register(ActivationData, self._handle_data, self._get_buffers)
 
-    def post_send(self, key: ChannelKey, source: Matrix, checksum: int) -> None:
-        """Start sending `source`, which must not change until `wait_for_send` returns."""
-        if source.size:
-            with self._monitor.lock:
-                self._sends[key] = source, checksum, time.monotonic()
-                self._start_transfer(key)
+    def post_send(self, key: ChannelKey, source: Matrix, checksum: int, on_sent: Callback) -> None:
+        """Start sending the contiguous `source`, which must not change while `is_sending`."""
+        self._sends[key] = _Send(_get_bytes(source), checksum, time.monotonic(), on_sent)
+        self._start_transfer(key)
 
-    def post_receive(self, key: ChannelKey, peer: int, target: Matrix) -> None:
-        """Reserve `target` for the transfer `key` from `peer`."""
-        if target.size:
-            self._receives[key] = target
-            if peer == self._peers.node:
-                self._handle_credit(peer, ActivationCredit(key))
-            else:
-                self._peers.send(peer, ActivationCredit(key))
+    def post_receive(
+        self, key: ChannelKey, peer: int, target: Matrix, on_arrival: Callback = None
+    ) -> None:
+        """Reserve the contiguous `target`, whose start the transfer `key` from `peer` fills."""
+        self._receives[key] = _Receive(_get_bytes(target), on_arrival)
+        if peer == self._peers.node:
+            self._handle_credit(peer, ActivationCredit(key))
+        else:
+            self._peers.send(peer, ActivationCredit(key))
 
     def is_sending(self, key: ChannelKey) -> bool:
-        """Return whether `wait_for_send` would block."""
+        """Return whether the source of `key` is still needed."""
         return key in self._sends
 
     def is_receiving(self, key: ChannelKey) -> bool:
-        """Return whether `wait_for_receive` would block."""
-        return key in self._receives
+        """Return whether the target of `key` is still incomplete."""
+        return key not in self._received_checksums
 
-    def wait_for_send(self, key: ChannelKey, reason: WaitReason = WaitReason.SLOT) -> None:
-        """Block until the source of `key` can be reused."""
-        self._monitor.wait_until(lambda: key not in self._sends, reason)
-
-    def wait_for_receive(self, key: ChannelKey, reason: WaitReason = WaitReason.INPUT) -> int:
-        """Block until the target of `key` is filled, and return its sender's checksum."""
-        self._monitor.wait_until(lambda: key not in self._receives, reason)
-        return self._received_checksums.pop(key, 0)
+    def pop_checksum(self, key: ChannelKey) -> int:
+        """Return the sender's checksum of the complete transfer `key`."""
+        return self._received_checksums.pop(key)
 
     def _handle_credit(self, peer: int, message: ActivationCredit) -> None:
         self._credits[message.key] = peer
@@ -73,27 +85,41 @@ class Channels:
         if key not in self._credits or key not in self._sends:
             return
         peer = self._credits.pop(key)
-        source, checksum, post_time = self._sends[key]
+        source, checksum, post_time, _ = self._sends[key]
         if peer == self._peers.node:
-            self._receives.pop(key)[:] = source
-            self._received_checksums[key] = checksum
-            del self._sends[key]
+            self._receives[key].target[: len(source)] = source
+            self._finish_send(key)
+            self._finish_receive(key, checksum)
         else:
             message = ActivationData(key, checksum, time.monotonic() - post_time)
-            self._peers.send(peer, message, get_byte_views(source), partial(self._finish_send, key))
+            payload = [source.data] if len(source) else []
+            self._peers.send(peer, message, payload, partial(self._finish_send, key))
 
     def _finish_send(self, key: ChannelKey) -> None:
-        del self._sends[key]
-        self._monitor.notify()
+        with self._monitor.lock:
+            if on_sent := self._sends.pop(key).on_sent:
+                on_sent()
+            self._monitor.notify()
 
-    def _get_buffers(self, message: ActivationData, _: int) -> list[memoryview]:
-        self._first_byte_times[message.key] = time.monotonic()
-        return get_byte_views(self._receives[message.key])
+    def _get_buffers(self, message: ActivationData, size_bytes: int) -> list[memoryview]:
+        receive = self._receives[message.key]
+        receive.size_bytes = size_bytes
+        receive.first_byte_time = time.monotonic()
+        return [receive.target[:size_bytes].data]
 
     def _handle_data(self, _: int, message: ActivationData) -> None:
-        reach_failpoint("activation.received", arrays=[self._receives[message.key]])
-        self._received_checksums[message.key] = message.checksum
-        del self._receives[message.key]
-        first_byte_time = self._first_byte_times.pop(message.key)
-        self._monitor.waits.record_arrival(first_byte_time - message.held_seconds, first_byte_time)
+        receive = self._receives[message.key]
+        if (start_time := receive.first_byte_time) is not None:
+            reach_failpoint("activation.received", arrays=[receive.target[: receive.size_bytes]])
+            self._monitor.waits.record_arrival(start_time - message.held_seconds, start_time)
+        self._finish_receive(message.key, message.checksum)
+
+    def _finish_receive(self, key: ChannelKey, checksum: int) -> None:
+        self._received_checksums[key] = checksum
+        if on_arrival := self._receives.pop(key).on_arrival:
+            on_arrival()
         self._monitor.notify()
+
+
+def _get_bytes(matrix: Matrix) -> NDArray[np.uint8]:
+    return matrix.reshape(-1).view(np.uint8)

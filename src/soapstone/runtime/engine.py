@@ -23,13 +23,11 @@ from soapstone.program.arena_layout import ArenaLayout, StateLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.packing import get_attention_tokens
-from soapstone.program.policies.policy import Assignment, AssignmentBuilder
-from soapstone.program.policies.schedule_assignment import ScheduleAssignment
+from soapstone.program.slots import TaskLayout, count_lanes
 from soapstone.protocol.messages import StepWork
 from soapstone.runtime.all_gather import AllGather
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.arena import Arena, touch_arenas
-from soapstone.runtime.assignment_switch import AssignmentSwitch, Proposal
 from soapstone.runtime.batches import Batch, BatchLoader, PendingBatch
 from soapstone.runtime.executor import Executor, PassSettings
 from soapstone.runtime.import_exchange import ImportExchange
@@ -41,6 +39,7 @@ from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
+from soapstone.runtime.policy_host import PolicyHost
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.work_meter import WorkMeter
 from soapstone.spec.errors import CorruptionError
@@ -91,12 +90,13 @@ class Engine:
         self._templates = {
             mode: lowering.get_templates(node_index) for mode, lowering in self._lowerings.items()
         }
-        assignment = ScheduleAssignment(
-            plan.schedule, plan.may_reassign, self._lowerings, node_index
+        self._schedule = plan.schedule
+        lane_counts = count_lanes(plan.strategy.stages, plan.schedule.lane_count)
+        task_layout = TaskLayout(
+            list(self._lowerings.values()), plan.schedule, lane_counts, node_index
         )
-        self._switch = AssignmentSwitch(assignment, len(plan.nodes))
         owners = plan.list_owners()
-        layout = self._allocate_memory(owners, plan.predicted.peak_memory_bytes, reservation, state)
+        layout = self._allocate_memory(owners, task_layout.size_bytes, reservation, state)
         self._monitor = Monitor()
         self._peers = Peers(node_index, self._monitor)
         self._parameters = Parameters(
@@ -112,12 +112,15 @@ class Engine:
         )
         self._all_reduce = AllReduce(self._peers, self._monitor, len(plan.nodes))
         self._create_checks(layout)
+        self._host = PolicyHost(
+            self._lowerings, plan.schedule, task_layout, self.arena, self._peers, self._monitor
+        )
         self._executor = Executor(
             job.seed,
-            self._templates,
+            self._templates[Mode.TRAINING],
+            self._host,
             self.arena,
             self._parameters,
-            self._peers,
             self._monitor,
             self._all_reduce,
             self.checks,
@@ -141,17 +144,13 @@ class Engine:
         self._step_end_time: float | None = None
         self._hooks = StepHooks()
         self.overflow_count = 0
+        self._expected_instruction_count = 1.0
         self._peers.connect(create_mesh)
 
     @property
     def resident_bytes(self) -> int:
         """The memory of the state and the arena that has been touched."""
         return self.state.memory.resident_bytes + self.arena.resident_bytes
-
-    @property
-    def assignment(self) -> Assignment:
-        """The rule by which the node chooses its tasks."""
-        return self._switch.current
 
     @property
     def progress_count(self) -> int:
@@ -165,25 +164,12 @@ class Engine:
 
     @property
     def step_fraction(self) -> float:
-        """The fraction of the current step's instructions that have run."""
-        return min(1.0, self._executor.completed_fraction)
+        """The instructions that have run in the current step, over the expected number."""
+        return min(1.0, self._executor.instruction_count / self._expected_instruction_count)
 
     def is_starting_step(self) -> bool:
         """Return whether other work on the node would delay the pipeline's fill."""
         return self._parameters.is_starting_step()
-
-    def measure_partial_step(self) -> tuple[StepWork | None, float]:
-        """Return the running step's work and seconds so far. Any thread may call this."""
-        return self._meter.measure_partial_step(self._executor.timings)
-
-    def propose_assignment(self, number: int, build: AssignmentBuilder) -> Future[Proposal]:
-        """Build an assignment in the background. Any thread may call this, with a rising `number`.
-
-        The nodes change to it together, after the first step at whose end all have it ready.
-        """
-        proposal = self._reader.submit(self._prepare_proposal, number, build)
-        self._switch.add_proposal(proposal)
-        return proposal
 
     def start(self, step: int, gradient_exponent: int = 0) -> None:
         """Declare that `state` holds the update of `step`, which left `gradient_exponent`."""
@@ -210,7 +196,6 @@ class Engine:
         start_time = self._step_end_time or time.monotonic()
         batch = self._wait_for_batch(Mode.TRAINING, self._get_batch(step))
         self._prefetch_batch(step + 1)
-        self._meter.start_step(start_time, is_idle=not self.assignment.expected_micro_batches)
         results = self._run_batch(step, scale, batch, Mode.TRAINING)
         self._reach_failpoint("engine.after_passes", step)
         totals = build_totals(self.graph, results)
@@ -229,11 +214,10 @@ class Engine:
         )
         self.state.check.verify_multipliers(expected_multipliers)
         collector.check_step_end()
-        proposal = self._switch.get_ready_proposal()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
         totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.state.chunks))
         totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
-        totals, votes = self._sum_over_nodes(totals, *proposal.list_votes())
+        totals = self._sum_over_nodes(totals)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
         work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
@@ -246,7 +230,6 @@ class Engine:
                 f"step {step} has a loss of {totals.target_tokens} targets, but its gradient "
                 f"was divided by {target_tokens}"
             )
-        self._switch.apply_votes(proposal, votes)
         return totals
 
     def apply_update(self, metrics: StepMetrics) -> None:
@@ -261,7 +244,7 @@ class Engine:
         self._reach_failpoint("engine.before_update", metrics.step)
         self._batches.pop(metrics.step, None)
         self._prepare_step_after(metrics.step)
-        self._executor.completed_fraction = 0.0
+        self._executor.instruction_count = 0
         self._parameters.apply_update(self._job, metrics)
         self._reach_failpoint("engine.after_update", metrics.step)
         self._hooks.after_update(metrics)
@@ -274,7 +257,7 @@ class Engine:
                 pending = self._loaders[Mode.VALIDATION].start_batch(sample_ids)
                 batch = self._wait_for_batch(Mode.VALIDATION, pending)
                 results.add_results(self._run_batch(step, scale, batch, Mode.VALIDATION))
-            totals, _ = self._sum_over_nodes(build_totals(self.graph, results))
+            totals = self._sum_over_nodes(build_totals(self.graph, results))
         self._verify_weights(totals)
         return totals
 
@@ -288,26 +271,30 @@ class Engine:
     def _allocate_memory(
         self,
         owners: list[int],
-        peak_bytes: int,
+        task_bytes: int,
         reservation: Reservation | None,
         state: OwnedState | None,
     ) -> ArenaLayout:
-        """Set `state` and `arena`. Later assignments may have `peak_bytes` of task memory."""
+        """Set `state` and `arena`, which starts with `task_bytes` for slots and lanes."""
         templates = self._templates[Mode.TRAINING].values()
         owned = [chunk for chunk in self.graph.chunks if owners[chunk.number] == self._node_index]
         self.state = state or OwnedState(self.graph, StateLayout(owned, templates))
         if self.state.layout.owned != owned:
             raise ValueError(f"the plan gives node {self._node_index} other chunks than its state")
-        max_task_bytes = max(self.assignment.task_bytes, peak_bytes)
         has_deltas = self._lowerings[Mode.TRAINING].strategy.has_weight_deltas
-        layout = ArenaLayout(self.graph, templates, max_task_bytes, self.state.layout, has_deltas)
-        self.arena = Arena(layout.size_bytes, max_task_bytes, self.assignment.task_bytes)
+        layout = ArenaLayout(self.graph, templates, task_bytes, self.state.layout, has_deltas)
+        self.arena = Arena(layout.size_bytes)
         touch_arenas([self.arena] if state else [self.state.memory, self.arena], reservation)
         return layout
 
     def _create_checks(self, layout: ArenaLayout) -> None:
         parameters = self._parameters
-        templates = [item for stages in self._templates.values() for item in stages.values()]
+        templates = [
+            template
+            for lowering in self._lowerings.values()
+            for variants in lowering.get_variants(self._node_index).values()
+            for template in variants
+        ]
         scratch_memory = self.arena.get_array(
             layout.recomputation_buffer, (layout.recomputation_bytes,), np.uint8
         )
@@ -346,22 +333,29 @@ class Engine:
                 batch.coverage.block_count,
             ),
         )
+        self._expected_instruction_count = self._estimate_instructions(mode, len(batch.filled))
+        self._executor.start_batch(batch, mode)
+        if is_training and (speedup := self._meter.probe_if_idle()):
+            with self._monitor.lock:
+                self._host.speeds.record_idle_step(speedup)
         with use_workspace(self._parameters.workspace):
-            return self._executor.run_batch(self.assignment, batch, settings)
+            return self._executor.finish_batch(batch, settings)
 
-    def _prepare_proposal(self, number: int, build: AssignmentBuilder) -> Proposal:
-        assignment = build(self._lowerings, self._node_index)
-        self.arena.commit_task_memory(assignment.task_bytes)
-        return Proposal(number, assignment)
+    def _estimate_instructions(self, mode: Mode, micro_batch_count: int) -> float:
+        """Return the node's instructions in a batch that is routed by the planned speeds."""
+        count = 0.0
+        for stage, (replica, _) in self._lowerings[mode].roles[self._node_index].items():
+            speeds = [1 / seconds for seconds in self._schedule.micro_batch_seconds[stage]]
+            length = sum(len(piece.instructions) for piece in self._templates[mode][stage].pieces)
+            count += length * micro_batch_count * speeds[replica] / sum(speeds)
+        return max(1.0, count)
 
-    def _sum_over_nodes(self, totals: StepTotals, *votes: int) -> tuple[StepTotals, list[int]]:
-        """Return the sums of all nodes' `totals` and `votes`. This is the step's barrier."""
+    def _sum_over_nodes(self, totals: StepTotals) -> StepTotals:
+        """Return the sums of all nodes' `totals`. This is the step's barrier."""
         self._parameters.wait_for_transfers()
         for check in self.checks:
             check.verify_batch()
-        integers = totals.list_integers()
-        sums = self._all_reduce.sum_integers([*integers, *votes])
-        return totals.replace_integers(sums[: len(integers)]), sums[len(integers) :]
+        return totals.replace_integers(self._all_reduce.sum_integers(totals.list_integers()))
 
     def _prepare_step_after(self, step: int) -> None:
         self._prefetch_batch(step + 1)
@@ -370,7 +364,7 @@ class Engine:
 
     def _wait_for_batch(self, mode: Mode, pending: PendingBatch | None) -> Batch:
         assert pending is not None
-        return self._loaders[mode].wait_for_batch(pending, self.assignment.micro_batch_count)
+        return self._loaders[mode].wait_for_batch(pending, self._schedule.micro_batch_count)
 
     def _get_batch(self, step: int) -> PendingBatch | None:
         self._prefetch_batch(step)

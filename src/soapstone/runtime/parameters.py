@@ -39,9 +39,9 @@ class Parameters:
     """Binds parameter uses to memory and to the exchanges with the owners.
 
     Resident weights are fetched once for each step, and resident accumulators are flushed once.
-    Others live in the task's scratch memory, which starts at offset 0. Of weights that `templates`
-    only look up, just the rows that micro-batches need are fetched. `memory` lists the arrays with
-    fixed addresses by their content, for failpoints.
+    Others live in the task's scratch memory, which starts at `scratch_offset`. Of weights that
+    `templates` only look up, just the rows that micro-batches need are fetched. `memory` lists the
+    arrays with fixed addresses by their content, for failpoints.
     """
 
     def __init__(
@@ -62,6 +62,7 @@ class Parameters:
         self._arena = arena
         self._layout = layout
         self._step = 0
+        self.scratch_offset = 0
         self.locks: dict[ParameterShard | None, threading.Lock] = defaultdict(threading.Lock)
         self.locks.update({shard: threading.Lock() for shard in layout.accumulators})
         all_templates = [item for stages in templates.values() for item in stages.values()]
@@ -200,7 +201,7 @@ class Parameters:
         """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""
         if not use.buffer and (offset := self._state.layout.shards.get(use.shard)) is not None:
             return self._state.memory.get_matrix(offset, use.shard.region, np.float32)
-        offset = use.buffer.offset if use.buffer else self._layout.weights[use.shard]
+        offset = self._get_offset(use, self._layout.weights)
         return self._arena.get_matrix(offset, use.shard.region, use.shard.parameter.encoding.dtype)
 
     def has_weights(self, use: ParameterUse) -> bool:
@@ -222,7 +223,7 @@ class Parameters:
 
     def get_accumulator(self, use: ParameterUse) -> Accumulator:
         """Return the accumulator of `use`. Hold `locks[use.shard]` while adding to it."""
-        offset = use.buffer.offset if use.buffer else self._layout.accumulators[use.shard]
+        offset = self._get_offset(use, self._layout.accumulators)
         parameter, region = use.shard
         return self._arena.get_matrix(offset, region, parameter.accumulator_encoding.dtype)
 
@@ -252,3 +253,8 @@ class Parameters:
         """End the gradient threads."""
         self.collector.close()
         self.sender.close()
+
+    def _get_offset(self, use: ParameterUse, resident_offsets: dict[ParameterShard, int]) -> int:
+        if use.buffer:
+            return self.scratch_offset + use.buffer.offset
+        return resident_offsets[use.shard]

@@ -6,6 +6,7 @@ from typing import Any, ClassVar, TypeVar
 import msgspec
 from numpy.typing import NDArray
 
+from soapstone.program.policy.messages import Command, PolicyMessage
 from soapstone.runtime.monitor import Monitor
 from soapstone.spec.errors import CorruptionError
 from soapstone.transport.frames import ChecksumError
@@ -138,10 +139,10 @@ class GradientData(_Message):
 
 
 class PolicyData(_Message):
-    """An encoded message between the task policies of batch number `sequence`."""
+    """A message or command of the task policy in batch number `sequence`."""
 
     sequence: int
-    data: bytes
+    message: PolicyMessage | Command
 
 
 class PartialSums(_Message):

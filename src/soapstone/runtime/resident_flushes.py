@@ -1,49 +1,44 @@
 """Decides when a resident accumulator has had its last use in a step."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
+from itertools import chain
 
 from soapstone.program.instructions import Flush, ParameterUse, Template
-from soapstone.program.policies.policy import TaskPolicy
-from soapstone.spec.plan import Phase, Task
-
-_TaskKind = tuple[int, Phase]
 
 
 class ResidentFlushes:
     """Counts the references to each resident accumulator of `templates`, which are by stage.
 
-    A started task holds one until each of its `Flush` instructions. A stage and phase holds one
-    while the policy may start another such task. So no number of tasks must be known in advance.
+    A micro-batch in a slot holds one until each of its `Flush` instructions. A stage holds one
+    while it may open another slot. So no number of micro-batches must be known in advance.
     """
 
     def __init__(self, templates: Mapping[int, Template]) -> None:
-        self._flushes = {
-            (stage, phase): [i.use for i in instructions if type(i) is Flush and not i.use.buffer]
+        self._uses = {
+            stage: [
+                item.use
+                for item in chain(*template.phases.values())
+                if type(item) is Flush and not item.use.buffer
+            ]
             for stage, template in templates.items()
-            for phase, instructions in template.phases.items()
         }
-        self._reference_counts: Counter[ParameterUse] = Counter()
-        self._open_kinds: list[_TaskKind] = []
+        self._reference_counts = Counter(chain(*self._uses.values()))
+        self._open_stages = set(templates)
 
-    def start_step(self) -> None:
-        """Take the references of all stages and phases."""
-        self._open_kinds = [kind for kind, uses in self._flushes.items() if uses]
-        self._reference_counts = Counter(use for uses in self._flushes.values() for use in uses)
-
-    def start_task(self, task: Task) -> None:
-        """Take the references of the training task `task`."""
-        self._reference_counts.update(self._flushes[task.stage, task.phase])
+    def add_micro_batch(self, stage: int) -> None:
+        """Take the references of a micro-batch that has a slot in `stage`."""
+        self._reference_counts.update(self._uses.get(stage, ()))
 
     def release_use(self, use: ParameterUse) -> bool:
         """Release one reference to `use`, and return whether that was the last."""
         self._reference_counts[use] -= 1
         return not self._reference_counts[use]
 
-    def release_ended_kinds(self, policy: TaskPolicy) -> list[ParameterUse]:
-        """Release what no later task of `policy` needs, and return the uses that are now final."""
-        final_uses = []
-        for kind in [kind for kind in self._open_kinds if not policy.count_remaining_tasks(*kind)]:
-            self._open_kinds.remove(kind)
-            final_uses += [use for use in self._flushes[kind] if self.release_use(use)]
-        return final_uses
+    def release_closed_stages(self, open_stages: Set[int]) -> list[ParameterUse]:
+        """Release the references of all other stages, and return the uses that are now final."""
+        closed_stages = sorted(self._open_stages - open_stages, reverse=True)
+        self._open_stages &= open_stages
+        return [
+            use for stage in closed_stages for use in self._uses[stage] if self.release_use(use)
+        ]

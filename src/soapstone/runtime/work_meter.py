@@ -31,7 +31,6 @@ MAX_SPAN_COUNT = 20_000
 
 MIN_WAIT_SPAN_SECONDS = 1e-3
 TRACE_INTERVAL_STEPS = 64
-MIN_PARTIAL_SECONDS = 1.0
 IDLE_PROBE_FRACTION, MAX_IDLE_PROBE_SECONDS = 0.2, 1.0
 """A worker without tasks probes its CPU for this part of its shortest step."""
 
@@ -51,8 +50,9 @@ class WorkMeter:
         self._totals = _read_totals(threading.get_native_id())
         self._precision = job.precision
         self._min_step_seconds = inf
-        self._running: _RunningStep | None = None
         self._idle_cpu_share: float | None = None
+        self._cpu_share = 1.0
+        self._was_idle = False
         self._full_work = {
             (stage, phase): PhaseProfile([template], stage, phase, 1.0).work[0]
             for stage, template in templates.items()
@@ -64,24 +64,15 @@ class WorkMeter:
             for phase in Phase
         }
 
-    def start_step(self, start_time: float, is_idle: bool) -> None:
-        """Begin a step on the executor's thread. The previous step ended at `start_time`."""
-        self._running = _RunningStep(start_time, time.monotonic(), threading.get_native_id())
+    def probe_if_idle(self) -> float | None:
+        """Return by what factor the CPU share has risen, if the previous step had no task."""
         self._idle_cpu_share = None
-        if is_idle and self._step_count:
-            seconds = min(MAX_IDLE_PROBE_SECONDS, IDLE_PROBE_FRACTION * self._min_step_seconds)
-            self._idle_cpu_share = _measure_cpu_share(seconds)
-
-    def measure_partial_step(self, timings: Sequence[TaskTiming]) -> tuple[StepWork | None, float]:
-        """Return the work of the running step's finished `timings`, and its seconds so far."""
-        running, previous = self._running, self._totals
-        if (
-            running is None
-            or (seconds := time.monotonic() - running.start_time) < MIN_PARTIAL_SECONDS
-        ):
-            return None, 0.0
-        timings = [timing for timing in timings if timing.start_time >= running.first_task_time]
-        return self._measure_work(timings, previous, _read_totals(running.thread_id)), seconds
+        if not self._was_idle:
+            return None
+        seconds = min(MAX_IDLE_PROBE_SECONDS, IDLE_PROBE_FRACTION * self._min_step_seconds)
+        previous_share = self._cpu_share
+        self._cpu_share = self._idle_cpu_share = _measure_cpu_share(seconds)
+        return self._cpu_share / previous_share
 
     def measure_step(
         self, step: int, timings: Sequence[TaskTiming], start_time: float, stop_time: float
@@ -90,8 +81,11 @@ class WorkMeter:
 
         Spans are included in the first steps of a worker, and then at rising intervals.
         """
-        self._running, self._step_count = None, self._step_count + 1
+        self._step_count += 1
         self._min_step_seconds = min(self._min_step_seconds, stop_time - start_time)
+        self._was_idle = not timings
+        if cpu_seconds := sum(timing.cpu_seconds for timing in timings):
+            self._cpu_share = cpu_seconds / max(cpu_seconds, sum(t.busy_seconds for t in timings))
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
         previous, self._totals = self._totals, _read_totals(threading.get_native_id())
@@ -122,7 +116,7 @@ class WorkMeter:
         work = Work()
         for timing in timings:
             full = self._full_work[timing.task.stage, timing.task.phase]
-            work = work.add(full.scale_rows(timing.fill))
+            work = work.add(full.scale_rows(timing.fill).scale(timing.fraction))
         # A tunnel's bytes appear on two interfaces, so the busiest one counts.
         byte_count = max((totals.interface_bytes - previous.interface_bytes).values(), default=0)
         busy_seconds = sum(timing.busy_seconds for timing in timings)
@@ -163,14 +157,6 @@ class WorkMeter:
             for start, stop, reason in sorted(longest)
             if stop - start >= MIN_WAIT_SPAN_SECONDS
         )
-
-
-class _RunningStep(NamedTuple):
-    """No task of the step starts before `first_task_time`. `thread_id` is the executor's."""
-
-    start_time: float
-    first_task_time: float
-    thread_id: int
 
 
 class _Totals(NamedTuple):

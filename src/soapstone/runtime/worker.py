@@ -13,7 +13,6 @@ from soapstone.data.files import get_read_count
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state, verify_initial_state
-from soapstone.program.policies.schedule_assignment import ScheduleAssignment
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
@@ -26,7 +25,7 @@ from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
-from soapstone.spec.plan import Plan, Schedule
+from soapstone.spec.plan import Plan
 from soapstone.storage.client import StateReader
 from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
 from soapstone.storage.writer import AppliedGradient, StateWriter
@@ -128,7 +127,6 @@ class _Worker:
         # The engine's checksums are those of the loaded state only if that is unchanged after them.
         if engine.state.compute_digest(start.step) != partial_digest:
             raise CorruptionError(f"the state of step {start.step} changed while it was loaded")
-        self._link.handle_reschedule = functools.partial(self._propose_schedule, engine)
         self._link.send_report(
             messages.WorkerLoaded,
             partial_digest=partial_digest,
@@ -150,7 +148,6 @@ class _Worker:
     def report_progress(self) -> None:
         while True:
             engine = self._engine
-            work, work_seconds = engine.measure_partial_step() if engine else (None, 0.0)
             progress = messages.WorkerProgress(
                 job_id=self._start.job_id,
                 generation=self._start.generation,
@@ -158,18 +155,11 @@ class _Worker:
                 step=self._step,
                 step_fraction=engine.step_fraction if engine else 0.0,
                 is_waiting=self._link.is_waiting or bool(engine and engine.is_waiting),
-                work=work,
-                work_seconds=work_seconds,
                 overflow_count=engine.overflow_count if engine else 0,
             )
             arena_bytes = engine.resident_bytes if engine else self._settings.reserved_bytes
             self._link.send_message(ProgressReport(progress=progress, arena_bytes=arena_bytes))
             time.sleep(self._settings.progress_interval_seconds)
-
-    def _propose_schedule(self, engine: Engine, message: messages.Reschedule) -> None:
-        schedule = decompress_broadcast(message.schedule, Schedule)
-        build = functools.partial(ScheduleAssignment, schedule, self._plan.may_reassign)
-        engine.propose_assignment(message.number, build)
 
     def _count_progress(self) -> int:
         """Set-up has no instructions to count, so the main thread's CPU time stands for them.

@@ -36,7 +36,6 @@ class AgentLink:
         self._connection, self.settings = connection, settings
         self.start: messages.StartWorker = self._connection.receive(messages.StartWorker)
         self.is_waiting = False
-        self.handle_reschedule: Callable[[messages.Reschedule], object] | None = None
         self._send_lock = threading.Lock()
         self._has_failed = False
         self._condition = threading.Condition()
@@ -98,9 +97,6 @@ class AgentLink:
             while True:
                 with exit_on_disconnection():
                     message = self._connection.receive(messages.ToWorker)
-                if isinstance(message, messages.Reschedule) and self.handle_reschedule:
-                    self.handle_reschedule(message)
-                    continue
                 with self._condition:
                     if isinstance(message, messages.StepCommitted):
                         self._committed_step = max(self._committed_step, message.step)

@@ -1,10 +1,13 @@
-"""Strategies, and plans: a strategy with its task order, chunk owners and predictions."""
+"""Strategies, and plans: a strategy with its slots, chunk owners and predictions."""
 
+from collections import Counter
 from collections.abc import Sequence
 from enum import IntEnum
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
+from msgspec.structs import force_setattr
 
 from soapstone.spec.job import SnapshotInterval
 
@@ -12,9 +15,7 @@ StrategyName = Literal["search", "data", "fsdp", "pipeline", "tensor", "3d", "ra
 ExchangeName = Literal["direct", "ring", "host", "rack"]
 
 MAX_MICRO_BATCH_TOKENS = 1 << 24
-
-MIN_REASSIGNED_SHARE = 3
-"""With fewer micro-batches a replica, all are claimed before any difference in speed shows."""
+MAX_LANE_COUNT = 8
 
 
 class Phase(IntEnum):
@@ -85,12 +86,6 @@ class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.pack_gradients and is_replicated
 
 
-def can_reassign(stages: Sequence[Stage], micro_batch_count: int) -> bool:
-    """Return whether each micro-batch runs on one node, which another can replace in time."""
-    is_one_node = len(stages) == 1 and stages[0].width == 1
-    return is_one_node and 1 < len(stages[0].replicas) <= micro_batch_count / MIN_REASSIGNED_SHARE
-
-
 class Task(msgspec.Struct, frozen=True, array_like=True):
     """One phase of one micro-batch in one stage. All ranks of its replica run it together."""
 
@@ -100,20 +95,24 @@ class Task(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Schedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The replica `routes[stage][micro_batch]` of every micro-batch, and the order of all tasks.
+    """The limits within which the workers route micro-batches and order tasks at run time.
 
-    `order` is a topological order: forward tasks follow those of earlier stages, input-gradient
-    tasks follow those of later stages. Each node runs its own tasks in this order. A step whose
-    samples need more micro-batches than the schedule has runs it several times.
+    A step's samples are packed into a multiple of `micro_batch_count` micro-batches. A replica
+    holds at most `slots[stage][replica]` of them at a time. Until its speed is measured, it is
+    taken to need `micro_batch_seconds[stage][replica]` for each. A wide replica runs up to
+    `lane_count` tasks at once, so that one computes while another transfers. The first
+    `sliced_count` micro-batches run forward in slices of rows, which shortens the pipeline's fill.
+
+    Only plans of version 1 have `routes` and `order`, and decoding converts them.
     """
 
-    routes: tuple[tuple[int, ...], ...]
-    order: tuple[Task, ...]
-
-    @property
-    def micro_batch_count(self) -> int:
-        """The number of micro-batches in one run of the schedule."""
-        return len(self.routes[0])
+    micro_batch_count: Annotated[int, msgspec.Meta(ge=1)] = 1
+    slots: tuple[tuple[Annotated[int, msgspec.Meta(ge=1)], ...], ...] = ()
+    micro_batch_seconds: tuple[tuple[Annotated[float, msgspec.Meta(gt=0)], ...], ...] = ()
+    lane_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_LANE_COUNT)] = 1
+    sliced_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    routes: tuple[tuple[int, ...], ...] | UnsetType = UNSET
+    order: tuple[Task, ...] | UnsetType = UNSET
 
 
 class Prediction(msgspec.Struct, frozen=True):
@@ -130,13 +129,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     Node indices refer to `nodes`, each of which runs a worker; `node_count` of them compute.
     `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order. A chunk's
     whole state is stored every `snapshot_interval` steps, and its gradient in the steps between.
-    With `may_reassign`, replicas of one node may take each other's unstarted micro-batches. It is
-    set unless the user gave a plan without it (journal/stragglers.md). `estimate_scale` is the
-    simulated over the estimated step time of a searched plan, and corrects its repairs' estimates.
+    `estimate_scale` is the simulated over the estimated step time of a searched plan, and corrects
+    its repairs' estimates.
     With `has_limited_uplinks`, owners keep fewer bytes of weights in the network.
     """
 
-    version: Literal[1] = 1
+    version: Literal[1, 2] = 2
     nodes: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     node_count: int
     strategy: Strategy
@@ -145,10 +143,40 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     predicted: Prediction
     search_seconds: float
     snapshot_interval: SnapshotInterval = 1
-    may_reassign: bool = False
+    may_reassign: bool | UnsetType = UNSET  # Only in version 1.
     estimate_scale: float = 1.0
     has_limited_uplinks: bool = False
+
+    def __post_init__(self) -> None:
+        routes, order = self.schedule.routes, self.schedule.order
+        if routes is not UNSET:
+            force_setattr(self, "schedule", _convert_order(self.strategy, routes, order or ()))
+        force_setattr(self, "version", 2)
+        force_setattr(self, "may_reassign", UNSET)
 
     def list_owners(self) -> list[int]:
         """Return the owner's node index for each chunk."""
         return [node for chunk_count, node in self.owners for _ in range(chunk_count)]
+
+
+def _convert_order(
+    strategy: Strategy, routes: Sequence[Sequence[int]], order: Sequence[Task]
+) -> Schedule:
+    """Return a schedule with a slot for each micro-batch that `order` has in flight at a time."""
+    stages = strategy.stages
+    if len(routes) != len(stages) or len({len(route) for route in routes}) != 1 or not routes[0]:
+        raise ValueError("schedule.routes does not give each stage a replica for each micro-batch")
+    held_counts: Counter[tuple[int, int]] = Counter()
+    peak_counts: Counter[tuple[int, int]] = Counter()
+    for task in order:
+        if not (0 <= task.stage < len(stages) and 0 <= task.micro_batch < len(routes[0])):
+            raise ValueError(f"schedule.order has {task}, which schedule.routes lacks")
+        key = (task.stage, routes[task.stage][task.micro_batch])
+        last_phase = Phase.INPUT_GRADIENT + stages[task.stage].defer_weight_gradients
+        held_counts[key] += (task.phase == Phase.FORWARD) - (task.phase == last_phase)
+        peak_counts[key] = max(peak_counts[key], held_counts[key])
+    slots = tuple(
+        tuple(max(1, peak_counts[index, replica]) for replica in range(len(stage.replicas)))
+        for index, stage in enumerate(stages)
+    )
+    return Schedule(len(routes[0]), slots, tuple((1.0,) * len(row) for row in slots))

@@ -7,11 +7,9 @@ import pytest
 from soapstone.controller.dashboard.picture import draw_job_plan, draw_plan, time_tasks
 from soapstone.planner.planning import plan_job
 from soapstone.spec.cluster import Cluster
-from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
+from soapstone.spec.plan import Plan, Prediction, Schedule, Split, Stage, Strategy
 from tests.simulation.world import build_node
 from tests.support.jobs import build_tiny_job
-
-FORWARD, BACKWARD = Phase.FORWARD, Phase.INPUT_GRADIENT
 
 
 def count_boxes(svg):
@@ -21,19 +19,17 @@ def count_boxes(svg):
 
 def test_a_pipeline_has_one_box_per_shard_and_task():
     splits = (Split(2, ranks=(0, 1)), Split(1, (2,), (0, 1), recompute=True), Split(ranks=(1,)))
-    order = [(0, 0, FORWARD), (0, 1, FORWARD), (1, 0, FORWARD), (1, 0, BACKWARD)]
-    order += [(0, 0, BACKWARD), (1, 1, FORWARD), (1, 1, BACKWARD), (0, 1, BACKWARD)]
     plan = Plan(
         nodes=("a", "<b>&", "c"),
         node_count=3,
         strategy=Strategy((Stage(splits, ((0, 1),)), Stage((Split(),), ((2,),))), 64),
-        schedule=Schedule(((0, 0), (0, 0)), tuple(Task(*task) for task in order)),
+        schedule=Schedule(2, ((2,), (1,)), ((3.0,), (3.0,))),
         owners=((1, 0),),
         predicted=Prediction(1.0, 1, 1.0),
         search_seconds=0.0,
     )
     expected = [(0, 1), (1, 2), (1, 2), (2, 4), (4, 6), (4, 5), (5, 7), (7, 9)]
-    assert list(time_tasks(plan).values()) == expected
+    assert sorted(time_tasks(plan)[1].values()) == sorted(expected)
     names = ["layers.1.mlp.up", "layers.1.mlp.down", "layers.10.mlp.up", "layers.10.mlp.down"]
     svg = draw_plan(plan, names)
     counts = count_boxes(svg)

@@ -8,6 +8,7 @@ from itertools import accumulate, groupby
 from math import prod
 
 from soapstone.models.build import build_graph
+from soapstone.program.schedule import Routes, StageTiming, assign_routes, order_tasks
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase, Plan, Split, Stage, Task
 
@@ -56,7 +57,7 @@ def draw_plan(plan: Plan, operator_names: Sequence[str]) -> str:
     texts = [
         _draw_text(MARGIN, 24, _describe_plan(plan), "strong title"),
         _draw_text(SPLITS_LEFT, 56, "One replica: its nodes (down) and operators (across)"),
-        _draw_text(TASKS_LEFT, 56, "Its micro-batches in one step (order only, not to scale)"),
+        _draw_text(TASKS_LEFT, 56, "Its micro-batches in one step (a likely order, not to scale)"),
     ]
     boxes: list[Box] = [("paper", 0, 0, WIDTH, bottom + FOOTER_HEIGHT)]
     starts = accumulate((len(stage.splits) for stage in stages), initial=0)
@@ -84,13 +85,19 @@ def draw_plan(plan: Plan, operator_names: Sequence[str]) -> str:
     )
 
 
-def time_tasks(plan: Plan) -> dict[Task, tuple[int, int]]:
-    """Return each task's start and end, if all stages had the same throughput."""
-    stages, routes = plan.strategy.stages, plan.schedule.routes
+def time_tasks(plan: Plan) -> tuple[Routes, dict[Task, tuple[int, int]]]:
+    """Return likely routes, and each task's start and end if all stages had the same throughput."""
+    stages, schedule = plan.strategy.stages, plan.schedule
+    timings = [
+        StageTiming([[seconds / 3, seconds / 3 * n, seconds / 3] for seconds in row], 0.0)
+        for stage, row in zip(stages, schedule.micro_batch_seconds, strict=True)
+        for n in [1 if stage.defer_weight_gradients else 2]
+    ]
+    routes = assign_routes(stages, timings, schedule.micro_batch_count)
     node_times: dict[int, int] = defaultdict(int)
     micro_batch_times: dict[int, int] = defaultdict(int)
     spans = {}
-    for task in plan.schedule.order:
+    for task in order_tasks(stages, timings, routes, schedule.slots):
         stage = stages[task.stage]
         nodes = stage.replicas[routes[task.stage][task.micro_batch]]
         is_combined = task.phase == Phase.INPUT_GRADIENT and not stage.defer_weight_gradients
@@ -102,7 +109,7 @@ def time_tasks(plan: Plan) -> dict[Task, tuple[int, int]]:
         if is_chained:
             micro_batch_times[task.micro_batch] = end
         spans[task] = (start, end)
-    return spans
+    return routes, spans
 
 
 def _describe_plan(plan: Plan) -> str:
@@ -169,8 +176,8 @@ def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]
 
 def _build_task_boxes(plan: Plan, tops: range, height: float) -> Iterator[Box]:
     """A stage's row has all tasks of one of its nodes, which may be in other stages too."""
-    spans, kinds, stages = time_tasks(plan), list(PHASE_KINDS), plan.strategy.stages
-    routes = plan.schedule.routes
+    routes, spans = time_tasks(plan)
+    kinds, stages = list(PHASE_KINDS), plan.strategy.stages
     drawn = [stage.replicas[route[0]][0] for stage, route in zip(stages, routes, strict=True)]
     rows = {
         nodes: [row for row, node in enumerate(drawn) if node in nodes]

@@ -288,7 +288,6 @@ class JobMachine:
         if find_preemption(self.run, self.queue_view, self.context.membership) is None:
             cluster = self.queue_view.cluster
             planning = self.specification.planning
-            self.plans.observe_progress(self.run, cluster, planning)
             self.plans.search_in_background(cluster, planning.is_searching)
 
     def _step_backing_off(self) -> None:

@@ -14,7 +14,6 @@ from soapstone.controller.job.store_memory import add_store_memory, estimate_unp
 from soapstone.controller.job.unfit_sets import UnfitSets
 from soapstone.controller.stragglers.adaptation import (
     MIN_RELATIVE_GAIN,
-    Rebalancer,
     SearchTrigger,
     compute_min_gain,
     have_stragglers_recovered,
@@ -41,7 +40,7 @@ RECENT_STEP_COUNT = 3
 class StoredPlan(msgspec.Struct, frozen=True):
     """A plan, and the specification, nodes and speeds that it was made for.
 
-    `given_plan_id` is the hash of the plan that the user had given, empty if there was none, or
+    `given_plan_hash` is the hash of the plan that the user had given, empty if there was none, or
     None if an earlier release stored this.
     """
 
@@ -50,7 +49,7 @@ class StoredPlan(msgspec.Struct, frozen=True):
     offer: Offer
     is_repair: bool
     speeds: Speeds = {}
-    given_plan_id: str | None = None
+    given_plan_hash: str | None = None
 
 
 class TracedStep(msgspec.Struct, frozen=True):
@@ -71,7 +70,7 @@ class PlanSelector:
     """Holds a job's `current` plan, and a `candidate` that a background search has found.
 
     If the job `has_declined_growth`, the last further nodes were of no use, or not worth a restart.
-    `rebalancer` belongs to the last run that began a step. `traced` is the last step with spans.
+    `traced` is the last step with spans.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -84,14 +83,14 @@ class PlanSelector:
         self._planner_failure_count = 0
         self._search_failure_count = 0
         self._unfit_sets = ("", UnfitSets())
-        self._given_plan_ids: dict[str, str] = {}
+        self._given_plan_hashes: dict[str, str] = {}
         self.has_declined_growth = False
         self._searched_offer: Offer | None = None
         self._link_version = context.membership.link_version
         self._search_trigger = SearchTrigger(context.environment.get_time())
         self._sampler, self._has_long_steps = SpeedSampler(), False
         self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
-        self.rebalancer: Rebalancer | None = None
+        self._sampled_run: Run | None = None
         self.traced: TracedStep | None = None
 
     @cached_property
@@ -134,8 +133,12 @@ class PlanSelector:
             return current.outline
         if failure is not None:
             return failure
-        given_plan_id = self._hash_given_plan(given_plan)
-        if given_plan_id and self.current and self.current.given_plan_id in (None, given_plan_id):
+        given_plan_hash = self._hash_given_plan(given_plan)
+        if (
+            given_plan_hash
+            and self.current
+            and self.current.given_plan_hash in (None, given_plan_hash)
+        ):
             current = self.current
         self._abandon_stale_repair(offer)
         self._request_plan(cluster, current.outline.plan if current else None, False)
@@ -146,7 +149,7 @@ class PlanSelector:
 
         So does a plan of an earlier release, whose planner counted less memory.
         """
-        is_outdated = self.current is not None and self.current.given_plan_id is None
+        is_outdated = self.current is not None and self.current.given_plan_hash is None
         has_grown = any(estimate_unplanned_bytes(self._context, name) for name in names)
         self._is_repair_due = is_outdated or has_grown
 
@@ -168,23 +171,18 @@ class PlanSelector:
         if not offer <= current.offer or (current.is_repair and is_searching):
             self._request_plan(cluster, None, True)
 
-    def observe_progress(self, run: Run, cluster: Cluster, planning: Planning) -> None:
-        """Ask for the schedule that the speeds in the unfinished step of `run` call for."""
-        if planning.plan is None:
-            rebalancer = self._get_rebalancer(run)
-            rebalancer.check_progress(
-                cluster, min(self._step_seconds or [run.outline.step_seconds])
-            )
-
     def observe_step(
         self, run: Run, step: StoredStep, cluster: Cluster, planning: Planning
     ) -> None:
-        """Update the nodes' speeds, and ask for the schedule or the search that they call for.
+        """Update the nodes' speeds, and ask for the search that they call for.
 
         A plan that the user has given runs as it is, and a fixed strategy keeps its shape.
         """
         membership, now = self._context.membership, self._context.environment.get_time()
-        rebalancer = self._get_rebalancer(run)
+        if run is not self._sampled_run:
+            self._sampled_run = run
+            self._sampler = SpeedSampler()
+            self._step_seconds.clear()
         self._step_seconds.append(step.seconds)
         self._sampler.add_step(step.reports, step.seconds)
         names, tracker = [node.name for node in cluster.nodes], membership.speeds
@@ -201,9 +199,6 @@ class PlanSelector:
         if sampler.seconds < MIN_SAMPLE_SECONDS:
             return
         self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
-        if planning.plan is not None:
-            return
-        rebalancer.check_speeds(cluster, tracker.get_recent(workers))
         may_search = planning.is_searching and True not in self._awaited
         if may_search and self._search_trigger.check_departure(
             self._searched_speeds, self._get_speeds(names), names, now, run
@@ -222,14 +217,12 @@ class PlanSelector:
             self._searched_offer, self._searched_speeds = offer, request.speeds
         if isinstance(result, PlanOutline):
             if self.current is None or request.running != self.current.outline.plan:
-                result = msgspec.structs.replace(
-                    result, running_step_seconds=None, unbalanced_step_seconds=None
-                )
+                result = msgspec.structs.replace(result, running_step_seconds=None)
             is_repair = request.previous is not None
-            known_id = self.current.given_plan_id if self.current and request.running else None
-            given_plan_id = self._given_plan_ids.get(specification_id, known_id)
+            known_id = self.current.given_plan_hash if self.current and request.running else None
+            given_plan_hash = self._given_plan_hashes.get(specification_id, known_id)
             plan = StoredPlan(
-                result, specification_id, offer, is_repair, request.speeds, given_plan_id
+                result, specification_id, offer, is_repair, request.speeds, given_plan_hash
             )
             if request.is_background:
                 self.candidate = plan
@@ -313,25 +306,18 @@ class PlanSelector:
 
     def _hash_given_plan(self, plan: Plan | None) -> str:
         specification_id = self._context.writer.desired.specification_id
-        if specification_id not in self._given_plan_ids:
+        if specification_id not in self._given_plan_hashes:
             plan_id = hash_bytes(msgspec.msgpack.encode(plan)) if plan else ""
-            self._given_plan_ids = {specification_id: plan_id}
-        return self._given_plan_ids[specification_id]
-
-    def _get_rebalancer(self, run: Run) -> Rebalancer:
-        if self.rebalancer is None or self.rebalancer.run is not run:
-            speeds = self.current.speeds if self.current else {}
-            self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
-            self._step_seconds.clear()
-        return self.rebalancer
+            self._given_plan_hashes = {specification_id: plan_id}
+        return self._given_plan_hashes[specification_id]
 
     def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
         """The part of a gain that added nodes explain needs no margin for prediction errors."""
         outline, tracker = candidate.outline, self._context.membership.speeds
-        predicted = [outline.running_step_seconds or current.outline.step_seconds]
-        predicted.append(outline.unbalanced_step_seconds or predicted[0])
+        predicted = outline.running_step_seconds or current.outline.step_seconds
         jitter = median_low(map(tracker.get_jitter, current.outline.nodes))
-        min_gain = compute_min_gain(predicted, median_low(self._step_seconds or predicted), jitter)
+        measured_seconds = median_low(self._step_seconds or [predicted])
+        min_gain = compute_min_gain(predicted, measured_seconds, jitter)
         added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
         return max(MIN_RELATIVE_GAIN, min_gain - added_fraction)
 

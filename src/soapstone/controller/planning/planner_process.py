@@ -12,8 +12,6 @@ import msgspec
 from soapstone.controller.environment import (
     PlanFailure,
     PlanOutline,
-    Rebalance,
-    RebalanceRequest,
     Request,
     SizingRequest,
 )
@@ -23,9 +21,9 @@ from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.node_sets import try_node_sets
-from soapstone.planner.planning import adapt_plan, plan_job
+from soapstone.planner.planning import adapt_plan, plan_job, predict_running_step
 from soapstone.planner.problem import Problem
-from soapstone.planner.replan.rebalance import rebalance_plan, search_with_eviction
+from soapstone.planner.replan.eviction import search_with_eviction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import (
     compress_broadcast,
@@ -38,7 +36,7 @@ from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.node_orders import list_node_counts
-from soapstone.spec.plan import Plan, Schedule
+from soapstone.spec.plan import Plan
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
 
@@ -50,8 +48,7 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
     job, planning = specification.job, specification.planning
     if planning.plan is not None:
         try:
-            plan = try_node_sets(job, cluster, partial(adapt_plan, job, plan=planning.plan))
-            return msgspec.structs.replace(plan, may_reassign=planning.plan.may_reassign)
+            return try_node_sets(job, cluster, partial(adapt_plan, job, plan=planning.plan))
         except InputError:
             if previous is None:
                 raise
@@ -63,8 +60,7 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
                 return plan_job(limited, nodes, planning.strategy, planning.search_seed, previous)
         return plan_job(limited, nodes, planning.strategy, planning.search_seed)
 
-    plan = try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
-    return msgspec.structs.replace(plan, may_reassign=True)
+    return try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
 
 
 def _limit_redo_log(job: Job, cluster: Cluster, given_plan: Plan) -> Job:
@@ -103,34 +99,20 @@ def find_replacement(specification: Specification, cluster: Cluster, running: Pl
     """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
     job, seed = specification.job, specification.planning.search_seed
     plan = try_node_sets(job, cluster, partial(search_with_eviction, job, search_seed=seed))
-    outline = outline_plan(job, msgspec.structs.replace(plan, may_reassign=True))
+    outline = outline_plan(job, plan)
     if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline
-    _, seconds, unbalanced = rebalance_plan(job, cluster, running, running.schedule)
-    return msgspec.structs.replace(
-        outline, running_step_seconds=seconds, unbalanced_step_seconds=unbalanced
-    )
+    seconds = predict_running_step(job, cluster, running)
+    return msgspec.structs.replace(outline, running_step_seconds=seconds)
 
 
-def find_rebalance(job: Job, cluster: Cluster, request: RebalanceRequest) -> Rebalance:
-    """Return the best schedule for the workers of `request.plan` on `cluster`."""
-    plan = decompress_broadcast(request.plan, Plan)
-    running = (
-        decompress_broadcast(request.schedule, Schedule) if request.schedule else plan.schedule
-    )
-    schedule, step_seconds, running_step_seconds = rebalance_plan(job, cluster, plan, running)
-    return Rebalance(compress_broadcast(schedule), 1 - step_seconds / running_step_seconds)
-
-
-def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanFailure:
-    """Return the plan, schedule or sizing for `request`, or why there is none."""
+def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
+    """Return the plan or sizing for `request`, or why there is none."""
     specification = decompress_value(request.specification, Specification)
     try:
         if isinstance(request, SizingRequest):
             return size_job(specification, request.cluster)
         cluster, planning = scale_cluster(request.cluster, request.speeds), specification.planning
-        if isinstance(request, RebalanceRequest):
-            return find_rebalance(specification.job, cluster, request)
         if request.running and planning.is_searching:
             return find_replacement(
                 specification, cluster, decompress_broadcast(request.running, Plan)

@@ -14,8 +14,6 @@ from soapstone.controller.environment import (
     PlanFailure,
     PlanOutline,
     PlanRequest,
-    Rebalance,
-    RebalanceRequest,
     Request,
     SizingRequest,
 )
@@ -28,7 +26,6 @@ MAX_FOREGROUND_PROCESSES = 5
 # Sizings and first plans leave the other foreground processes to recoveries.
 MAX_SEARCH_PROCESSES = 4
 MAX_SIZING_PROCESSES = 2
-MAX_REBALANCING_PROCESSES = 2
 BACKGROUND_COMMAND = ("nice", *COMMAND)
 STALL_SECONDS = 30.0
 TIME_LIMIT_SECONDS = 900.0
@@ -105,15 +102,11 @@ class PlannerPool:
 
 
 class Planners:
-    """One pool for the plans that jobs wait for, and one process for background searches.
-
-    Rebalancing has its own pool, so a repair finds an idle process with the job's graph loaded.
-    """
+    """One pool for the plans that jobs wait for, and one process for background searches."""
 
     def __init__(self) -> None:
         self._foreground = PlannerPool(COMMAND, MAX_FOREGROUND_PROCESSES)
         self._background = PlannerPool(BACKGROUND_COMMAND, 1)
-        self._rebalancing = PlannerPool(COMMAND, MAX_REBALANCING_PROCESSES)
         self._search_slots = asyncio.Semaphore(MAX_SEARCH_PROCESSES)
         self._sizing_slots = asyncio.Semaphore(MAX_SIZING_PROCESSES)
 
@@ -128,10 +121,6 @@ class Planners:
         async with self._search_slots if request.previous is None else nullcontext():
             return await self._foreground.plan(request)
 
-    async def rebalance(self, request: RebalanceRequest) -> Rebalance | PlanFailure:
-        """Return the answer to `request`."""
-        return await self._rebalancing.plan(request)
-
     async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
         """Return the answer to `request`. A planner that fails is replaced, as for a plan."""
         async with self._sizing_slots, self._search_slots:
@@ -143,7 +132,7 @@ class Planners:
 
     async def close(self) -> None:
         """Kill the idle processes."""
-        for pool in (self._foreground, self._background, self._rebalancing):
+        for pool in (self._foreground, self._background):
             await pool.close()
 
 
@@ -152,7 +141,7 @@ async def _exchange_request(process: Process, request: Request) -> Any:
     process.stdin.write(encode_frame(request))
     await process.stdin.drain()
     prefix = decode_prefix(await process.stdout.readexactly(PREFIX_BYTES))
-    decoder = msgspec.msgpack.Decoder(PlanOutline | Rebalance | Sizing | PlanFailure)
+    decoder = msgspec.msgpack.Decoder(PlanOutline | Sizing | PlanFailure)
     return decode_body(decoder, prefix, await process.stdout.readexactly(prefix.body_bytes))
 
 

@@ -5,8 +5,7 @@ corrects predictions, and makes no node a straggler. journal/stragglers.md expla
 """
 
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable, Mapping
-from copy import deepcopy
+from collections.abc import Iterable, Mapping
 from math import exp, log
 from statistics import fmean, median_high, median_low
 
@@ -246,15 +245,6 @@ class SpeedTracker:
             self._estimates[name].repeat_sample((idle_limits or {}).get(name, 1.0))
         for name, speed in sample.items():
             self._estimates[name].add_sample(speed, now)
-
-    def preview_speeds(self, names: Collection[str], works: Mapping[str, NodeWork]) -> Speeds:
-        """Return the recent speeds of `names` as if `works`, of part of a step, were a sample."""
-        speeds, normal = self.get_recent(names), Speed()
-        sample = _compute_cpu_speeds(works, len(names), speeds, deepcopy(self.calibrator))
-        for name, cpu in sample.items():
-            mean = self._estimates.get(name, _NO_ESTIMATE).compute_mean(cpu)
-            speeds[name] = msgspec.structs.replace(speeds.get(name, normal), cpu=exp(mean))
-        return speeds
 
     def discount_speeds(self, speeds: Speeds) -> Speeds:
         """Return `speeds` without the differences that may not last until a plan uses them."""

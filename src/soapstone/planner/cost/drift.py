@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.cost.hardware import Hardware
-from soapstone.spec.plan import can_reassign
 
 _SCORES = np.linspace(-5.0, 5.0, 101)
 _NORMAL_PROBABILITIES = np.array([(1 + erf(score / sqrt(2))) / 2 for score in _SCORES])
@@ -16,25 +15,35 @@ _POINT_COUNT = 64
 
 
 def get_drift_seconds(
-    hardware: Hardware, assembly: Assembly, busy_seconds: Sequence[float], may_reassign: bool
+    hardware: Hardware, assembly: Assembly, busy_seconds: Sequence[float]
 ) -> float:
     """Return the expected loss of a step that uses each resource for `busy_seconds`.
 
-    It is negative if reassignment balances the nodes better than the schedule does.
+    The replicas of a stage take each other's micro-batches, so only the mean of their speeds
+    counts, and a part of one micro-batch.
     """
+    deviation, schedule = hardware.speed_deviation, assembly.schedule
     core_seconds = np.array([busy_seconds[node.cores] for node in hardware.node_resources])
-    seconds = compute_expected_rise(core_seconds, hardware.speed_deviation)
-    stages, count = assembly.strategy.stages, assembly.program.schedule.micro_batch_count
-    if seconds and may_reassign and can_reassign(stages, count):
-        task_seconds = [
-            sum(sum(profile.get_seconds(hardware, nodes)) for profile in assembly.profiles[0])
-            for nodes in stages[0].replicas
-        ]
-        shares = np.bincount(assembly.program.schedule.routes[0], minlength=len(task_seconds))
-        traffic_seconds = core_seconds[np.ravel(stages[0].replicas)] - shares * task_seconds
-        end_seconds = get_reassigned_seconds(task_seconds, count, traffic_seconds)
-        return min(seconds, end_seconds - float((traffic_seconds + shares * task_seconds).max()))
-    return seconds
+    pools = {
+        stage.replicas: min(seconds)
+        for stage, seconds in zip(
+            assembly.strategy.stages, schedule.micro_batch_seconds, strict=True
+        )
+    }
+    # A wide replica is as slow as its slowest rank.
+    seconds = [
+        core_seconds[np.array(replicas)].max() * _get_expected_maximum(len(replicas[0]), deviation)
+        for replicas in pools
+    ]
+    pool_deviation = deviation / sqrt(min(len(nodes) * len(nodes[0]) for nodes in pools))
+    routed_seconds = max(seconds) + compute_expected_rise(np.array(seconds), pool_deviation)
+    routed_seconds += max(pools.values()) / 4
+    unrouted_rise = compute_expected_rise(core_seconds, deviation)
+    return min(unrouted_rise, max(0.0, float(routed_seconds - core_seconds.max())))
+
+
+def _get_expected_maximum(count: int, deviation: float) -> float:
+    return 1 + compute_expected_rise(np.ones(count), deviation)
 
 
 def get_reassigned_seconds(

@@ -21,7 +21,7 @@ from soapstone.program.arena_layout import (
     get_recomputation_bytes,
 )
 from soapstone.program.schedule import get_useful_in_flight
-from soapstone.spec.plan import Strategy, can_reassign
+from soapstone.spec.plan import Strategy
 
 # These factors were fitted to the simulator (journal/search.md).
 _QUEUEING_FRACTION = 0.9
@@ -170,7 +170,7 @@ class Estimator:
         )
         node_count = sum(len(nodes) for group in groups for nodes in group.replicas[:count])
         drift_seconds = busy_seconds * self.loads.groups.get_expected_rise(node_count)
-        if can_reassign(stages, count):
+        if len(stages) == stages[0].width == 1 and 1 < len(stages[0].replicas) <= count / 3:
             group = loads[0].group
             task_seconds = [loads[0].task_seconds * group.mean_speed / s for s in group.speeds]
             loss_seconds = max(0.0, get_reassigned_seconds(task_seconds, count) - busy_seconds)

@@ -99,7 +99,7 @@ class Work(NamedTuple):
 
     parallel_seconds: float = 0.0
     serial_seconds: float = 0.0
-    kernel_count: int = 0
+    kernel_count: float = 0
     product_seconds: float = 0.0
     attention_seconds: float = 0.0
     memory_bytes: float = 0.0
@@ -107,6 +107,10 @@ class Work(NamedTuple):
     def add(self, other: "Work") -> "Work":
         """Return the sum of both."""
         return Work._make(map(add, self, other))
+
+    def scale(self, fraction: float) -> "Work":
+        """Return `fraction` of the work."""
+        return Work._make(fraction * value for value in self)
 
     def scale_rows(self, fill: float) -> "Work":
         """Return the work of the same calls on `fill` times as many tokens."""

@@ -1,13 +1,17 @@
-"""The task times and in-flight counts that the list scheduler is given."""
+"""The task times and in-flight counts from which a plan's slots follow."""
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import accumulate
+from math import ceil
 
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.stage_profile import PhaseProfile, get_traffic_usage
 from soapstone.program.schedule import Routes, StageTiming, get_useful_in_flight
 from soapstone.spec.plan import Phase, Stage
+
+_SHARE_MARGIN = 1.25
+"""A replica gets the slots for this multiple of its share, which grows when another slows down."""
 
 
 def list_stage_timings(
@@ -46,7 +50,11 @@ def _get_core_seconds_per_byte(hardware: Hardware, nodes: Sequence[int]) -> floa
 
 
 def list_useful_in_flight(
-    stages: Sequence[Stage], timings: Sequence[StageTiming], routes: Routes, is_steady: bool = False
+    stages: Sequence[Stage],
+    timings: Sequence[StageTiming],
+    routes: Routes,
+    lane_count: int,
+    is_steady: bool = False,
 ) -> tuple[tuple[int, ...], ...]:
     """Return for each replica of each stage the most micro-batches that are worth holding.
 
@@ -64,16 +72,18 @@ def list_useful_in_flight(
         forward.append(transfer + max(task_seconds[replica][0] for replica in counts))
         backward.append(transfer + max(task_seconds[replica][1] for replica in counts))
     returns, step_seconds = list(accumulate(backward, initial=0.0)), max(busy_seconds.values())
-    return tuple(
-        tuple(
-            get_useful_in_flight(
-                sum(forward[index + 1 :]) + returns[-1] - returns[index + 1],
-                stage.defer_weight_gradients
-                * (deferred_seconds[nodes] if is_steady else returns[index]),
-                step_seconds,
-                shares[index][replica],
-            )
-            for replica, nodes in enumerate(stage.replicas)
-        )
-        for index, stage in enumerate(stages)
-    )
+    limits = []
+    for index, stage in enumerate(stages):
+        # A slot is taken while the previous stage still computes.
+        absent_seconds = sum(forward[index + 1 :]) + returns[-1] - returns[index + 1]
+        absent_seconds += forward[index - 1] if index else 0.0
+        margin = _SHARE_MARGIN if len(stage.replicas) > 1 and not is_steady else 1.0
+        row = []
+        for replica, nodes in enumerate(stage.replicas):
+            drain_seconds = deferred_seconds[nodes] if is_steady else returns[index]
+            drain_seconds *= stage.defer_weight_gradients
+            share = min(len(routes[0]), ceil(margin * shares[index][replica]))
+            count = get_useful_in_flight(absent_seconds, drain_seconds, step_seconds, share)
+            row.append(max(count, min(share, count + (lane_count - 1) * (stage.width > 1))))
+        limits.append(tuple(row))
+    return tuple(limits)

@@ -1,10 +1,5 @@
 """The memory outside the arena that grows with a job's samples and tokens."""
 
-from collections import Counter
-from collections.abc import Sequence
-
-from soapstone.planner.workload import get_micro_batch_count
-from soapstone.program.actions import Action
 from soapstone.program.packing import get_token_dtype
 from soapstone.spec.job import Job
 from soapstone.spec.step_sizes import StepSize
@@ -37,22 +32,7 @@ def estimate_phase_bytes(job: Job) -> int:
     return _PHASE_WEIGHT_BYTES * sum(len(phase.weights) for phase in phases)
 
 
-def estimate_token_bytes(
-    job: Job, budget_tokens: int, actions: Sequence[Action], run_count: int
-) -> int:
-    """Return the memory for the micro-batches of a node that runs `actions` `run_count` times."""
-    remaining_counts = Counter(action.task.micro_batch for action in actions)
-    started: set[int] = set()
-    in_flight_count = 0
-    for action in actions:
-        started.add(number := action.task.micro_batch)
-        in_flight_count = max(in_flight_count, len(started))
-        remaining_counts[number] -= 1
-        if not remaining_counts[number]:
-            started.remove(number)
-    # A node can take over the micro-batches of its stages' other replicas.
-    batch_count = get_micro_batch_count(job, budget_tokens)
-    task_count = batch_count * len({(item.task.stage, item.task.phase) for item in actions})
-    token_count = in_flight_count * budget_tokens
+def estimate_token_bytes(job: Job, budget_tokens: int, slot_count: int, piece_count: int) -> int:
+    """Return the memory for the tokens in `slot_count` slots, and for `piece_count` timings."""
     token_bytes = _TOKEN_BYTES + _COVERAGE_BYTES // job.token_block
-    return token_count * token_bytes + (run_count - 1) * task_count * _TIMING_BYTES
+    return slot_count * budget_tokens * token_bytes + piece_count * _TIMING_BYTES

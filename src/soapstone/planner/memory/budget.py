@@ -17,19 +17,16 @@ from soapstone.planner.memory.in_flight import (
     get_frame_fractions,
 )
 from soapstone.planner.problem import Problem
-from soapstone.planner.workload import get_micro_batch_count
 from soapstone.program.arena_layout import measure_worker_bytes
-from soapstone.program.instructions import Compute, Pool, Template
+from soapstone.program.instructions import Compute, Template
 from soapstone.program.lowering import Lowering
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
 from soapstone.program.schedule import Routes, StageTiming
+from soapstone.program.slots import get_slot_bytes
 from soapstone.spec.checkpoint_steps import count_possible_checkpoints
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES
-from soapstone.spec.plan import Phase
 
-_INSTRUCTION_BYTES, _PASS_BYTES, _TASK_BYTES = 300, 2000, 300
-_SCHEDULE_COUNT = 3
-"""A worker holds the plan's schedule, the running one and one that has been offered."""
+_INSTRUCTION_BYTES, _PASS_BYTES = 300, 2000
 
 _PEER_BYTES = 32 << 10
 """A bound on the objects of a peer's four connections (journal/scaling.md)."""
@@ -38,8 +35,6 @@ _OWNED_CHUNK_BYTES = 4096
 
 _REPLAYER_BYTES = 12 << 20
 """The private memory of a store's replayer, besides the state of one chunk."""
-
-_FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
 
 _ATTEMPT_FRACTIONS = (1.0, 0.75, 0.45, 0.0)
 """The parts of the spare memory that successive attempts give to in-flight micro-batches."""
@@ -57,7 +52,7 @@ class MemoryBudget:
             for replica in stage.replicas:
                 for node, template in zip(replica, lowerings[0].templates[index], strict=True):
                     self._templates[node][index] = template
-        program_bytes = _estimate_program_bytes(problem, lowerings) + len(nodes) * _PEER_BYTES
+        program_bytes = _estimate_program_bytes(lowerings) + len(nodes) * _PEER_BYTES
         program_bytes += problem.worker_job_bytes
         if problem.snapshot_interval > 1:
             program_bytes += _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
@@ -69,20 +64,26 @@ class MemoryBudget:
         self._total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
         self._reserves = (self._total_bytes * RESERVED_FRACTIONS[0]).astype(int)
         self._frame_bytes = [
-            [sum(template.pool_bytes[pool] for pool in _FRAME_POOLS) for template in templates]
-            for templates in lowerings[0].templates
+            list(map(get_slot_bytes, templates)) for templates in lowerings[0].templates
         ]
         self._free_bytes = self._total_bytes - self._fixed_bytes - [sizes[key] for key in keys]
         mean_chunk_count = len(problem.chunk_sizes) // len(nodes)
         self._free_bytes -= self._estimate_chunk_bytes(mean_chunk_count, mean_chunk_count)
 
     def list_limits(
-        self, timings: Sequence[StageTiming], routes: Routes, previous_owners: Mapping[int, int]
+        self,
+        timings: Sequence[StageTiming],
+        routes: Routes,
+        least_bytes: NDArray[np.int64],
+        previous_owners: Mapping[int, int],
+        lane_count: int,
     ) -> list[Limits]:
-        """Return in-flight limits to try in order, from those that should just fit down to 1."""
-        least_bytes = self._estimate_least_task_bytes()
+        """Return slots to try in order, from those that should just fit down to 1.
+
+        `least_bytes` is each node's task memory with one slot in each stage.
+        """
         in_flight = InFlightLimits(
-            self._stages, timings, routes, self._frame_bytes, len(least_bytes)
+            self._stages, timings, routes, self._frame_bytes, len(least_bytes), lane_count
         )
         extra_bytes = in_flight.extra_bytes
         for fraction in PROTECTED_FRACTIONS:
@@ -131,24 +132,10 @@ class MemoryBudget:
         step_count = 1 + problem.snapshot_interval + count_possible_checkpoints(problem.job)
         return owned_count * _OWNED_CHUNK_BYTES + stored_count * step_count * CATALOG_ENTRY_BYTES
 
-    def _estimate_least_task_bytes(self) -> NDArray[np.int64]:
-        """Return about how much task memory each node needs for one micro-batch in each stage."""
-        own_pools = (*_FRAME_POOLS, Pool.FORWARD_OUTBOX, Pool.GRADIENT_OUTBOX)
-        return np.array(
-            [
-                max((t.pool_bytes[Pool.SCRATCH] for t in templates.values()), default=0)
-                + sum(t.pool_bytes[pool] for t in templates.values() for pool in own_pools)
-                for templates in self._templates
-            ]
-        )
 
-
-def _estimate_program_bytes(problem: Problem, lowerings: Sequence[Lowering]) -> int:
+def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
     """Return the size of the Python objects in which each worker holds the whole program."""
     templates = [t for lowering in lowerings for stage in lowering.templates for t in stage]
     phases = (instructions for template in templates for instructions in template.phases.values())
     counts = Counter(type(instruction) for instructions in phases for instruction in instructions)
-    strategy = lowerings[0].strategy
-    batch_count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
-    task_bytes = _SCHEDULE_COUNT * len(Phase) * len(strategy.stages) * batch_count * _TASK_BYTES
-    return counts.total() * _INSTRUCTION_BYTES + counts[Compute] * _PASS_BYTES + task_bytes
+    return counts.total() * _INSTRUCTION_BYTES + counts[Compute] * _PASS_BYTES

@@ -46,11 +46,12 @@ class InFlightLimits:
         routes: Routes,
         frame_bytes: Sequence[Sequence[float]],
         node_count: int,
+        lane_count: int = 1,
     ) -> None:
         self._nodes = [np.array(stage.replicas) for stage in stages]
         self._frame_bytes, self._node_count = frame_bytes, node_count
-        useful = list_useful_in_flight(stages, timings, routes)
-        steady = list_useful_in_flight(stages, timings, routes, is_steady=True)
+        useful = list_useful_in_flight(stages, timings, routes, lane_count)
+        steady = list_useful_in_flight(stages, timings, routes, lane_count, is_steady=True)
         self._useful = [np.array(limits) - 1 for limits in useful]
         self._steady = [np.minimum(*pair) - 1 for pair in zip(steady, useful, strict=True)]
         self.extra_bytes = np.maximum(1, self._sum_bytes(self._useful))

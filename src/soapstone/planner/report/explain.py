@@ -140,16 +140,16 @@ def measure_time_fractions(
     hardware, nodes = problem.hardware, range(len(problem.hardware))
     useful = recomputed = executor = optimizer = 0.0
     fastest = max(nodes, key=hardware.get_gflops)
-    for stage, route, profiles in zip(
-        assembly.strategy.stages, assembly.program.schedule.routes, assembly.profiles, strict=True
+    for stage, shares, profiles in zip(
+        assembly.strategy.stages, simulation.shares, assembly.profiles, strict=True
     ):
         for profile in profiles:
-            scale = len(route) * hardware.get_gflops(fastest)
+            scale = sum(shares) * hardware.get_gflops(fastest)
             useful += scale * hardware.get_seconds(fastest, profile.useful_work)
             recomputed += scale * hardware.get_seconds(fastest, profile.recomputed_work)
             executor += sum(
                 count * hardware.get_seconds(node, work) * hardware.get_gflops(node)
-                for replica, count in Counter(route).items()
+                for replica, count in enumerate(shares)
                 for node, work in zip(stage.replicas[replica], profile.work, strict=True)
             )
     for label, (node, *_), first, _ in simulation.executor_spans:

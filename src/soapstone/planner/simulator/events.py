@@ -2,11 +2,13 @@
 
 import heapq
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+from soapstone.spec.plan import Task
 
 _SATURATED = 1 + 1e-9
 
@@ -33,47 +35,76 @@ class Timeline(NamedTuple):
     ends: list[float]
 
 
-Process = Callable[[Callable[[int], None]], Iterator[int]]
-"""Makes decisions during the simulation, given a function that undoes one hold of an activity.
+class Span(NamedTuple):
+    """The activities `first` to `last`: a task, or a named part of the step, on `nodes`."""
 
-It yields each activity whose end it waits for.
-"""
+    label: Task | str
+    nodes: Sequence[int]
+    first: int
+    last: int
 
 
 class ActivityGraph:
-    """Activities, each of which starts `latency` after its last predecessor or hold has ended."""
+    """Activities, each of which starts `latency` after its last predecessor or hold has ended.
+
+    Their `on_end` callbacks may add activities and release holds, at the simulated time `now`.
+    """
 
     def __init__(self, resource_count: int) -> None:
         self.resource_count = resource_count
         self.loads: list[Load] = []
         self.seconds: list[float] = []
-        self.latencies: list[float] = []
-        self.successors: list[list[int]] = []
-        self.predecessor_counts: list[int] = []
-        self.processes: list[Process] = []
+        self.now = 0.0
+        self._latencies: list[float] = []
+        self._callbacks: list[Callable[[], None] | None] = []
+        self._waiting_counts: list[int] = []
+        self._successors: dict[int, list[int]] = defaultdict(list)
+        self._starts: list[float] = []
+        self._ends: list[float] = []
+        self._ended: set[int] = set()
+        self._demands = [0.0] * resource_count
+        self._speeds: dict[int, float] = {}  # Of the running activities.
+        self._events: list[tuple[float, bool, int]] = []  # (time, is a start, activity)
+        self._is_running = self._are_speeds_stale = self._contention = False
 
     def add_activity(
-        self, load: Load, predecessors: Iterable[int] = (), latency: float = 0.0, scale: float = 1.0
+        self,
+        load: Load,
+        predecessors: Iterable[int] = (),
+        latency: float = 0.0,
+        scale: float = 1.0,
+        on_end: Callable[[], None] | None = None,
     ) -> int:
         """Add an activity that takes `scale` times as long as `load`, and return its number."""
-        activity = len(self.loads)
+        activity, waiting_count = len(self.loads), 0
+        for predecessor in predecessors:
+            if predecessor not in self._ended:
+                self._successors[predecessor].append(activity)
+                waiting_count += 1
         self.loads.append(load)
         self.seconds.append(load.seconds * scale)
-        self.latencies.append(latency)
-        self.successors.append([])
-        self.predecessor_counts.append(0)
-        self.add_dependencies(predecessors, activity)
+        self._latencies.append(latency)
+        self._callbacks.append(on_end)
+        self._waiting_counts.append(waiting_count)
+        self._starts.append(0.0)
+        self._ends.append(0.0)
+        if self._is_running and not waiting_count:
+            self._schedule_start(activity)
         return activity
 
-    def add_dependencies(self, predecessors: Iterable[int], activity: int) -> None:
-        """Make `activity` wait for `predecessors`."""
-        for predecessor in predecessors:
-            self.successors[predecessor].append(activity)
-            self.predecessor_counts[activity] += 1
-
     def add_hold(self, activity: int) -> None:
-        """Make `activity` wait until one of `processes` releases it."""
-        self.predecessor_counts[activity] += 1
+        """Make `activity` wait for one more call of `release_hold`. Call this before `run`."""
+        self._waiting_counts[activity] += 1
+
+    def release_hold(self, activity: int) -> None:
+        """Undo one `add_hold`."""
+        self._waiting_counts[activity] -= 1
+        if not self._waiting_counts[activity]:
+            self._schedule_start(activity)
+
+    def has_ended(self, activity: int) -> bool:
+        """Return whether `activity` has ended by `now`."""
+        return activity in self._ended
 
     def sum_busy_seconds(self) -> NDArray[np.float64]:
         """Return the seconds for which each resource is occupied."""
@@ -84,6 +115,77 @@ class ActivityGraph:
         for load, seconds in totals.items():
             busy[load.resources] += load.weights * seconds
         return busy
+
+    def run(self, solve_interval: float = 0.0, contention: bool = True) -> Timeline:
+        """Simulate, once. Without `contention`, every activity runs as fast as it would alone.
+
+        Speeds are solved at most once in `solve_interval` seconds. Until then a new activity gets
+        an equal share of its most demanded resource. An interval of 0 is exact.
+        """
+        self._is_running, self._contention = True, contention
+        events, ends, waiting_counts = self._events, self._ends, self._waiting_counts
+        for activity in [activity for activity, count in enumerate(waiting_counts) if not count]:
+            self._schedule_start(activity)
+        next_solve = 0.0
+        while events:
+            if self._are_speeds_stale and events[0][0] > max(self.now, next_solve):
+                self.now = max(self.now, next_solve)
+                self._solve_speeds()
+                next_solve = self.now + solve_interval
+            time, is_start, activity = heapq.heappop(events)
+            if is_start:
+                self.now = time
+                self._start_activity(activity)
+            elif time == ends[activity] and activity in self._speeds:
+                self.now = time
+                self._end_activity(activity)
+        if blocked_count := sum(map(bool, waiting_counts)):
+            raise ValueError(f"{blocked_count} activities are in or after a wait cycle")
+        return Timeline(self._starts, ends)
+
+    def _schedule_start(self, activity: int) -> None:
+        if latency := self._latencies[activity]:
+            heapq.heappush(self._events, (self.now + latency, True, activity))
+        else:
+            self._start_activity(activity)
+
+    def _start_activity(self, activity: int) -> None:
+        demands, demand = self._demands, 1.0
+        for resource, share in self.loads[activity].shares if self._contention else ():
+            demands[resource] += share
+            if demands[resource] > demand:
+                demand = demands[resource]
+        self._are_speeds_stale |= demand > _SATURATED
+        self._speeds[activity] = 1 / demand
+        self._starts[activity] = self.now
+        self._ends[activity] = end = self.now + self.seconds[activity] * demand
+        heapq.heappush(self._events, (end, False, activity))
+
+    def _end_activity(self, activity: int) -> None:
+        del self._speeds[activity]
+        self._ended.add(activity)
+        demands = self._demands
+        for resource, share in self.loads[activity].shares if self._contention else ():
+            if demands[resource] > _SATURATED:
+                self._are_speeds_stale = True
+            demands[resource] -= share
+        for successor in self._successors.pop(activity, ()):
+            self.release_hold(successor)
+        if on_end := self._callbacks[activity]:
+            self._callbacks[activity] = None
+            on_end()
+
+    def _solve_speeds(self) -> None:
+        self._are_speeds_stale = False
+        if not self._speeds:
+            return
+        loads, now = [self.loads[activity] for activity in self._speeds], self.now
+        solved = solve_max_min(loads, self.resource_count).tolist()
+        for (activity, speed), new_speed in zip(self._speeds.items(), solved, strict=True):
+            if abs(new_speed - speed) > 1e-9 * speed:
+                self._speeds[activity] = new_speed
+                end = self._ends[activity] = now + (self._ends[activity] - now) * speed / new_speed
+                heapq.heappush(self._events, (end, False, activity))
 
 
 def solve_max_min(loads: Sequence[Load], resource_count: int) -> NDArray[np.float64]:
@@ -108,99 +210,3 @@ def solve_max_min(loads: Sequence[Load], resource_count: int) -> NDArray[np.floa
         capacities = np.maximum(capacities - used, 1e-12)
         resources, weights, users = resources[~fixed], weights[~fixed], users[~fixed]
     return speeds
-
-
-def run_activities(
-    graph: ActivityGraph, solve_interval: float = 0.0, contention: bool = True
-) -> Timeline:
-    """Simulate `graph`. Without `contention`, every activity runs as fast as it would alone.
-
-    Speeds are solved at most once in `solve_interval` seconds. Until then a new activity gets an
-    equal share of its most demanded resource. An interval of 0 is exact.
-    """
-    return _Simulation(graph, solve_interval, contention).run()
-
-
-class _Simulation:
-    def __init__(self, graph: ActivityGraph, solve_interval: float, contention: bool) -> None:
-        self._graph, self._solve_interval, self._contention = graph, solve_interval, contention
-        self._starts, self._ends = [0.0] * len(graph.loads), [0.0] * len(graph.loads)
-        self._demands = [0.0] * graph.resource_count
-        self._speeds: dict[int, float] = {}  # Of the running activities.
-        self._events: list[tuple[float, bool, int]] = []  # (time, is a start, activity)
-        self._are_speeds_stale = False
-        self._now = 0.0
-        self._waiting_counts = list(graph.predecessor_counts)
-        self._ended: set[int] = set()
-        self._blocked_processes: dict[int, list[Iterator[int]]] = defaultdict(list)
-
-    def release_hold(self, activity: int) -> None:
-        self._waiting_counts[activity] -= 1
-        if not self._waiting_counts[activity]:
-            start_time = self._now + self._graph.latencies[activity]
-            heapq.heappush(self._events, (start_time, True, activity))
-
-    def run(self) -> Timeline:
-        graph, events, ends = self._graph, self._events, self._ends
-        waiting = self._waiting_counts
-        events += sorted((graph.latencies[i], True, i) for i, n in enumerate(waiting) if not n)
-        for process in graph.processes:
-            self._resume_process(process(self.release_hold))
-        now = next_solve = 0.0
-        while events:
-            if self._are_speeds_stale and events[0][0] > max(now, next_solve):
-                now = max(now, next_solve)
-                self._solve_speeds(now)
-                next_solve = now + self._solve_interval
-            time, is_start, activity = heapq.heappop(events)
-            if is_start:
-                now = time
-                self._start_activity(activity, now)
-            elif time == ends[activity] and activity in self._speeds:
-                now = self._now = time
-                self._end_activity(activity)
-                for successor in graph.successors[activity]:
-                    self.release_hold(successor)
-                for blocked in self._blocked_processes.pop(activity, ()):
-                    self._resume_process(blocked)
-        if any(waiting):
-            raise ValueError(f"{sum(map(bool, waiting))} activities are in or after a wait cycle")
-        return Timeline(self._starts, ends)
-
-    def _resume_process(self, process: Iterator[int]) -> None:
-        for activity in process:
-            if activity not in self._ended:
-                self._blocked_processes[activity].append(process)
-                return
-
-    def _start_activity(self, activity: int, now: float) -> None:
-        demands, demand = self._demands, 1.0
-        for resource, share in self._graph.loads[activity].shares if self._contention else ():
-            demands[resource] += share
-            if demands[resource] > demand:
-                demand = demands[resource]
-        self._are_speeds_stale |= demand > _SATURATED
-        self._speeds[activity], self._starts[activity] = 1 / demand, now
-        self._ends[activity] = end = now + self._graph.seconds[activity] * demand
-        heapq.heappush(self._events, (end, False, activity))
-
-    def _end_activity(self, activity: int) -> None:
-        del self._speeds[activity]
-        self._ended.add(activity)
-        demands = self._demands
-        for resource, share in self._graph.loads[activity].shares if self._contention else ():
-            if demands[resource] > _SATURATED:
-                self._are_speeds_stale = True
-            demands[resource] -= share
-
-    def _solve_speeds(self, now: float) -> None:
-        self._are_speeds_stale = False
-        if not self._speeds:
-            return
-        loads = [self._graph.loads[activity] for activity in self._speeds]
-        solved = solve_max_min(loads, self._graph.resource_count).tolist()
-        for (activity, speed), new_speed in zip(self._speeds.items(), solved, strict=True):
-            if abs(new_speed - speed) > 1e-9 * speed:
-                self._speeds[activity] = new_speed
-                end = self._ends[activity] = now + (self._ends[activity] - now) * speed / new_speed
-                heapq.heappush(self._events, (end, False, activity))

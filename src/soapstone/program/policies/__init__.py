@@ -1,1 +1,0 @@
-"""Task policies: state machines without I/O that decide what each node does next."""

@@ -1,0 +1,211 @@
+"""The decisions of one node for one batch, as a router and as the leader of its replicas.
+
+No wait cycle can form, for any speeds and any order of delivery:
+
+1. A piece is ordered only when all ranks have its slot and its inputs from other stages. It then
+   waits only for the same piece on the other ranks, where only earlier pieces of the same lane
+   precede it. A node never blocks on one lane while another can run. So each ordered piece ends.
+2. A slot holds all that its micro-batch needs in one stage, and slots are taken in stage order.
+   The last stage therefore releases each slot. If all later stages do, so does the one before.
+3. A router waits only for a replica that is at its limit, which rises when it starts a micro-batch
+   or releases a slot.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from math import expm1
+
+from soapstone.program.policy.messages import (
+    Assignment,
+    Command,
+    GradientSource,
+    InputArrival,
+    LeaderMessage,
+    LoadReport,
+    OpenGradientInbox,
+    PieceEnd,
+    PolicyMessage,
+    RouteRequest,
+    RunPiece,
+    SlotRelease,
+)
+from soapstone.program.policy.replica import Replica, Unit
+from soapstone.program.policy.router import Router
+from soapstone.program.policy.shapes import StageShape
+from soapstone.spec.plan import Phase, Schedule
+
+_SPEED_WINDOW = 2.0
+"""A group's speed is averaged over the time of about this many micro-batches."""
+
+_LATENCY_FRACTION = 2 / 3
+"""The forward and input-gradient tasks' part of a micro-batch's time."""
+
+_MIN_SLOWDOWN = 1e-6
+_IDLE_DECAY = 0.97
+
+
+@dataclass
+class Speeds:
+    """What a node's policy remembers from batch to batch.
+
+    `slowdowns` has the measured over the planned time of each group of nodes that the node leads.
+    `micro_batch_seconds` has the last reports of the replicas of each stage that it routes.
+    """
+
+    slowdowns: dict[tuple[int, ...], float] = field(default_factory=dict)
+    micro_batch_seconds: dict[int, list[float]] = field(default_factory=dict)
+
+    def record_idle_step(self, speedup: float) -> None:
+        """Expect `speedup` of a node that got no work, but no more than the planned speed.
+
+        A slowdown that the node cannot observe while idle decays, so it is tried again some time.
+        """
+        for nodes, slowdown in self.slowdowns.items():
+            self.slowdowns[nodes] = max(min(1.0, slowdown), _IDLE_DECAY * slowdown / speedup)
+
+
+class NodePolicy:
+    """Routes the stages whose router is `node`, and orders the pieces of the replicas it leads.
+
+    `roles` has the node's replica in each stage that it leads. Pass all waiting messages to
+    `handle_message`, and then call `dispatch`. The callbacks must only queue what they are given.
+    """
+
+    def __init__(
+        self,
+        shapes: Sequence[StageShape],
+        schedule: Schedule,
+        lane_counts: dict[tuple[int, ...], int],
+        roles: dict[int, int],
+        micro_batches: Sequence[int],
+        speeds: Speeds,
+        send_message: Callable[[int, PolicyMessage], None],
+        send_command: Callable[[Sequence[int], Command], None],
+    ) -> None:
+        self._routers: dict[int, Router] = {}
+        self._groups: dict[int, _Group] = {}
+        groups: dict[tuple[int, ...], _Group] = {}
+        for stage, index in roles.items():
+            replica = Replica(shapes, schedule, stage, index, send_message, send_command)
+            if replica.nodes not in groups:
+                lane_count = lane_counts[replica.nodes]
+                groups[replica.nodes] = _Group(replica.nodes, lane_count, speeds, send_command)
+            self._groups[stage] = groups[replica.nodes]
+            self._groups[stage].replicas[stage] = replica
+            if not index:
+                planned = list(schedule.micro_batch_seconds[stage])
+                seconds = speeds.micro_batch_seconds.setdefault(stage, planned)
+                leaders = [nodes[0] for nodes in shapes[stage].replicas]
+                count = len(micro_batches)
+                self._routers[stage] = Router(
+                    stage,
+                    leaders,
+                    count,
+                    seconds,
+                    _LATENCY_FRACTION * (len(shapes) > 1),
+                    send_message,
+                )
+        for micro_batch in micro_batches if 0 in self._routers else ():
+            self._routers[0].handle_message(RouteRequest(0, micro_batch, ()), 0.0)
+        self._changed: dict[Router | _Group, None] = dict.fromkeys(
+            [*groups.values(), *self._routers.values()]
+        )
+
+    def handle_message(self, message: PolicyMessage, now: float) -> None:
+        """Record `message`, which arrives at the node's monotonic time `now`."""
+        if isinstance(message, (RouteRequest, LoadReport)):
+            router = self._routers[message.stage]
+            router.handle_message(message, now)
+            self._changed[router] = None
+        else:
+            group = self._groups[message.stage]
+            group.handle_message(message, now)
+            self._changed[group] = None
+
+    def dispatch(self, now: float) -> None:
+        """Send the assignments, commands and reports that the messages so far call for."""
+        for part in self._changed:
+            part.dispatch(now)
+        self._changed.clear()
+
+
+class _Group:
+    """The `replicas`, by stage, that have the same `nodes`, and thus share lanes and a speed."""
+
+    def __init__(
+        self,
+        nodes: tuple[int, ...],
+        lane_count: int,
+        speeds: Speeds,
+        send_command: Callable[[Sequence[int], Command], None],
+    ) -> None:
+        self.replicas: dict[int, Replica] = {}
+        self._nodes = nodes
+        self._slowdowns = speeds.slowdowns
+        self._slowdowns.setdefault(nodes, 1.0)
+        self._send_command = send_command
+        self._free_lanes = list(reversed(range(lane_count)))
+        self._running: dict[int, Unit] = {}
+        self._busy_since = 0.0
+        self._is_report_due = True
+
+    def handle_message(self, message: LeaderMessage, now: float) -> None:
+        replica = self.replicas[message.stage]
+        if isinstance(message, PieceEnd):
+            self._end_piece(replica, message, now)
+        elif isinstance(message, InputArrival):
+            replica.add_input(message)
+        elif isinstance(message, Assignment):
+            replica.add_assignment(message)
+        elif isinstance(message, SlotRelease):
+            replica.release_slot(message)
+            self._is_report_due = True
+        elif isinstance(message, GradientSource):
+            source = (message.micro_batch, message.source_stage, message.replica)
+            self._send_command(self._nodes, OpenGradientInbox(message.stage, *source))
+        else:
+            replica.is_routing = False
+
+    def dispatch(self, now: float) -> None:
+        replicas = self.replicas.values()
+        for replica in replicas:
+            replica.open_slots()
+        while self._free_lanes and (
+            ready := [(priority, r) for r in replicas if (priority := r.get_priority())]
+        ):
+            self._start_piece(min(ready)[1], now)
+        if self._is_report_due:
+            self._is_report_due = False
+            slowdown = self._slowdowns[self._nodes]
+            backlog_seconds = slowdown * sum(r.backlog * r.planned_seconds for r in replicas)
+            for replica in replicas:
+                replica.report_load(backlog_seconds, slowdown)
+
+    def _start_piece(self, replica: Replica, now: float) -> None:
+        if not self._running:
+            self._busy_since = now
+        lane = self._free_lanes.pop()
+        self._running[lane] = unit = replica.start_piece()
+        self._is_report_due |= not unit.piece
+        self._send_command(self._nodes, RunPiece(replica.stage, unit.micro_batch, unit.piece, lane))
+
+    def _end_piece(self, replica: Replica, end: PieceEnd, now: float) -> None:
+        unit = self._running.pop(end.lane)
+        self._free_lanes.append(end.lane)
+        phase, fraction, _ = unit.pieces[unit.piece]
+        # The first forward task also waits for the stage's weights.
+        if end.is_timed and (phase != Phase.FORWARD or unit is not replica.first_unit):
+            self._update_speed(now - self._busy_since, fraction * replica.planned_seconds)
+        self._busy_since = now
+        replica.end_piece(unit)
+        self._is_report_due |= phase == Phase.INPUT_GRADIENT
+
+    def _update_speed(self, seconds: float, planned_seconds: float) -> None:
+        """Add to a moving average of the planned time that passes in each second."""
+        slowdown = self._slowdowns[self._nodes]
+        window_seconds = sum(replica.planned_seconds for replica in self.replicas.values())
+        window_seconds *= _SPEED_WINDOW * min(1.0, slowdown)
+        seconds = max(seconds, _MIN_SLOWDOWN * planned_seconds)
+        weight = -expm1(-seconds / window_seconds)
+        speed = (1 - weight) / slowdown + weight * planned_seconds / seconds
+        self._slowdowns[self._nodes] = 1 / speed

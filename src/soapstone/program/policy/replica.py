@@ -1,0 +1,163 @@
+"""A leader's record of one replica: its slots, and the micro-batches that have a piece ready."""
+
+import heapq
+from collections.abc import Callable, Sequence
+
+from soapstone.program.policy.messages import (
+    Assignment,
+    CloseStage,
+    Command,
+    GradientSource,
+    InputArrival,
+    LoadReport,
+    OpenSlot,
+    PolicyMessage,
+    RouteRequest,
+    SlotRelease,
+)
+from soapstone.program.policy.router import MAX_UNSTARTED_COUNT
+from soapstone.program.policy.shapes import PieceShape, StageShape
+from soapstone.spec.plan import Phase, Schedule
+
+PHASE_PRIORITIES = {Phase.INPUT_GRADIENT: 0, Phase.FORWARD: 1, Phase.WEIGHT_GRADIENT: 2}
+"""Lower numbers run first. Other stages wait for the first two, and input gradients free slots."""
+
+_WEIGHT_PRIORITY = PHASE_PRIORITIES[Phase.WEIGHT_GRADIENT]
+
+
+class Unit:
+    """One micro-batch in one slot. `piece` is its running piece, or else its next one."""
+
+    __slots__ = ("held_count", "micro_batch", "missing_counts", "piece", "pieces", "route", "slot")
+
+    def __init__(
+        self, opening: OpenSlot, pieces: Sequence[PieceShape], replica: int, width: int
+    ) -> None:
+        self.micro_batch = opening.micro_batch
+        self.slot = opening.slot
+        self.route = (*opening.route, replica)
+        self.pieces = pieces
+        self.piece = 0
+        self.missing_counts = [piece.input_rank_count for piece in pieces]
+        self.held_count = width
+
+
+class Replica:
+    """Replica `index` of `stage`. `backlog` is its unfinished work, in micro-batches."""
+
+    def __init__(
+        self,
+        shapes: Sequence[StageShape],
+        schedule: Schedule,
+        stage: int,
+        index: int,
+        send_message: Callable[[int, PolicyMessage], None],
+        send_command: Callable[[Sequence[int], Command], None],
+    ) -> None:
+        self.stage = stage
+        self.nodes = shapes[stage].replicas[index]
+        self.planned_seconds = schedule.micro_batch_seconds[stage][index]
+        self.backlog = 0.0
+        self.is_routing = True
+        self.first_unit: Unit | None = None
+        self._started_count = 0
+        self._shapes = shapes
+        self._index = index
+        self._sliced_count = schedule.sliced_count
+        self._send_message = send_message
+        self._send_command = send_command
+        self._free_slots = list(reversed(range(schedule.slots[stage][index])))
+        self._waiting: list[tuple[int, tuple[int, ...]]] = []
+        self._units: dict[int, Unit] = {}
+        self._ready: list[tuple[int, int, int]] = []  # (priority, matrix order, micro-batch)
+        self._assigned_count = 0
+        self._is_closed = False
+
+    def add_assignment(self, assignment: Assignment) -> None:
+        """Let a micro-batch wait for a slot."""
+        heapq.heappush(self._waiting, (assignment.micro_batch, assignment.route))
+        self._assigned_count += 1
+        self.backlog += 1
+
+    def add_input(self, arrival: InputArrival) -> None:
+        """Record that some ranks have the inputs of a piece."""
+        unit = self._units[arrival.micro_batch]
+        unit.missing_counts[arrival.piece] -= arrival.rank_count
+        if arrival.piece == unit.piece:
+            self._queue_if_ready(unit)
+
+    def release_slot(self, release: SlotRelease) -> None:
+        """Free a slot once no rank holds it."""
+        unit = self._units[release.micro_batch]
+        unit.held_count -= release.rank_count
+        if not unit.held_count:
+            self._free_slots.append(self._units.pop(unit.micro_batch).slot)
+
+    def open_slots(self) -> None:
+        """Give the free slots to waiting micro-batches, and close the stage after the last one."""
+        while self._waiting and self._free_slots:
+            micro_batch, route = heapq.heappop(self._waiting)
+            self._open_slot(OpenSlot(self.stage, micro_batch, self._free_slots.pop(), route))
+        if not (self._is_closed or self.is_routing or self._waiting):
+            self._is_closed = True
+            self._send_command(self.nodes, CloseStage(self.stage))
+            self._ready = sorted(self._get_key(self._units[number]) for *_, number in self._ready)
+
+    def get_priority(self) -> tuple[int, int, int] | None:
+        """Return the rank of the best ready piece among those of the nodes' other stages.
+
+        Weight gradients that free a needed slot go first, and then those of later stages.
+        """
+        if not self._ready:
+            return None
+        priority, _, micro_batch = self._ready[0]
+        order = not self._waiting if priority == _WEIGHT_PRIORITY else micro_batch
+        return priority, order, -self.stage
+
+    def start_piece(self) -> Unit:
+        """Return the micro-batch of the best ready piece. Its first requests the next stage."""
+        unit = self._units[heapq.heappop(self._ready)[-1]]
+        if not unit.piece:
+            self.first_unit = self.first_unit or unit
+            self._started_count += 1
+            if (stage := self.stage + 1) < len(self._shapes):
+                request = RouteRequest(stage, unit.micro_batch, unit.route)
+                self._send_message(self._shapes[stage].router_node, request)
+        return unit
+
+    def end_piece(self, unit: Unit) -> None:
+        """Move `unit` on to its next piece."""
+        self.backlog -= unit.pieces[unit.piece].fraction
+        unit.piece += 1
+        if unit.piece < len(unit.pieces):
+            self._queue_if_ready(unit)
+
+    def report_load(self, backlog_seconds: float, slowdown: float) -> None:
+        """Tell the router, if it has a choice to make, the nodes' backlog in all their stages."""
+        shape = self._shapes[self.stage]
+        if len(shape.replicas) > 1:
+            slot_limit = self._assigned_count - len(self._waiting) + len(self._free_slots) + 1
+            limit = min(self._started_count + MAX_UNSTARTED_COUNT, slot_limit)
+            seconds = (backlog_seconds, slowdown * self.planned_seconds)
+            report = LoadReport(self.stage, self._index, self._assigned_count, limit, *seconds)
+            self._send_message(shape.router_node, report)
+
+    def _open_slot(self, opening: OpenSlot) -> None:
+        shape, micro_batch = self._shapes[self.stage], opening.micro_batch
+        pieces = shape.sliced_pieces if micro_batch < self._sliced_count else shape.pieces
+        self._units[micro_batch] = unit = Unit(opening, pieces, self._index, len(self.nodes))
+        self._send_command(self.nodes, opening)
+        for target in shape.gradient_targets:
+            leader = self._shapes[target].replicas[opening.route[target]][0]
+            self._send_message(leader, GradientSource(target, micro_batch, self.stage, self._index))
+        self._queue_if_ready(unit)
+
+    def _queue_if_ready(self, unit: Unit) -> None:
+        if not unit.missing_counts[unit.piece]:
+            heapq.heappush(self._ready, self._get_key(unit))
+
+    def _get_key(self, unit: Unit) -> tuple[int, int, int]:
+        """Once no slot is needed, weight gradients go by matrix, so that each is sent early."""
+        priority = PHASE_PRIORITIES[unit.pieces[unit.piece].phase]
+        is_by_matrix = self._is_closed and priority == _WEIGHT_PRIORITY
+        return priority, unit.piece - len(unit.pieces) if is_by_matrix else 0, unit.micro_batch

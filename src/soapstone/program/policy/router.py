@@ -1,0 +1,89 @@
+"""The choice of a replica for each micro-batch of one stage (journal/routing.md)."""
+
+import heapq
+from collections.abc import Callable, Sequence
+from math import ceil, inf
+
+from soapstone.program.policy.messages import (
+    Assignment,
+    LoadReport,
+    PolicyMessage,
+    RouteRequest,
+    RoutingEnd,
+)
+
+MAX_UNSTARTED_COUNT = 2
+"""A replica has one micro-batch ready and one in transit. The others are routed later."""
+
+
+class Router:
+    """Gives the lowest waiting micro-batch to the accepting replica that would finish it first.
+
+    It waits if the other replicas would finish all remaining micro-batches even sooner. In a
+    pipeline, `latency_fraction` of a micro-batch's time counts twice, since other stages wait for
+    it. `micro_batch_seconds` has each replica's last report, and outlives the router.
+    """
+
+    def __init__(
+        self,
+        stage: int,
+        leaders: Sequence[int],
+        micro_batch_count: int,
+        micro_batch_seconds: list[float],
+        latency_fraction: float,
+        send_message: Callable[[int, PolicyMessage], None],
+    ) -> None:
+        self._stage = stage
+        self._leaders = leaders
+        self._unrouted_count = micro_batch_count
+        self._seconds = micro_batch_seconds
+        self._weight = 1 + latency_fraction
+        self._send_message = send_message
+        self._waiting: list[tuple[int, tuple[int, ...]]] = []
+        self._assigned_counts = [0] * len(leaders)
+        self._limits: list[float] = [MAX_UNSTARTED_COUNT if leaders[1:] else inf] * len(leaders)
+        self._accepting = set(range(len(leaders)))
+        self._end_times = [-inf] * len(leaders)  # Of the work that each replica has been given.
+        self._has_ended = False
+
+    def handle_message(self, message: RouteRequest | LoadReport, now: float) -> None:
+        """Record `message`. `dispatch` acts on it."""
+        if isinstance(message, RouteRequest):
+            heapq.heappush(self._waiting, (message.micro_batch, message.route))
+            return
+        replica = message.replica
+        unreported_count = self._assigned_counts[replica] - message.assigned_count
+        self._seconds[replica] = seconds = message.micro_batch_seconds
+        self._end_times[replica] = now + message.backlog_seconds + unreported_count * seconds
+        self._limits[replica] = message.limit
+        if self._assigned_counts[replica] < message.limit:
+            self._accepting.add(replica)
+
+    def dispatch(self, now: float) -> None:
+        """Assign all waiting micro-batches for which a replica is worth choosing now."""
+        while self._waiting and (replica := self._choose_replica(now)) is not None:
+            assignment = Assignment(self._stage, *heapq.heappop(self._waiting))
+            self._send_message(self._leaders[replica], assignment)
+            self._unrouted_count -= 1
+            self._end_times[replica] = max(self._end_times[replica], now) + self._seconds[replica]
+            self._assigned_counts[replica] += 1
+            if self._assigned_counts[replica] >= self._limits[replica]:
+                self._accepting.remove(replica)
+        if not (self._unrouted_count or self._has_ended):
+            self._has_ended = True
+            for leader in self._leaders:
+                self._send_message(leader, RoutingEnd(self._stage))
+
+    def _choose_replica(self, now: float) -> int | None:
+        """Return None only while some replica is at its limit, and thus will report again."""
+        if not self._accepting:
+            return None
+        ends, seconds, weight = self._end_times, self._seconds, self._weight
+        cost, replica = min((max(ends[r], now) + weight * seconds[r], r) for r in self._accepting)
+        sooner_count = 0
+        for other, other_seconds in enumerate(seconds):
+            # A replica at its limit has at least one micro-batch that it has not started.
+            lead_seconds = cost - max(ends[other], now + other_seconds) - weight * other_seconds
+            if lead_seconds > 0 and other not in self._accepting:
+                sooner_count += ceil(lead_seconds / other_seconds)
+        return replica if sooner_count < self._unrouted_count else None

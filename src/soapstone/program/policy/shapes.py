@@ -1,0 +1,56 @@
+"""All that the task policy knows about a stage."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from soapstone.program.instructions import Piece
+from soapstone.program.lowering import Lowering
+from soapstone.spec.plan import Phase
+
+
+class PieceShape(NamedTuple):
+    """A piece with `fraction` of a micro-batch's work in its stage.
+
+    `input_rank_count` ranks need data from other stages for it.
+    """
+
+    phase: Phase
+    fraction: float
+    input_rank_count: int
+
+
+class StageShape(NamedTuple):
+    """The nodes of a stage, and the pieces of a whole and of a sliced micro-batch.
+
+    `gradient_targets` are the earlier stages to which it sends gradients.
+    """
+
+    replicas: Sequence[tuple[int, ...]]
+    pieces: Sequence[PieceShape]
+    sliced_pieces: Sequence[PieceShape]
+    gradient_targets: Sequence[int]
+
+    @property
+    def router_node(self) -> int:
+        """The node that chooses a replica for each micro-batch."""
+        return self.replicas[0][0]
+
+
+def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
+    """Return the shape of each stage of `lowering`."""
+    shapes = []
+    for stage, templates in zip(lowering.strategy.stages, lowering.templates, strict=True):
+        pieces = _list_piece_shapes([template.pieces for template in templates])
+        sends = (send for item in templates for send in item.outbox[Phase.INPUT_GRADIENT])
+        targets = sorted({send.peer.stage for send in sends})
+        shapes.append(StageShape(stage.replicas, pieces, pieces, targets))
+    return shapes
+
+
+def _list_piece_shapes(pieces_by_rank: Sequence[Sequence[Piece]]) -> list[PieceShape]:
+    groups = list(zip(*pieces_by_rank, strict=True))
+    works = [max(piece.work for piece in group) for group in groups]
+    return [
+        PieceShape(group[0].phase, work / sum(works), sum(bool(piece.inputs) for piece in group))
+        for group, work in zip(groups, works, strict=True)
+    ]

@@ -1,0 +1,65 @@
+"""Plans at speeds other than those that they were made for."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.stragglers.speeds import scale_cluster
+from soapstone.planner.planning import build_plan, plan_job, predict_running_step, simulate_plan
+from soapstone.planner.replan.eviction import search_with_eviction
+from soapstone.protocol.speed import Speed
+from soapstone.spec.job import Resources
+from soapstone.spec.plan import Strategy
+from tests.support.planning import describe_cluster, describe_job
+
+
+def build_data_parallel_plan(job, cluster):
+    strategy = plan_job(job, cluster, "data").strategy
+    return build_plan(job, cluster, replace(strategy, micro_batch_tokens=job.max_sample_tokens))
+
+
+def test_one_slow_node_of_32_costs_little_more_than_its_capacity():
+    job, cluster = describe_job(batch_size=512), describe_cluster(32)
+    plan = build_data_parallel_plan(job, cluster)
+    seconds = predict_running_step(job, scale_cluster(cluster, {"node5": Speed(1 / 3)}), plan)
+    assert seconds < 1.1 * plan.predicted.step_seconds * 32 / (31 + 1 / 3)
+
+
+def test_shares_are_in_proportion_to_speed():
+    job, cluster = describe_job(batch_size=48), describe_cluster(3)
+    plan = build_data_parallel_plan(job, cluster)
+    slowed = scale_cluster(cluster, {"node0": Speed(1 / 3), "node1": Speed(2 / 3)})
+    (shares,) = simulate_plan(job, slowed, plan).simulation.shares
+    counts = dict(zip(plan.strategy.stages[0].replicas, shares, strict=True))
+    assert [counts[node,] for node in range(3)] == pytest.approx([8, 16, 24], abs=1)
+
+
+def test_the_running_plan_is_simulated_as_the_planner_did():
+    job, cluster = describe_job(), describe_cluster(4)
+    plan = plan_job(job, cluster, "3d")
+    assert predict_running_step(job, cluster, plan) == pytest.approx(plan.predicted.step_seconds)
+
+
+@pytest.mark.parametrize("speed", [Speed(cpu=0.001), Speed(link=1e-4), Speed(disk=1e-4)])
+def test_a_very_slow_node_costs_no_more_than_its_absence(speed):
+    job, cluster = describe_job(), describe_cluster(5)
+    plan = search_with_eviction(job, scale_cluster(cluster, {"node4": speed}), 0)
+    without = plan_job(job, describe_cluster(4))
+    assert plan.predicted.step_seconds <= without.predicted.step_seconds
+
+
+def test_eviction_respects_min_nodes():
+    job = describe_job(resources=Resources(min_nodes=5))
+    cluster = scale_cluster(describe_cluster(5), {"node4": Speed(link=1e-4)})
+    assert len(search_with_eviction(job, cluster, 0).nodes) == 5
+
+
+def test_replicas_of_a_short_pipeline_hold_the_micro_batches_of_a_straggler():
+    job, cluster = describe_job(512, 12, batch_size=52), describe_cluster(96)
+    strategy = plan_job(job, describe_cluster(6), "pipeline").strategy
+    stages = tuple(
+        replace(stage, replicas=tuple((16 * index + offset,) for offset in range(16)))
+        for index, stage in enumerate(strategy.stages)
+    )
+    plan = build_plan(job, cluster, Strategy(stages, job.data.max_sample_tokens))
+    slowed = scale_cluster(cluster, {"node2": Speed(1 / 3)})
+    assert predict_running_step(job, slowed, plan) < 1.1 * plan.predicted.step_seconds

@@ -1,0 +1,111 @@
+"""The task policy on a simulated clock."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from soapstone.spec.plan import Phase
+from tests.support.policy_cluster import (
+    FORWARD,
+    INPUT_GRADIENT,
+    WEIGHT_GRADIENT,
+    PolicyCluster,
+    build_data_parallel,
+)
+
+
+def draw_cluster(random):
+    """Return wide and overlapping replicas with few slots, and transfers that skip stages."""
+    replicas, links = [], set()
+    for stage in range(random.randint(1, 5)):
+        width = random.randint(1, 3)
+        nodes = random.sample(range(6), width * random.randint(1, 6 // width))
+        fresh = [tuple(nodes[index : index + width]) for index in range(0, len(nodes), width)]
+        replicas.append(random.choice([fresh, fresh, *replicas]))
+        for source in random.choices(range(stage), k=random.randint(1, 3)) if stage else ():
+            source_rank, rank = (random.randrange(len(replicas[s][0])) for s in (source, stage))
+            links.add((source, source_rank, stage, rank))
+    phases = [*Phase, WEIGHT_GRADIENT][: random.randint(1, 4)]
+    cluster = PolicyCluster(
+        replicas,
+        tuple(tuple(random.randint(1, 2) for _ in options) for options in replicas),
+        links=sorted(links),
+        phases=phases,
+        lane_count=random.randint(1, 2),
+        get_delay=lambda: random.lognormvariate(-2, 2),
+    )
+    return cluster, replicas, len(phases)
+
+
+@pytest.mark.parametrize("group", range(4))
+def test_each_piece_runs_once_within_the_slots_at_any_speeds_and_delays(group):
+    for seed in range(group, 1000, 4):
+        cluster, replicas, piece_count = draw_cluster(random := Random(seed))
+        for micro_batch_count in (random.randint(0, 9), random.randint(1, 9)):
+            cluster.run_step(micro_batch_count, lambda *_, r=random: r.lognormvariate(0, 2))
+            assert Counter(entry[1:] for entry in cluster.log) == {
+                (stage, micro_batch, piece): len(options[0])
+                for stage, options in enumerate(replicas)
+                for micro_batch in range(micro_batch_count)
+                for piece in range(piece_count)
+            }, seed
+
+
+def build_pipeline(stage_count, replica_count, slot_count, **options):
+    stages = range(0, stage_count * replica_count, replica_count)
+    replicas = [[(first + index,) for index in range(replica_count)] for first in stages]
+    return PolicyCluster(replicas, ((slot_count,) * replica_count,) * stage_count, **options)
+
+
+def test_deferral_leaves_only_the_first_forward_pass_as_a_bubble():
+    assert build_pipeline(4, 1, 8).run_step(12) == pytest.approx(3 * 12 + 3)
+
+
+def test_the_last_weight_gradients_run_matrix_by_matrix():
+    phases = (FORWARD, INPUT_GRADIENT, WEIGHT_GRADIENT, WEIGHT_GRADIENT)
+    cluster = build_pipeline(1, 1, 3, phases=phases)
+    cluster.run_step(5)
+    assert [entry[2:] for entry in cluster.log if entry[3] >= 2] == [
+        *((0, 2), (0, 3), (1, 2), (1, 3)),
+        *((2, 2), (3, 2), (4, 2), (2, 3), (3, 3), (4, 3)),
+    ]
+
+
+def test_equal_nodes_get_equal_shares():
+    cluster = build_data_parallel(8)
+    assert cluster.run_step(32) == pytest.approx(12)
+    assert set(cluster.count_micro_batches().values()) == {4}
+
+
+def test_a_node_that_has_just_slowed_is_relieved_within_the_step():
+    cluster = build_data_parallel(32)
+    cluster.run_step(512)
+    seconds = cluster.run_step(512, lambda node, _: 9.0 if node == 7 else 3.0)
+    assert (seconds, cluster.count_micro_batches()[7]) == (pytest.approx(3 * 17), 5)
+
+
+def test_a_slow_replica_of_a_pipeline_costs_about_its_capacity():
+    cluster = build_pipeline(4, 4, 10)
+    normal_seconds = cluster.run_step(64)
+    seconds = [cluster.run_step(64, lambda node, _: 30.0 if node == 5 else 3.0) for _ in range(3)]
+    assert max(seconds[1:]) < 1.05 * normal_seconds * 4 / 3
+
+
+def test_a_node_without_a_share_gets_it_back_once_its_probe_finds_it_faster():
+    cluster = build_data_parallel(4)
+    for _ in range(3):
+        seconds = cluster.run_step(8, lambda node, _: 60.0 if node == 1 else 3.0)
+    assert (seconds, cluster.count_micro_batches()[1]) == (pytest.approx(9), 0)
+    cluster.speeds[1].record_idle_step(20.0)
+    assert [cluster.run_step(8) for _ in range(2)][-1] == pytest.approx(6)
+
+
+def test_a_slowdown_that_no_probe_sees_is_retried_rarely():
+    cluster, seconds = build_data_parallel(4), []
+    for _ in range(400):
+        seconds.append(cluster.run_step(32, lambda node, _: 60.0 if node == 1 else 3.0))
+        if not cluster.count_micro_batches()[1]:
+            cluster.speeds[1].record_idle_step(1.0)
+    assert max(seconds[10:]) == pytest.approx(60)
+    assert sum(seconds) < 1.05 * 33 * len(seconds)
