@@ -1,13 +1,16 @@
 """No choice of the task policy, and no order of delivery, changes a bit."""
 
+from itertools import pairwise
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
+from soapstone.models.build import build_graph
 from soapstone.planner.planning import build_plan, plan_job
-from soapstone.program import preemption
+from soapstone.program import preemption, slicing
 from soapstone.program.policy.router import Router
+from soapstone.spec.plan import Phase, Split, Stage, Strategy
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
 from tests.support.planning import build_deferring_plan
@@ -76,3 +79,46 @@ def test_only_workers_without_tasks_probe_their_cpu(tmp_path, monkeypatch, topol
     assert run_engines(job, plan, before_step=record_share) == run_reference(job)
     assert shares.pop(plan.strategy.stages[0].replicas[1][0]) is None
     assert min(shares.values()) > 0
+
+
+def draw_pipeline(job, random):
+    """Return stages of width 1 that are cut anywhere, on random and overlapping nodes."""
+    operators = build_graph(job).operators
+    cuts = [0, *sorted(random.sample(range(1, len(operators)), random.randint(1, 4))), None]
+    splits = [Split(recompute=bool(item.output) and random.random() < 0.2) for item in operators]
+    stages = [
+        Stage(
+            tuple(splits[start:stop]),
+            tuple((node,) for node in random.sample(range(4), random.randint(1, 2))),
+            resident_accumulators=random.random() < 0.7,
+            defer_weight_gradients=random.random() < 0.5,
+        )
+        for start, stop in pairwise(cuts)
+    ]
+    return Strategy(tuple(stages), job.max_sample_tokens * random.randint(1, 2))
+
+
+@pytest.mark.parametrize("seed", range(18))
+def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, seed):
+    random = Random(seed)
+    monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", random.choice([5, 11, 16]))
+    family = random.choice(["gpt2", "llama", "mistral", "qwen2", "qwen3"])
+    job = build_tiny_job(
+        tmp_path,
+        family,
+        packing=random.choice(["concatenate", "document"]),
+        precision=("fp32", "bf16", "int8")[seed % 3],
+        last_step=2,
+        validation_token_count=100,
+    )
+    plan = draw_schedule(build_plan(job, build_cluster(4), draw_pipeline(job, random)), random)
+    plan, forward_fractions = replace(plan, schedule=replace(plan.schedule, sliced_count=2)), set()
+
+    def record_fractions(index, engine, step):
+        timings = engine._executor.timings
+        forward_fractions.update(t.fraction for t in timings if t.task.phase == Phase.FORWARD)
+
+    with use_one_cpu():
+        results = run_engines(job, plan, before_step=record_fractions, delivery_seed=seed)
+    assert results == run_reference(job)
+    assert min(forward_fractions) < 1

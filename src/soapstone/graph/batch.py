@@ -98,6 +98,7 @@ class MicroBatch:
         block_starts = np.flatnonzero(self.positions % token_block == 0)
         self.block_boundaries: Indices = np.append(block_starts, self.row_count)
         self._boundary_list: list[int] = self.block_boundaries.tolist()
+        self._exact_rows: tuple[int, ...] = ()
 
     def compute_checksum(self) -> int:
         """Return a hash of all arrays."""
@@ -116,8 +117,16 @@ class MicroBatch:
         batch.block_boundaries = np.array(batch._boundary_list, np.int64)
         return batch
 
+    def add_exact_rows(self, budget_rows: tuple[int, ...]) -> "MicroBatch":
+        """Return the same tokens and blocks, for which `get_row` does not move `budget_rows`."""
+        batch = copy.copy(self)
+        batch._exact_rows = budget_rows
+        return batch
+
     def get_row(self, budget_row: int) -> int:
         """Return the first token-block boundary at or after `budget_row`, or `row_count`."""
+        if budget_row in self._exact_rows:
+            return min(budget_row, self.row_count)
         return self._boundary_list[self.get_block(budget_row)]
 
     def get_rows(self, tokens: range) -> slice:

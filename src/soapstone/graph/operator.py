@@ -127,6 +127,9 @@ class Operator(ABC):
     may also exchange tensors that are private to the operator. With `tile_tokens`, a shard runs as
     consecutive shards of about that many tokens, which bounds the size of private tensors.
 
+    With `allows_row_slices`, the forward passes may run on consecutive ranges of any rows, and
+    leave the tensors that the whole shard's backward passes expect.
+
     The operator uses each key of `read_encodings` only after rounding it to that encoding. A tensor
     or parameter that all its readers round alike travels between nodes in that encoding.
 
@@ -143,6 +146,7 @@ class Operator(ABC):
     parameters: tuple[Parameter, ...] = ()
     dimensions: tuple[Dimension, ...] = ()
     tile_tokens: int | None = None
+    allows_row_slices: bool = False
     term_count: int = 1
     totals: tuple[Total, ...] = ()
     read_encodings: Mapping[Tensor | Parameter, Encoding] = MappingProxyType({})

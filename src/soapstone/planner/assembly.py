@@ -21,6 +21,8 @@ from soapstone.program.slots import TaskLayout, count_lanes
 from soapstone.spec.plan import Phase, Schedule, Strategy
 
 _LANE_COUNT = 2
+_SLICED_PER_NODE = 0.5
+"""So many micro-batches enter a pipeline before all its nodes have a backlog."""
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,8 @@ class Assembler:
         self._problem, self._strategy, job = problem, strategy, problem.job
         check_activations(problem, strategy)
         self._lowerings = [
-            lower_strategy(job, problem.graph, strategy, mode) for mode in job.list_modes()
+            lower_strategy(job, problem.graph, strategy, mode, may_slice=True)
+            for mode in job.list_modes()
         ]
         fill = get_fill(job, strategy.micro_batch_tokens)
         self._profiles = [
@@ -69,9 +72,14 @@ class Assembler:
         routes = assign_routes(stages, self._timings, count)
         least_slots = tuple((1,) * len(stage.replicas) for stage in stages)
         may_overlap = count > 1 and max(count_lanes(stages, _LANE_COUNT).values()) > 1
+        node_count = sum(map(bool, self._lowerings[0].roles.values()))
+        sliced_count = min(count, ceil(_SLICED_PER_NODE * node_count))
+        sliced_count *= bool(self._lowerings[0].sliced_templates)
         errors = []
         for lane_count in (_LANE_COUNT, 1) if may_overlap else (1,):
-            least = Schedule(count, least_slots, self._micro_batch_seconds, lane_count)
+            least = Schedule(
+                count, least_slots, self._micro_batch_seconds, lane_count, sliced_count
+            )
             least_bytes = self._measure_tasks(least)
             for slots in self._memory.list_limits(
                 self._timings, routes, least_bytes, previous_owners, lane_count

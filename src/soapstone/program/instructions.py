@@ -252,6 +252,7 @@ class Template:
     sent. `task_phases` are the phases that the stage runs.
 
     `preparations` are those of the resident weights, and `workspace_bytes` the most of any pass.
+    Slices start at the `exact_rows`, which need not be token-block boundaries.
     `checksum_writers` has the instruction that wrote the view behind each of the template's sums.
     The row indices of the checksums' terms refer to the budget rows `checksum_rows`.
     """
@@ -265,6 +266,7 @@ class Template:
     resident_accumulators: dict[ParameterShard, None] = field(default_factory=dict)
     preparations: dict[ParameterShard, Preparation] = field(default_factory=dict)
     workspace_bytes: int = 0
+    exact_rows: tuple[int, ...] = ()
     checksum_writers: list[Instruction | None] = field(default_factory=lambda: [None])
     checksum_rows: list[int] = field(default_factory=list)
 
@@ -281,6 +283,12 @@ class Template:
                 inputs = [t for t in waited if type(t) is Receive and t.channel in inbox]
                 pieces.append(Piece(phase, part, inputs, work, work / sum(works)))
         return pieces
+
+    @cached_property
+    def lookups(self) -> list[Compute]:
+        """The forward passes of the finished template that read only some rows of their weights."""
+        forward = self.phases[Phase.FORWARD]
+        return [item for item in forward if type(item) is Compute and item.work.get_weight_rows]
 
     @cached_property
     def input_pieces(self) -> dict[int, int]:

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, chain
 from operator import attrgetter
 
 from soapstone.graph.encoding import Encoding
@@ -29,6 +29,7 @@ from soapstone.program.instructions import (
 from soapstone.program.layout import lay_out_template
 from soapstone.program.preemption import select_yields
 from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
+from soapstone.program.slicing import list_slices, slice_forward_phase
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase, Stage, Strategy
@@ -39,11 +40,15 @@ _Round = list[tuple[PlacedShard, Pass]]
 
 @dataclass(frozen=True)
 class Lowering:
-    """`templates[stage][rank]` for a strategy. It depends on neither replicas nor schedule."""
+    """`templates[stage][rank]` for a strategy. It depends on neither replicas nor schedule.
+
+    `sliced_templates` has the variant of each stage for sliced micro-batches, or is empty.
+    """
 
     strategy: Strategy
     mode: Mode
     templates: list[list[Template]]
+    sliced_templates: list[Template]
 
     @cached_property
     def roles(self) -> dict[int, dict[int, tuple[int, int]]]:
@@ -61,7 +66,7 @@ class Lowering:
 
     def list_variants(self, stage: int, rank: int) -> list[Template]:
         """Return the templates between which a rank chooses for each micro-batch."""
-        return [self.templates[stage][rank]]
+        return [self.templates[stage][rank], *self.sliced_templates[stage : stage + 1]]
 
     def get_variants(self, node: int) -> dict[int, list[Template]]:
         """Return the `list_variants` of `node` in each stage that it is a member of."""
@@ -69,12 +74,29 @@ class Lowering:
 
 
 def lower_strategy(
-    job: Job, graph: Graph, strategy: Strategy, mode: Mode = Mode.TRAINING, node: int | None = None
+    job: Job,
+    graph: Graph,
+    strategy: Strategy,
+    mode: Mode = Mode.TRAINING,
+    node: int | None = None,
+    may_slice: bool = False,
 ) -> Lowering:
-    """Return the templates of `strategy`. In validation they compute only the loss.
+    """Return the templates of `strategy`. In validation they compute only the loss, unsliced.
 
     Those of `node` get their checksums, which only the worker that runs a template needs.
     """
+    templates = _build_templates(job, graph, strategy, mode, [])
+    slices = list_slices(job, graph, strategy) if may_slice and mode is Mode.TRAINING else []
+    sliced = _build_templates(job, graph, strategy, mode, slices) if slices else []
+    lowering = Lowering(strategy, mode, templates, [template for (template,) in sliced])
+    for template in () if node is None else chain(*lowering.get_variants(node).values()):
+        add_checksums(template)
+    return lowering
+
+
+def _build_templates(
+    job: Job, graph: Graph, strategy: Strategy, mode: Mode, slices: list[range]
+) -> list[list[Template]]:
     templates = [
         [Template(_list_task_phases(stage, mode)) for _ in range(stage.width)]
         for stage in strategy.stages
@@ -87,11 +109,10 @@ def lower_strategy(
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
         select_yields(stage_templates)
         for template in stage_templates:
+            if slices:
+                slice_forward_phase(graph, template, slices)
             lay_out_template(template)
-    lowering = Lowering(strategy, mode, templates)
-    for template in () if node is None else lowering.get_templates(node).values():
-        add_checksums(template)
-    return lowering
+    return templates
 
 
 def _list_task_phases(stage: Stage, mode: Mode) -> tuple[Phase, ...]:

@@ -32,7 +32,6 @@ from soapstone.runtime.weight_server import DEFAULT_WINDOW, UPLINK_WINDOW, Weigh
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.mode import Mode
-from soapstone.spec.plan import Phase
 
 
 class Parameters:
@@ -67,14 +66,6 @@ class Parameters:
         self.locks.update({shard: threading.Lock() for shard in layout.accumulators})
         all_templates = [item for stages in templates.values() for item in stages.values()]
         self._first_operators = find_whole_uses(all_templates)
-        self._lookups = {
-            template: [
-                item
-                for item in template.phases[Phase.FORWARD]
-                if isinstance(item, Compute) and item.work.get_weight_rows
-            ]
-            for template in all_templates
-        }
         sums = {}
         for number, (offset, shard) in layout.sums.items():
             _, parameter, region = graph.chunks[number]
@@ -181,7 +172,7 @@ class Parameters:
 
     def prefetch_rows(self, template: Template, context: PassContext) -> None:
         """Start fetching the rows of resident weights that a later task of `template` looks up."""
-        for compute in self._lookups[template]:
+        for compute in template.lookups:
             if not compute.weights[0].buffer:
                 self.request_rows(compute, context)
 

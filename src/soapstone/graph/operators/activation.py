@@ -17,6 +17,7 @@ class Activation(Operator):
     """Apply `function` to each element of `source`. The dimensions are (features,)."""
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(self, name: str, source: Tensor, function: ActivationFunction) -> None:
         if function not in FLOPS_PER_ELEMENT:

@@ -13,6 +13,7 @@ class Add(Operator):
     """Add two tensors. The dimensions are (features,)."""
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(self, name: str, left: Tensor, right: Tensor) -> None:
         check_operands(left, right)

@@ -27,6 +27,7 @@ class Attention(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(
         self,

@@ -11,6 +11,7 @@ class Bias(Operator):
     """Add the vector `bias` to each row of `source`. The dimensions are (features,)."""
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(self, name: str, source: Tensor, bias: Parameter) -> None:
         check_operands(source, bias)

@@ -15,6 +15,7 @@ class Dropout(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(self, name: str, source: Tensor, probability: float) -> None:
         if not 0.0 <= probability < 1.0:

@@ -28,6 +28,7 @@ class Embedding(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(
         self,

@@ -17,6 +17,7 @@ class HeadRmsNorm(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(
         self,

@@ -34,6 +34,7 @@ class Linear(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
     supports_bfloat16 = False
 
     def __init__(

@@ -25,6 +25,7 @@ class _Norm(Operator):
     """A norm with parameters (weight,), or with (weight, bias) if it also subtracts the mean."""
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(
         self, name: str, source: Tensor, parameters: tuple[Parameter, ...], epsilon: float

@@ -152,6 +152,7 @@ class Rotary(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(
         self, name: str, source: Tensor, *, head_size: int, settings: RotarySettings

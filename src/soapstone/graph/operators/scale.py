@@ -10,6 +10,7 @@ class Scale(Operator):
     """Multiply each element by `factor`, rounded to float32. The dimensions are (features,)."""
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(self, name: str, source: Tensor, factor: float) -> None:
         self.name = name

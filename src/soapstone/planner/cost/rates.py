@@ -62,6 +62,9 @@ COMMIT_CPU_SECONDS = 3e-3
 STEP_SECONDS = 1e-3
 """Executor time of a step besides its tasks."""
 
+TASK_ROWS = 26
+"""A forward task takes as long as this many further rows, because it reads all its weights."""
+
 TASK_JITTER = 0.02
 """Relative standard deviation of a task's time around the node's lasting speed."""
 

@@ -64,7 +64,8 @@ class MemoryBudget:
         self._total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
         self._reserves = (self._total_bytes * RESERVED_FRACTIONS[0]).astype(int)
         self._frame_bytes = [
-            list(map(get_slot_bytes, templates)) for templates in lowerings[0].templates
+            [max(map(get_slot_bytes, lowerings[0].list_variants(index, r))) for r in range(s.width)]
+            for index, s in enumerate(self._stages)
         ]
         self._free_bytes = self._total_bytes - self._fixed_bytes - [sizes[key] for key in keys]
         mean_chunk_count = len(problem.chunk_sizes) // len(nodes)
@@ -136,6 +137,7 @@ class MemoryBudget:
 def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
     """Return the size of the Python objects in which each worker holds the whole program."""
     templates = [t for lowering in lowerings for stage in lowering.templates for t in stage]
+    templates += lowerings[0].sliced_templates
     phases = (instructions for template in templates for instructions in template.phases.values())
     counts = Counter(type(instruction) for instructions in phases for instruction in instructions)
     return counts.total() * _INSTRUCTION_BYTES + counts[Compute] * _PASS_BYTES

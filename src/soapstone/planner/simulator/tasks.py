@@ -39,11 +39,12 @@ _JITTER_COUNT = 1021
 
 
 class _Part(NamedTuple):
-    """Piece `index` of the `count` equal pieces of `phase`."""
+    """Number `piece` of the `piece_count` pieces of `phase`, with `fraction` of its time."""
 
     phase: Phase
     piece: int
     piece_count: int
+    fraction: float
 
 
 @dataclass(eq=False)
@@ -114,7 +115,9 @@ class TaskSimulation:
             for phase, profile in zip(Phase, profiles, strict=True)
             for target in profile.outbound
         )
-        self._parts = [_list_parts(assembly, stage) for stage in range(len(stages))]
+        self._parts = [
+            _list_parts(assembly, stage, self._batch_tokens) for stage in range(len(stages))
+        ]
         shapes = [
             StageShape(
                 stage.replicas, self._list_shapes(s, whole), self._list_shapes(s, sliced), ()
@@ -150,8 +153,8 @@ class TaskSimulation:
     def _list_shapes(self, stage: int, parts: list[_Part]) -> list[PieceShape]:
         works = [max(w.parallel_seconds for w in p.work) + 1e-9 for p in self._profiles[stage]]
         return [
-            PieceShape(phase, works[phase] / sum(works) / count, min(1, source_count))
-            for phase, _, count in parts
+            PieceShape(phase, fraction * works[phase] / sum(works), min(1, source_count))
+            for phase, _, _, fraction in parts
             for source_count in [self._source_counts[stage, phase]]
         ]
 
@@ -203,9 +206,7 @@ class TaskSimulation:
         nodes, (load, exchange_load) = replica.nodes, self._get_loads(replica, part.phase)
         self._task_counts[nodes[0]] = count = self._task_counts[nodes[0]] + 1
         scale = _list_jitter(len(nodes))[(nodes[0] * 131 + count) % _JITTER_COUNT]
-        scale /= part.piece_count
-        if part.phase == Phase.FORWARD and part.piece_count > 1:
-            scale *= _get_slicing_factor(self._batch_tokens, part.piece_count)
+        scale *= part.fraction
         on_end = partial(self._end_piece, unit, part, command.lane)
         fetches = self._flows.fetches[replica.stage, replica.index] if not part.phase else {}
         is_fetching = bool(fetches) and not graph.has_ended(fetches[max(fetches)])
@@ -283,7 +284,8 @@ class TaskSimulation:
             round_trip = hardware.get_round_trip_seconds((source.nodes[0], target.nodes[0]))
             self._transfer_loads[key] = Load(usage), round_trip / 2
         load, latency = self._transfer_loads[key]
-        on_end = partial(self._end_transfer, sender, receiver, receiver.parts.index(part))
+        piece = next(n for n, other in enumerate(receiver.parts) if other[:2] == part[:2])
+        on_end = partial(self._end_transfer, sender, receiver, piece)
         self._graph.add_activity(load, (), latency, 1 / part.piece_count, on_end)
 
     def _end_transfer(self, sender: _Unit, receiver: _Unit, piece: int) -> None:
@@ -330,21 +332,25 @@ class TaskSimulation:
         return replica.loads[phase]
 
 
-def _list_parts(assembly: Assembly, stage: int) -> list[list[_Part]]:
-    """Return the parts of a whole and of a sliced micro-batch in `stage`."""
+def _list_parts(assembly: Assembly, stage: int, row_count: float) -> list[list[_Part]]:
+    """Return the parts of a whole and of a sliced micro-batch of `row_count` rows in `stage`."""
     unit_count = assembly.schedule.micro_batch_count * len(assembly.profiles)
     max_count = min(_MAX_WEIGHT_PIECE_COUNT, max(1, _WEIGHT_PIECE_BUDGET // unit_count))
-    counts = Counter(piece.phase for piece in assembly.lowering.templates[stage][0].pieces)
-    if Phase.WEIGHT_GRADIENT in counts:
-        counts[Phase.WEIGHT_GRADIENT] = min(max_count, counts[Phase.WEIGHT_GRADIENT])
-    return [
-        [_Part(phase, piece, count) for phase, count in items.items() for piece in range(count)]
-        for items in (counts, counts)
+    variants = assembly.lowering.list_variants(stage, 0)
+    counts = Counter(piece.phase for piece in variants[0].pieces)
+    whole = [
+        _Part(phase, piece, count, 1 / count)
+        for phase in counts
+        for count in [min(max_count, counts[phase])]
+        for piece in range(count)
     ]
-
-
-def _get_slicing_factor(row_count: float, slice_count: int) -> float:
-    return 1.0
+    slices = [piece for piece in variants[-1].pieces if piece.phase == Phase.FORWARD]
+    factor = (row_count + len(slices) * rates.TASK_ROWS) / (row_count + rates.TASK_ROWS)
+    sliced = [
+        _Part(Phase.FORWARD, index, len(slices), factor * piece.fraction)
+        for index, piece in enumerate(slices)
+    ]
+    return [whole, sliced + whole[1:]]
 
 
 @cache

@@ -39,11 +39,12 @@ class StageShape(NamedTuple):
 def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
     """Return the shape of each stage of `lowering`."""
     shapes = []
-    for stage, templates in zip(lowering.strategy.stages, lowering.templates, strict=True):
-        pieces = _list_piece_shapes([template.pieces for template in templates])
-        sends = (send for item in templates for send in item.outbox[Phase.INPUT_GRADIENT])
+    for index, stage in enumerate(lowering.strategy.stages):
+        variants = [lowering.list_variants(index, rank) for rank in range(stage.width)]
+        whole, sliced = (_list_piece_shapes([v[n].pieces for v in variants]) for n in (0, -1))
+        sends = (send for item in variants for send in item[0].outbox[Phase.INPUT_GRADIENT])
         targets = sorted({send.peer.stage for send in sends})
-        shapes.append(StageShape(stage.replicas, pieces, pieces, targets))
+        shapes.append(StageShape(stage.replicas, whole, sliced, targets))
     return shapes
 
 

@@ -1,0 +1,145 @@
+"""Forward tasks in slices of rows, which the next stage can start on (journal/token-slices.md).
+
+No sum over tokens is cut, so no bit changes: a slice writes its rows of the buffers that the
+backward pass reads whole.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from itertools import chain, pairwise
+from typing import TypeVar
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.operator import Access, Pass
+from soapstone.graph.tensor import Region
+from soapstone.program.instructions import (
+    Buffer,
+    Combine,
+    Compute,
+    Instruction,
+    Pool,
+    Receive,
+    Send,
+    Template,
+    View,
+    Wait,
+    Yield,
+    list_buffers,
+)
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Phase, Strategy
+
+MIN_SLICE_ROWS = 128
+MAX_SLICE_COUNT = 8
+_CHANNEL_STRIDE = 1 << 24
+_Transfer = TypeVar("_Transfer", Send, Receive)
+
+
+def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
+    """Return the rows of each slice, or no slice if `strategy` is not a pipeline of width 1.
+
+    Slices have exact rows. With samples of varying length, other cuts of the rows move to the next
+    token block, and the two kinds cannot be mixed.
+    """
+    tokens, stages = strategy.micro_batch_tokens, strategy.stages
+    count = min(MAX_SLICE_COUNT, tokens // MIN_SLICE_ROWS)
+    has_tiles = any(tokens > (operator.tile_tokens or tokens) for operator in graph.operators)
+    if (
+        min(count, len(stages)) < 2
+        or any(stage.width > 1 or not stage.resident_weights for stage in stages)
+        or any(split.token_degree > 1 for stage in stages for split in stage.splits)
+        or not all(operator.allows_row_slices for operator in graph.operators[:-1])
+        or (has_tiles and job.data.packing != "concatenate")
+    ):
+        return []
+    return [range(*ends) for ends in pairwise(tokens * n // count for n in range(count + 1))]
+
+
+def slice_forward_phase(graph: Graph, template: Template, slices: Sequence[range]) -> None:
+    """Run the forward instructions of `template` for each of `slices` in turn.
+
+    Those of the loss, which sums over tokens, follow the last slice.
+    """
+    forward = template.phases[Phase.FORWARD]
+    stop = next((n for n, item in enumerate(forward) if not _is_sliceable(graph, item)), None)
+    head, tail = forward[:stop], forward[len(forward) if stop is None else stop :]
+    later = chain(tail, *(template.phases[phase] for phase in list(Phase)[1:]))
+    shared = set(chain.from_iterable(map(list_buffers, later)))
+    for compute in (item for item in head if type(item) is Compute):
+        reads = zip(compute.reads, _get_pass(graph, compute, slices[-1]).reads, strict=True)
+        shared.update(view.buffer for view, read in reads if not read.region.row_start)
+    slicers = [_Slicer(graph, index, rows, shared) for index, rows in enumerate(slices)]
+    sliced: list[Instruction] = []
+    for slicer in slicers:
+        sliced += [*map(slicer.slice_instruction, head), Yield()]
+    del sliced[-1]
+    for item in tail:
+        is_transfer = type(item) in (Send, Wait)
+        sliced += [slicer.slice_instruction(item) for slicer in slicers] if is_transfer else [item]
+    template.phases[Phase.FORWARD] = sliced
+    template.inbox[Phase.FORWARD] = [
+        slicer.slice_transfer(item) for slicer in slicers for item in template.inbox[Phase.FORWARD]
+    ]
+    template.outbox[Phase.FORWARD] = [item for item in sliced if type(item) is Send]
+    template.exact_rows = tuple(rows.start for rows in slices)
+
+
+def _is_sliceable(graph: Graph, instruction: Instruction) -> bool:
+    if type(instruction) is Compute:
+        return graph.operators[instruction.operator].allows_row_slices
+    return type(instruction) in (Combine, Send, Wait)
+
+
+def _get_pass(graph: Graph, compute: Compute, rows: range) -> Pass:
+    """Return the pass of `compute` for `rows`. Its writes tell it from the operator's others."""
+    passes = graph.operators[compute.operator].list_passes(compute.shard._replace(tokens=rows))
+    tensors = [write.tensor for write in compute.work.writes]
+    (work,) = (item for item in passes if [write.tensor for write in item.writes] == tensors)
+    return work
+
+
+class _Slicer:
+    """Narrows instructions to `rows`. A buffer that is not `shared` becomes a smaller one."""
+
+    def __init__(self, graph: Graph, index: int, rows: range, shared: set[Buffer]) -> None:
+        self._graph = graph
+        self._index = index
+        self._rows = rows
+        self._shared = shared
+        self._buffers: dict[Buffer, Buffer] = {}
+
+    def slice_instruction(self, instruction: Instruction) -> Instruction:
+        match instruction:
+            case Compute():
+                work = _get_pass(self._graph, instruction, self._rows)
+                reads = self._slice_views(instruction.reads, work.reads)
+                writes = self._slice_views(instruction.writes, work.writes)
+                shard = instruction.shard._replace(tokens=self._rows)
+                return replace(instruction, work=work, shard=shard, reads=reads, writes=writes)
+            case Combine(output, sources):
+                sources = tuple(map(self._slice_view, sources))
+                return replace(instruction, output=self._slice_view(output), sources=sources)
+            case Wait(Receive() as receive):
+                return Wait(self.slice_transfer(receive))
+        assert isinstance(instruction, Send)
+        return self.slice_transfer(instruction)
+
+    def slice_transfer(self, transfer: _Transfer) -> _Transfer:
+        channel = transfer.channel + self._index * _CHANNEL_STRIDE
+        return replace(transfer, channel=channel, view=self._slice_view(transfer.view))
+
+    def _slice_views(self, views: Sequence[View], accesses: Sequence[Access]) -> tuple[View, ...]:
+        return tuple(map(self._slice_view, views, (access.region for access in accesses)))
+
+    def _slice_view(self, view: View, region: Region | None = None) -> View:
+        buffer = view.buffer
+        if buffer.pool == Pool.SCRATCH and buffer not in self._shared:
+            if buffer not in self._buffers:
+                rows = self._slice_region(buffer.region)
+                size_bytes = rows.get_size_bytes(buffer.encoding)
+                self._buffers[buffer] = Buffer(rows, buffer.encoding, size_bytes)
+            buffer = self._buffers[buffer]
+        return View(buffer, region or self._slice_region(view.region))
+
+    def _slice_region(self, region: Region) -> Region:
+        return region._replace(row_start=self._rows.start, row_stop=self._rows.stop)
