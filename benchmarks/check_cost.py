@@ -14,10 +14,65 @@ other kernels cannot be timed in a job: fused_checksums.py measures them.
 """
 
 import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
 from collections import Counter
 from pathlib import Path
 
-from benchmarks.step_breakdown import add_training_arguments, read_timers, train_with_timers
+from benchmarks.main_job import add_job_arguments, write_job
+from soapstone.atomic_files import write_json
+from soapstone.jobs.resolve import resolve_job
+from soapstone.local.machine import divide_machine
+from soapstone.models.build import build_graph
+from soapstone.planner.planning import build_plan
+from soapstone.spec.plan import Split, Stage, Strategy
+
+TIMERS_DIRECTORY = Path(__file__).resolve().parent / "worker_timers"
+
+
+def write_data_parallel_plan(job_path: Path, replica_count: int, tokens: int) -> Path:
+    """Write a plan with resident weights and accumulators, and micro-batches of `tokens`."""
+    job, path = resolve_job(job_path, ()), job_path.with_name("plan.json")
+    splits = (Split(),) * len(build_graph(job).operators)
+    stage = Stage(splits, tuple((node,) for node in range(replica_count)))
+    cluster = divide_machine(None, max(2, replica_count)).estimate_cluster()
+    write_json(path, build_plan(job, cluster, Strategy((stage,), tokens)))
+    return path
+
+
+def read_timers(path: Path) -> list[dict]:
+    """Return the rows of a `timers.jsonl`."""
+    return list(map(json.loads, path.read_text().splitlines()))
+
+
+def train_with_timers(options: argparse.Namespace, train_options: list) -> list[dict]:
+    """Train once with the timers installed, and return the timers' rows."""
+    with tempfile.TemporaryDirectory(prefix="soapstone-checks-") as name:
+        directory = Path(name)
+        job_path = write_job(options, directory)
+        if options.data_parallel:
+            train_options += ["--plan", write_data_parallel_plan(job_path, *options.data_parallel)]
+        paths = [str(TIMERS_DIRECTORY), *sys.path]
+        subprocess.run(
+            [
+                sys.executable,
+                "-m",
+                "soapstone",
+                "train",
+                job_path,
+                "--output",
+                "out",
+                *train_options,
+            ],
+            cwd=directory,
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
+            stdout=sys.stderr,
+            check=True,
+        )
+        return read_timers(directory / "timers.jsonl")
 
 
 def print_shares(rows: list[dict]) -> None:
@@ -41,7 +96,8 @@ def print_shares(rows: list[dict]) -> None:
 def main() -> None:
     """Train, or read the timers of an earlier job, and print the shares."""
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    add_training_arguments(parser)
+    add_job_arguments(parser)
+    parser.add_argument("--data-parallel", type=int, nargs=2, metavar=("REPLICAS", "TOKENS"))
     parser.add_argument("--timers", type=Path, nargs="+", metavar="FILE")
     options, train_options = parser.parse_known_args()
     if options.timers:

@@ -107,7 +107,7 @@ def run_process(command: list, **keywords) -> Iterator[subprocess.Popen]:
                 process.kill()
 
 
-def measure_rates(options: argparse.Namespace, directory: Path, group) -> list[dict]:
+def measure_rates(options: argparse.Namespace, directory: Path, group) -> list[list[float]]:
     """Return the stand-alone rates of the nodes: of all machines, for a coordinator."""
     node_count = 0 if options.machine_count else options.nodes
     shares = divide_machine(None, options.nodes, options.cores_per_node)

@@ -8,9 +8,9 @@ FIRST_TIMED_STEP = 3
 MIN_PRINTED_SECONDS = 0.005
 
 
-def sum_rates(nodes: list[dict[str, float]]) -> float:
+def sum_rates(nodes: list[list[float]]) -> float:
     """Return the sum of the nodes' tokens/s at the micro-batch size that is best for it."""
-    return max(sum(node[size] for node in nodes) for size in nodes[0])
+    return max(map(sum, zip(*nodes, strict=True)))
 
 
 def build_time_table(profiles, compute_seconds: float, worker_fraction: float) -> dict[str, float]:
@@ -53,7 +53,7 @@ def build_report(observer, rows, cluster, rates, core_seconds_per_gb: float | No
         "step_seconds": gaps,
         "digests": [row.digest for row in rows],
         "node_rates": {
-            time: [round(max(node.values()), 2) for node in nodes] for time, nodes in rates.items()
+            time: [round(max(node), 2) for node in nodes] for time, nodes in rates.items()
         },
     }
     steps = [row.metrics.step for row in timed]

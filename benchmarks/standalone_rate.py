@@ -5,13 +5,14 @@ cluster_efficiency.py runs one such process on the CPUs of each node. The engine
 multiple of that work, and a node of any size has the memory for it.
 
 The process prints an empty line when it is warm, and starts to measure after a line on standard
-input. It prints a JSON object of tokens/s by micro-batch size, and then computes until it is ended,
-so that slower nodes are measured under the same load.
+input. It prints a JSON list of tokens/s, by rising micro-batch size, and then computes until it is
+ended, so that slower nodes are measured under the same load.
 """
 
 import argparse
 import gc
 import json
+import os
 import select
 import sys
 import tempfile
@@ -23,6 +24,9 @@ from pathlib import Path
 from benchmarks.step import create_engine, create_job, start_pool
 
 MICRO_BATCH_TOKENS = (512, 1024, 2048)
+THREADS_PER_SIZE_FACTOR = 4
+"""A node with k times these threads tries k times those sizes, as the planner would."""
+
 STEP_TOKENS = 4096
 MAX_STEP_COUNT = 400
 VOCABULARY_ALIGNMENT = 64
@@ -78,7 +82,8 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, help="for temporary files")
     options = parser.parse_args()
     length = options.sequence_length
-    sizes = sorted({length * max(1, tokens // length) for tokens in MICRO_BATCH_TOKENS})
+    size_factor = max(1, len(os.sched_getaffinity(0)) // THREADS_PER_SIZE_FACTOR)
+    sizes = [length * max(1, size_factor * tokens // length) for tokens in MICRO_BATCH_TOKENS]
     start_pool()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         path = Path(directory, "config.json")
@@ -87,13 +92,13 @@ def main() -> None:
         next(steps)
         print(flush=True)
         sys.stdin.readline()
-        rates = {}
+        rates = []
         for tokens in sizes:
             if rates:
                 steps.close()
                 gc.collect()  # Frees the arena before the next one is allocated.
                 steps = iterate_token_seconds(options, path, tokens)
-            rates[tokens] = measure_rate(steps, options.seconds) / factor
+            rates.append(measure_rate(steps, options.seconds) / factor)
         print(json.dumps(rates), flush=True)
         while not select.select([sys.stdin], [], [], 0)[0]:
             next(steps)

@@ -114,6 +114,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [wide-jobs](wide-jobs.md) | Bounding the wait of a wide job under a stream of small ones |
 | [archive](archive.md) | Ended jobs without state machines; polling with a long queue; large submissions |
 | [status-latency](status-latency.md) | What blocked the controller's event loop at 1,000 nodes |
+| [cluster-efficiency](cluster-efficiency.md) | What each wait was for, the stand-alone rate, and naming the cause of a slow step |
+| [placement](placement.md) | Nodes by socket, cache and SMT sibling, and one node of 32 cores |
 | [separate-machines](separate-machines.md) | Runs on clusters of separate machines |
 
 ## Bugs

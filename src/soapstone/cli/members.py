@@ -191,9 +191,13 @@ def run_node(
         str | None, typer.Option(metavar="ID", help="Copies go to different racks, if possible.")
     ] = None,
     count: Annotated[
-        int,
-        typer.Option(min=1, max=options.MAX_NODE_COUNT, help="Nodes on this host, in DIR/node0..."),
-    ] = 1,
+        int | None,
+        typer.Option(
+            min=1,
+            max=options.MAX_NODE_COUNT,
+            help="Nodes, in DIR/node0... Default: those in DIR, or one for each socket.",
+        ),
+    ] = None,
     core_count: options.CoresPerNode = None,
     memory_bytes: options.MemoryPerNode = None,
     bind: Annotated[
@@ -209,12 +213,13 @@ def run_node(
 ) -> None:
     """Run one node of a real cluster, or several that share this host."""
     from soapstone.local import roles
-    from soapstone.local.machine import divide_machine
+    from soapstone.local.machine import choose_host_node_count, divide_machine
     from soapstone.node import agent
     from soapstone.node.processes import describe_exit
 
     if not address:
         raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
+    count = count or choose_host_node_count(directory)
     _check_port_range(port, count)
     node_options = NodeOptions(
         directory=str(directory.absolute()),

@@ -13,8 +13,10 @@ from soapstone.local.roles import LocalNode
 from soapstone.node.memory import read_available_bytes, read_total_bytes
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import LOOPBACK_GBIT_S
+from soapstone.node.topology import count_numa_sockets, divide_cores, list_cores
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.units import format_bytes
+from soapstone.storage.identity import IDENTITY_FILE_NAME
 
 USABLE_FRACTION = 0.9
 
@@ -55,15 +57,21 @@ class MachineShares:
     def build_node(self, index: int, options: NodeOptions) -> LocalNode:
         """Return node `index`: `options` with its share of the machine.
 
-        With enough CPUs, each node gets a disjoint range of them. Threads are pinned if they fill
-        that range; otherwise the scheduler can move them away from other programs.
+        With enough CPUs, each node gets neighbouring cores of its own, and Linux allocates its
+        memory in their NUMA domain. Threads are pinned if they fill those cores; otherwise the
+        scheduler can move them away from other programs. SMT siblings count as cores only if the
+        nodes have more threads than the machine has cores.
         """
-        cpu_ids = tuple(sorted(os.sched_getaffinity(0)))
-        range_size = len(cpu_ids) // self.node_count
-        is_disjoint = range_size >= self.core_count and index < self.node_count
+        own_cores = list_cores()
+        thread_count = self.node_count * self.core_count
+        if thread_count > len(own_cores):
+            own_cores = [core._replace(cpu_ids=(i,)) for core in own_cores for i in core.cpu_ids]
+        is_disjoint = thread_count <= len(own_cores) and index < self.node_count
         if is_disjoint:
-            cpu_ids = cpu_ids[index * range_size : (index + 1) * range_size]
-        cores = cpu_ids if is_disjoint and range_size == self.core_count else self.core_count
+            own_cores = divide_cores(own_cores, self.node_count)[index]
+        first_ids = tuple(core.cpu_ids[0] for core in own_cores)
+        cpu_ids = (*first_ids, *(i for core in own_cores for i in core.cpu_ids[1:]))
+        cores = first_ids if is_disjoint and len(first_ids) == self.core_count else self.core_count
         excess = max(1.0, self.threads_per_cpu / MAX_NORMAL_PRIORITY_THREADS)
         options = replace(
             options,
@@ -100,10 +108,20 @@ class MachineShares:
         return Cluster(tuple(nodes))
 
 
-def choose_node_count(cpu_count: int, memory_bytes: int) -> int:
-    """Return the largest power of two that leaves each node its minimum share, and at least 1."""
-    max_count = min(cpu_count // MIN_CHOSEN_NODE_CORES, memory_bytes // MIN_CHOSEN_NODE_BYTES)
-    return 1 << max(0, max_count.bit_length() - 1)
+def choose_node_count(core_count: int, memory_bytes: int, socket_count: int = 1) -> int:
+    """Return `socket_count` times the largest power of two that leaves each node its minimum."""
+    max_count = min(core_count // MIN_CHOSEN_NODE_CORES, memory_bytes // MIN_CHOSEN_NODE_BYTES)
+    return socket_count << max(0, (max_count // socket_count).bit_length() - 1)
+
+
+def choose_host_node_count(directory: Path) -> int:
+    """Return the number of nodes that `directory` stores, or else one for each socket."""
+    if (directory / IDENTITY_FILE_NAME).exists():
+        return 1
+    suffixes = (p.parent.name[len("node") :] for p in directory.glob(f"node*/{IDENTITY_FILE_NAME}"))
+    # A single node would use `directory` itself.
+    counts = [max(2, int(suffix) + 1) for suffix in suffixes if suffix.isdecimal()]
+    return max(counts, default=count_numa_sockets(list_cores()))
 
 
 def _measure_file_bytes(directory: Path) -> int:
@@ -129,9 +147,11 @@ def divide_machine(
     The default `node_count` is at least `required_count`, up to 2 or one node for each CPU.
     """
     cpu_count = len(os.sched_getaffinity(0))
+    cores = list_cores()
     if node_count is None:
         has_given_share = core_count or memory_bytes
-        default_count = 2 if has_given_share else choose_node_count(cpu_count, read_total_bytes())
+        chosen_count = choose_node_count(len(cores), read_total_bytes(), count_numa_sockets(cores))
+        default_count = 2 if has_given_share else chosen_count
         node_count = max(default_count, min(required_count, max(2, cpu_count)))
     directory = (state_directory or Path()).absolute()
     existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
@@ -139,7 +159,7 @@ def divide_machine(
     disk_bytes = shutil.disk_usage(existing_parent).free + stored_bytes
     return MachineShares(
         node_count,
-        core_count or max(1, cpu_count // node_count),
+        core_count or max(1, len(cores) // node_count),
         memory_bytes or int(read_available_bytes() * USABLE_FRACTION / node_count),
         int(disk_bytes * USABLE_FRACTION / node_count),
     )

@@ -22,6 +22,7 @@ from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
 from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.node.supervisor import Supervisor
+from soapstone.node.topology import add_siblings
 from soapstone.node.witness import WitnessService
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
@@ -55,7 +56,7 @@ def run_node(options: NodeOptions) -> None:
                 f"cores {list(options.cores)} are not among the available CPUs"
                 f" {sorted(os.sched_getaffinity(0))}"
             )
-        os.sched_setaffinity(0, options.cores)
+        os.sched_setaffinity(0, add_siblings(options.cores))
     if get_core_count(options) >= _MIN_BATCH_POLICY_CORES:
         with suppress(OSError):  # Some sandboxes have only the default policy.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

@@ -17,8 +17,8 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         host: Nodes of one host never hold both copies of a chunk. Defaults to
             `identify_host`.
         rack: The two copies of a chunk are in different racks where possible.
-        cores: CPU ids to pin the node to, or a number of unpinned threads. Defaults to every
-            available CPU.
+        cores: CPU ids to pin the kernels' threads to, or a number of unpinned threads. Other
+            threads may use the SMT siblings of those CPUs too. Defaults to every available CPU.
         memory_bytes: Limits all of the node's processes together. Defaults to 90% of the
             machine's memory.
         disk_bytes: The space that plans may use. Defaults to the store's size plus free space.

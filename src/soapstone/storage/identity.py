@@ -15,7 +15,7 @@ from soapstone.spec.errors import InputError
 
 logger = logging.getLogger(__name__)
 
-_FILE_NAME = "identity.json"
+IDENTITY_FILE_NAME = "identity.json"
 
 
 class _Format(msgspec.Struct, frozen=True):
@@ -66,7 +66,7 @@ def save_identity(directory: Path, identity: Identity) -> bool:
 
     Raise OSError only if the directory has none. Else it may hold chunks, which it must serve.
     """
-    path, content = directory / _FILE_NAME, msgspec.json.encode(identity)
+    path, content = directory / IDENTITY_FILE_NAME, msgspec.json.encode(identity)
     try:
         write_atomically(path, content)
     except OSError as error:
@@ -89,7 +89,7 @@ def _overwrite_file(path: Path, content: bytes) -> bool:
 
 def read_identity(directory: Path) -> Identity | None:
     """Return the identity in `directory`, or None if it is absent or corrupt."""
-    path = directory / _FILE_NAME
+    path = directory / IDENTITY_FILE_NAME
     if not path.exists():
         return None
     data = path.read_bytes()
