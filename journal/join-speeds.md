@@ -67,3 +67,11 @@ the 135M model, and it only moved the 350M model between two micro-batch sizes.
   schedule. It now starts at 8%. In the closed-loop model a node at 0.88 keeps its share for the first steps.
 - **The compute probe** is now the best of five short windows. With eight, on a busy machine, 24 results ranged from 84
   to 155 GFLOP/s, against 75 to 141 for the mean. That is hardly better: these cores really change that much.
+
+## A slow join that lasted
+
+On 37 machines, two nodes that had measured slow at their join stayed 80% idle. One way to get there shows in a constructed step: the
+plan gives such a node little compute, so traffic hides its rate, and a hidden rate could raise a speed only up to the node's own profile.
+A node that joined at a quarter of its speed stayed there. The limit is now the median profile of the job, and that node is
+corrected by one sample. Whether this was the cause on those machines is not known. A node that the plan leaves out has no
+work to measure, and still keeps the speed of its join.

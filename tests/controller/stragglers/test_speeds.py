@@ -62,7 +62,7 @@ def test_the_recent_speed_jumps_at_once_and_the_lasting_one_after_three_samples(
     assert [lasting for _, lasting in speeds] == [None] * 2 + [Speed()] * 5 + [Speed(0.3)]
 
 
-def sample_work(tracker, work_by_name):
+def sample_work(tracker, work_by_name, nodes=NODES):
     """Add a 10 s step in which the other nodes compute at their profiles' rate."""
     sampler, fields = SpeedSampler(), {"metrics": None, "partial_digest": "", "holders": ()}
     reports = {
@@ -72,7 +72,7 @@ def sample_work(tracker, work_by_name):
         for name in NODES
     }
     sampler.add_step(reports, 10.0)
-    tracker.add_sample(sampler.compute_sample(NODES, tracker), NODES, 0.0)
+    tracker.add_sample(sampler.compute_sample(nodes, tracker), NODES, 0.0)
     speeds = tracker.apply_calibration(tracker.get_recent(NODES), [*NODES, "unmeasured"])
     return {name: speed.scale_node(NODES["node0"]) for name, speed in speeds.items()}
 
@@ -124,6 +124,14 @@ def test_a_straggler_and_its_recovery_show_when_traffic_hides_the_other_nodes_ra
     nodes = sample_work(tracker, communicating | {"node1": paused})
     assert [nodes[n].gflops_per_core for n in ("node0", "node1")] == pytest.approx([100, 20])
     assert sample_work(tracker, communicating)["node1"].gflops_per_core == pytest.approx(100)
+
+
+@pytest.mark.parametrize(("gflop", "expected"), [(100.0, 4.0), (50.0, 2.0), (300.0, 4.0)])
+def test_a_node_that_joined_slow_recovers_although_traffic_hides_its_rate(gflop, expected):
+    tracker = SpeedTracker()
+    nodes = NODES | {"node1": replace(NODES["node1"], gflops_per_core=25.0)}
+    sample_work(tracker, {"node1": StepWork(1.0, gflop, background_seconds=3.0)}, nodes)
+    assert tracker.get_recent(NODES)["node1"].cpu == pytest.approx(expected)
 
 
 def test_plans_rely_on_a_speed_above_one_only_while_it_lasts():

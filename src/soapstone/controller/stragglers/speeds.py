@@ -137,7 +137,8 @@ def _compute_cpu_speeds(
     """Return each node's rate over the median of all `node_count` nodes, and feed `calibrator`.
 
     A rate that traffic hides is a lower bound. It lowers no speed, but it does show that its node
-    has recovered, or that the only measurable nodes are stragglers.
+    has recovered, or that the only measurable nodes are stragglers. A node that joined slow can
+    recover up to the median profile, since its small share of the work is what hides its rate.
     """
     if not works:
         return {}
@@ -155,7 +156,9 @@ def _compute_cpu_speeds(
         calibrator.add_rate(common_rate)
         known = rates.keys() & recent.keys()
         calibrator.add_errors([log(rates[n] / common_rate / previous[n]) for n in known])
-    speeds = {n: max(previous[n], min(1.0, bound / common_rate)) for n, bound in bounds.items()}
+    median_gflops = median_high(work.node.gflops_per_core for work in works.values())
+    limits = {n: max(1.0, median_gflops / work.node.gflops_per_core) for n, work in works.items()}
+    speeds = {n: max(previous[n], min(limits[n], bounds[n] / common_rate)) for n in works}
     return speeds | {name: rate / common_rate for name, rate in rates.items()}
 
 
