@@ -49,6 +49,7 @@ def iterate_token_seconds(options: argparse.Namespace, path: Path, tokens: int) 
     settings = argparse.Namespace(
         model=path,
         layers=None,
+        vocabulary_size=None,
         sequence_length=options.sequence_length,
         precision=options.precision,
         tokens=tokens,

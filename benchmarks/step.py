@@ -67,6 +67,8 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
     config = json.loads(options.model.read_text())
     if options.layers:
         config["num_hidden_layers"] = options.layers
+    if options.vocabulary_size:
+        config["vocab_size"] = options.vocabulary_size
     vocabulary_size, length = config["vocab_size"], options.sequence_length
     (np.random.default_rng(0).zipf(1.1, 10**6) % vocabulary_size).astype("u4").tofile(token_path)
     token_block, feature_block = get_default_blocks(config, length)
@@ -130,6 +132,7 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     """Add the options of `create_job` and `create_engine`."""
     parser.add_argument("model", type=Path, help="a config.json")
     parser.add_argument("--layers", type=int, help="override the model's layer count")
+    parser.add_argument("--vocabulary-size", type=int, help="override the model's")
     parser.add_argument("--sequence-length", type=int, default=512)
     parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")
     parser.add_argument("--micro-batches", type=int, default=2, help="per step")

@@ -22,7 +22,7 @@ TIMED_FUNCTIONS = {
     "stored state": [(OwnedChunkCheck, "verify_chunks"), (OwnedChunkCheck, "verify_weights")],
     "recomputation": [
         (recomputation.RecomputationCheck, "extend_launches"),
-        (recomputation.RecomputationCheck, "_prepare_slices"),
+        (recomputation._Recomputation, "__init__"),
         (recomputation._Recomputation, "verify_results"),
     ],
     "second update": [

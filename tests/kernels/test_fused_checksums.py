@@ -5,12 +5,14 @@ from functools import partial
 import numpy as np
 import pytest
 
+from soapstone.kernels.attention import causal
 from soapstone.kernels.fused_checksums import STRIPE_COUNT, Offer, record_with_offers
 from soapstone.kernels.matmul.products import multiply
 from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix
 from soapstone.kernels.rowwise.narrowing import convert_matrix
 from soapstone.kernels.threadpool.pool import submit_launch
 from tests.support.checksums import compute_view_checksum, run_with_checksums
+from tests.support.sharding import use_threads
 
 
 def draw_matrix(row_count, column_count):
@@ -36,6 +38,25 @@ def test_rows_may_end_inside_a_word(column_count):
     target = np.empty(source.shape, np.uint16)
     checksums = run_with_checksums(partial(convert_matrix, target, source), [target, source])
     assert checksums == [compute_view_checksum(target), compute_view_checksum(source)]
+
+
+@pytest.mark.parametrize("rows", [range(400), range(100, 400), range(300)])
+def test_attention_sums_the_operands_that_have_only_its_own_rows(rows):
+    """Blocks share the other rows' queries without an order, and a window skips earlier keys."""
+    problem = causal.AttentionProblem(np.array([0, 30, 400]), rows, 10, 1.0, 90)
+    query, gradient = (draw_matrix(400 - rows.start, 40) for _ in range(2))
+    key, value = (draw_matrix(rows.stop, 20) for _ in range(2))
+    statistics = [draw_matrix(len(query), 4) for _ in range(2)]
+    results = [draw_matrix(len(rows), width) for width in (40, 20, 20, 40, 40)]
+    arrays = query, key, value, gradient, *statistics, *results
+    call = partial(causal.compute_attention_gradients, problem, np.array([0, 1]), *arrays)
+    operands = [query, key, value, gradient, *results[:3]]
+    with use_threads(3):
+        checksums = run_with_checksums(call, operands)
+    assert checksums == [
+        compute_view_checksum(operand) if len(operand) == len(rows) else None
+        for operand in operands
+    ]
 
 
 def test_overwritten_input_is_summed_before_the_write():

@@ -90,16 +90,16 @@ def misread_embedding_gradient(monkeypatch, value):
 def sample_other_passes(monkeypatch, attempt_count):
     """Recompute all passes but the embedding's, whatever the time. Return the list of slices."""
     check_type, sampled_slices = recomputation.RecomputationCheck, []
-    prepare_slices = check_type._prepare_slices
+    choose_slices = check_type._choose_slices
 
-    def prepare_other_slices(check, call, operator, count):
+    def choose_other_slices(check, call, operator, count):
         is_faulty = isinstance(operator, Embedding)
-        prepared = [] if is_faulty else prepare_slices(check, call, operator, count)
-        sampled_slices.extend(prepared)
-        return prepared
+        chosen = [] if is_faulty else choose_slices(check, call, operator, count)
+        sampled_slices.extend(chosen)
+        return chosen
 
     monkeypatch.setattr(check_type, "_draw_attempt_count", lambda _: attempt_count)
-    monkeypatch.setattr(check_type, "_prepare_slices", prepare_other_slices)
+    monkeypatch.setattr(check_type, "_choose_slices", choose_other_slices)
     monkeypatch.setattr(slices.PassSlice, "estimate_seconds", lambda *_: 0.0)  # Whole passes.
     return sampled_slices
 

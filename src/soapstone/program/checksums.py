@@ -105,12 +105,10 @@ class _Emitter:
     def _build_checksum(self, terms: list[_Term], operands: list[View]) -> Checksum | None:
         if not terms:
             return None
-        element_count = sum(term.view.region.element_count for term in terms)
-        row_count = max(term.view.region.row_count for term in terms)
-        item_count = max(1, min(row_count, element_count // _ITEM_ELEMENTS))
+        item_counts = np.array([term.view.region.element_count for term in terms]) / _ITEM_ELEMENTS
         table = np.array(list(map(self._build_view_term, terms)), np.int64)
         operand_indices = tuple(_find_operand(term.view, operands) for term in terms)
-        return Checksum(table, operand_indices, item_count)
+        return Checksum(table, operand_indices, item_counts)
 
     def _build_view_term(self, term: _Term) -> ViewTerm:
         buffer, region = term.view

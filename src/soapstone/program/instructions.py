@@ -83,11 +83,12 @@ class Checksum:
 
     A kernel may compute a term instead if its view is the instruction's only operand in its buffer.
     `operand_indices` then has that operand's index among the reads followed by the writes.
+    `item_counts` has the number of work items that each term adds to the launch.
     """
 
     terms: NDArray[np.int64]
     operand_indices: tuple[int | None, ...]
-    item_count: int
+    item_counts: NDArray[np.float64]
 
 
 @dataclass(frozen=True, slots=True)

@@ -146,11 +146,17 @@ class RecomputationCheck(IntegrityCheck):
         has_array_result = work.writes or work.is_gradient
         if not (has_array_result and (attempt_count := self._draw_attempt_count())):
             return launches
+        # The pool's other threads still run the previous pass, but would be idle in a launch.
+        with self._charge_time():
+            parts = self._choose_slices(call, operator, attempt_count)
+        if not parts:
+            return launches
         recomputations: list[_Recomputation] = []
 
         def prepare_slices() -> int:
             with self._charge_time():
-                recomputations.extend(self._prepare_slices(call, operator, attempt_count))
+                scratch = _Scratch(self._scratch_memory)
+                recomputations.extend(_Recomputation(call, part, scratch) for part in parts)
             return 0
 
         def verify_slices() -> int:
@@ -182,24 +188,24 @@ class RecomputationCheck(IntegrityCheck):
         yield
         self._unspent_seconds -= time.thread_time() - start_seconds
 
-    def _prepare_slices(
+    def _choose_slices(
         self, call: PassCall, operator: Operator, attempt_count: int
-    ) -> list[_Recomputation]:
+    ) -> list[PassSlice]:
         rows = call.context.batch.get_rows(call.compute.tokens)
         shard = call.compute.shard._replace(tokens=range(rows.start, rows.stop))
         shard = operator.extend_shard(shard)
         whole = find_same_pass(PassSlice(operator, call.compute.shard, call.compute.work), shard)
         if whole is None:
             return []
-        scratch = _Scratch(self._scratch_memory)
-        recomputations = []
+        free_bytes = len(self._scratch_memory)
+        parts = []
         for _ in range(attempt_count):
-            free_bytes = len(scratch.free_memory)
             if part := choose_slice(whole, pool.get_thread_count(), free_bytes, self.generator):
-                recomputations.append(_Recomputation(call, part, scratch))
+                parts.append(part)
+                free_bytes -= part.count_scratch_bytes()
             if part is whole:
                 break
-        return recomputations
+        return parts
 
 
 def _is_same_result(first: NDArray[Any], second: NDArray[Any]) -> bool:
