@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import build_dimension, build_head_dimension
+from soapstone.graph.encoding import FLOAT32, Encoding
 from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
@@ -25,6 +26,7 @@ class Case:
     dropout: float = 0.0
     magnitude: float = 2.0
     precision: Precision = Precision.FLOAT32
+    encoding: Encoding = FLOAT32
 
     def generate_inputs(self):
         """Return the query, key, value and output gradient."""
@@ -37,7 +39,8 @@ class Case:
         """Return the output, and in training the gradients of the query, key and value."""
         queries = build_head_dimension("q", self.group_count, self.group_heads, self.head_size)
         keys = build_head_dimension("kv", self.group_count, 1, self.head_size)
-        tensors = Tensor("query", queries), Tensor("key", keys), Tensor("value", keys)
+        features = {"query": queries, "key": keys, "value": keys}
+        tensors = [Tensor(*item, encoding=self.encoding) for item in features.items()]
         operator = Attention(
             "attention",
             *tensors,

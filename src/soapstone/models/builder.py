@@ -11,7 +11,7 @@ from soapstone.graph.dimension import (
     build_head_dimension,
     build_uncut_dimension,
 )
-from soapstone.graph.encoding import BFLOAT16, FLOAT32
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.operator import Operator
 from soapstone.graph.operators.activation import Activation, ActivationFunction
 from soapstone.graph.operators.add import Add
@@ -24,7 +24,7 @@ from soapstone.graph.operators.experts import Experts, ExpertWeights
 from soapstone.graph.operators.head_norm import HeadRmsNorm
 from soapstone.graph.operators.int8_experts import Int8Experts
 from soapstone.graph.operators.int8_linear import Int8Linear
-from soapstone.graph.operators.linear import Linear, get_output_features
+from soapstone.graph.operators.linear import Linear
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
 from soapstone.graph.operators.routing import BalancingLoss, ExpertGates, Router, SelectionCounts
@@ -160,15 +160,13 @@ class GraphBuilder:
         return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))
 
     def _create_int8_linear(self, name: str, source: Tensor, weight: Parameter) -> Int8Linear:
-        """Return a projection whose output is bfloat16, unless attention reads it.
+        """Return a projection whose output is bfloat16.
 
         The product that sums over the hidden dimension gets prepared weights, because it must also
         transpose them. Leaving out attention's output keeps a layer below 7 bytes a parameter.
         """
-        is_narrow = get_output_features(source, weight) in (self.hidden, self.intermediate)
         phases = {self.hidden: [Phase.FORWARD], self.intermediate: [Phase.INPUT_GRADIENT]}
-        encoding = BFLOAT16 if is_narrow else FLOAT32
-        return Int8Linear(name, source, weight, encoding, phases.get(source.features, ()))
+        return Int8Linear(name, source, weight, BFLOAT16, phases.get(source.features, ()))
 
     def add_ungated_mlp(
         self,

@@ -7,10 +7,12 @@ import numpy as np
 import pytest
 import torch
 
+from soapstone.graph.encoding import BFLOAT16, decode_values
 from soapstone.spec.mode import Mode
 from soapstone.spec.precision import Precision
 from tests.support.attention import CASES, DROPOUT_CASE, Case
 from tests.support.sharding import (
+    encode,
     get_relative_error,
     hash_arrays,
     use_threads,
@@ -63,6 +65,27 @@ def test_int8_gradients_match_float64_and_the_output_is_that_of_bfloat16(name):
         assert np.linalg.norm(actual - exact) < 0.02 * np.linalg.norm(
             exact if exact.any() else output
         )
+
+
+@pytest.mark.parametrize("case", [*CASES.values(), Case((150,), 2, 1, 7)], ids=[*CASES, "odd"])
+def test_bfloat16_tensors_are_rounded_once_whatever_the_cuts(case):
+    def round_arrays(arrays):
+        return [decode_values(encode(array, BFLOAT16)) for array in arrays]
+
+    case = replace(case, precision=Precision.INT8)
+    inputs = round_arrays(case.generate_inputs())
+    output, _, _, value_gradient = round_arrays(case.run(inputs=inputs))
+    narrow_case = replace(case, encoding=BFLOAT16)
+    results = narrow_case.run(inputs=inputs)
+    # The other two gradients depend on the rounded output.
+    assert hash_arrays(results[::3]) == hash_arrays([output, value_gradient])
+    for actual, wide in zip(results, case.run(inputs=inputs), strict=True):
+        assert np.linalg.norm(actual - wide) < 0.02 * np.linalg.norm(
+            inputs[3]
+        ) + 0.02 * np.linalg.norm(wide)
+    with use_threads(4):
+        cut_results = narrow_case.run([50, 70], case.group_count * case.group_heads, inputs)
+    assert hash_arrays(cut_results) == hash_arrays(results)
 
 
 def test_int8_query_gradients_do_not_depend_on_later_tokens():

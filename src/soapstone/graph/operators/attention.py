@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import Subtree, TreePath, build_head_dimension
-from soapstone.graph.encoding import OPERAND_ENCODINGS
+from soapstone.graph.encoding import BFLOAT16, OPERAND_ENCODINGS
 from soapstone.graph.operator import Access, Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.tensor import Region, Tensor
 from soapstone.spec.mode import Mode
@@ -44,7 +44,7 @@ class Attention(Operator):
         precision: Precision,
     ) -> None:
         self.name, self.inputs, self.dimensions = name, (query, key, value), (query.features,)
-        self.output = Tensor(name, query.features)
+        self.output = Tensor(name, query.features, encoding=value.encoding)
         # Keys are scaled before they are rounded.
         operands = (query, value, self.output.gradient)
         self.read_encodings = dict.fromkeys(operands, OPERAND_ENCODINGS[precision])
@@ -60,7 +60,9 @@ class Attention(Operator):
         self._log_sums = Tensor(f"{name}.log_sum_exp", heads)
         self._deltas = Tensor(f"{name}.delta", heads)
         # The backward pass's work arrays, for each head's term in the key and value gradients.
-        labels = ("key", "value") if self._group_size > head_size else ()
+        labels = ["key", "value"] if self._group_size > head_size else []
+        if query.encoding is BFLOAT16:  # A query's gradient is rounded only when it is complete.
+            labels.append("query")
         self._terms = [Tensor(f"{name}.{label}_terms", query.features) for label in labels]
 
     def list_passes(self, shard: Shard) -> list[Pass]:
@@ -94,6 +96,7 @@ class Attention(Operator):
                 build_access(self.output, tokens, heads),
                 self._build_statistic_access(self._log_sums, tokens, heads),
             ),
+            supports_bfloat16=True,
         )
 
     def _build_delta_pass(self, shard: Shard) -> Pass:
@@ -115,6 +118,7 @@ class Attention(Operator):
             ),
             writes=(self._build_statistic_access(self._deltas, tokens, heads),),
             is_gradient=True,
+            supports_bfloat16=True,
         )
 
     def _build_backward_pass(self, shard: Shard) -> Pass:
@@ -154,6 +158,7 @@ class Attention(Operator):
                 *(build_access(terms, tokens, heads) for terms in self._terms),
             ),
             is_gradient=True,
+            supports_bfloat16=True,
         )
 
     def _build_problem(self, context: PassContext, shard: Shard) -> "AttentionProblem":

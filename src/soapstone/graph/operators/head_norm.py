@@ -35,7 +35,7 @@ class HeadRmsNorm(Operator):
         self.inputs = (source,)
         self.parameters = (weight,)
         self.dimensions = (heads,)
-        self.output = Tensor(name, heads)
+        self.output = Tensor(name, heads, encoding=source.encoding)
         self.term_count = heads.max_degree
         self._epsilon = epsilon
         self._has_unit_offset = has_unit_offset
@@ -77,6 +77,7 @@ class HeadRmsNorm(Operator):
             writes=[self.output],
             flops_per_element=6.0,
             allows_in_place=True,
+            supports_bfloat16=True,
         )
         backward = build_rowwise_pass(
             Phase.INPUT_GRADIENT,
@@ -87,6 +88,7 @@ class HeadRmsNorm(Operator):
             writes=[source.gradient],
             flops_per_element=16.0,
             allows_in_place=True,
+            supports_bfloat16=True,
         )
         return [
             replace(forward, weights=weights),

@@ -158,7 +158,7 @@ class Rotary(Operator):
         self, name: str, source: Tensor, *, head_size: int, settings: RotarySettings
     ) -> None:
         self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
-        self.output = Tensor(name, source.features)
+        self.output = Tensor(name, source.features, encoding=source.encoding)
         self._head_size = head_size
         self.table = RotaryTable(settings, settings.feature_count or head_size)
 
@@ -166,6 +166,7 @@ class Rotary(Operator):
         """Return the rotation, and the transposed rotation of the gradient."""
         (source,), (heads,), tokens = self.inputs, shard.features, shard.tokens
         element_count = len(tokens) * heads.size
+        size_bytes = source.encoding.get_size_bytes(len(tokens), heads.size)
 
         def build_rotation(phase: Phase, operand: Tensor, result: Tensor) -> Pass:
             is_gradient = phase != Phase.FORWARD
@@ -182,11 +183,12 @@ class Rotary(Operator):
             return Pass(
                 phase,
                 run,
-                Cost("rowwise", 3.0 * element_count, 8.0 * element_count),
+                Cost("rowwise", 3.0 * element_count, 2.0 * size_bytes),
                 reads=(build_access(operand, tokens, heads),),
                 writes=(build_access(result, tokens, heads),),
                 is_gradient=is_gradient,
                 allows_in_place=True,
+                supports_bfloat16=True,
             )
 
         return [

@@ -20,16 +20,19 @@ from soapstone.kernels.attention.backward_tiles import (
 from soapstone.kernels.attention.dropout import WeightDropout, store_streams
 from soapstone.kernels.attention.tiles import (
     TILE_SIZE,
-    copy_rows,
     fill_vectors,
     get_rows,
     mask_scores,
+    read_rows,
+    skip_array_rows,
     skip_rows,
+    write_rows,
 )
 from soapstone.kernels.elementary import LOG2_E
-from soapstone.kernels.fused_checksums import add_block_checksums
+from soapstone.kernels.fused_checksums import add_column_checksums
 from soapstone.kernels.jit.compiler import (
     Float32Matrix,
+    FloatMatrix,
     Int64Array,
     Int64Matrix,
     inline_function,
@@ -76,7 +79,7 @@ def _process_query_tile(
         offset = key * tiles.stride
         # Each product of the last panel prefetches one operand of the next query tile.
         ahead = row - TILE_SIZE if key + count == key_count else row
-        panel, upcoming = tiles.transposed_keys + offset, skip_rows(operands.queries, ahead)
+        panel, upcoming = tiles.transposed_keys + offset, skip_array_rows(operands.queries, ahead)
         multiply_by_panel(tiles, tiles.weights, tiles.paired_queries, panel, query_count, upcoming)
         mask_scores(tiles.weights, query_count, distance - window + 1, window)
         position, has_own_keys = key_position + key, key_row + key_count > 0
@@ -105,20 +108,22 @@ def differentiate_key_block(
     first_head: int,
     drop_threshold: int,
     kept_factor: float,
-    query: Float32Matrix,
-    key: Float32Matrix,
-    value: Float32Matrix,
-    output_gradient: Float32Matrix,
+    query: FloatMatrix,
+    key: FloatMatrix,
+    value: FloatMatrix,
+    output_gradient: FloatMatrix,
     log_sums: Float32Matrix,
     deltas: Float32Matrix,
-    query_gradient: Float32Matrix,
-    key_terms: Float32Matrix,
-    value_terms: Float32Matrix,
+    query_gradient: FloatMatrix,
+    partial_gradient: Float32Matrix,
+    key_terms: FloatMatrix,
+    value_terms: FloatMatrix,
 ) -> None:
     """Process one head of a block of keys. The terms' columns are (head in group, group, feature).
 
     A block is (first key, key stop, query stop, stored stop, first key's position, previous block).
-    The previous block stores the query gradients of the rows below the stored stop. Column 0 of
+    The previous block stores the query gradients of the rows below the stored stop in
+    `partial_gradient`, which may be `query_gradient`. Column 0 of
     `progress` has, for each item, the distance from its last stored row to the end of the shard.
     The row of a group's first head also counts the heads that have read the block.
     """
@@ -135,7 +140,7 @@ def differentiate_key_block(
     operands = QueryOperands(
         get_rows(query, 0, column),
         get_rows(output_gradient, 0, column),
-        get_rows(query_gradient, 0, column),
+        get_rows(partial_gradient, 0, column),
         get_rows(log_sums, 0, head),
         get_rows(deltas, 0, head),
     )
@@ -150,19 +155,19 @@ def differentiate_key_block(
         backward_float.load_keys(tiles, keys, values, key_count, scale)
     reader_count = simd.get_row_address(progress, item - head % group_heads) + _READER_COUNT_OFFSET
     if system.atomic_add(reader_count, 1) == group_heads - 1:
-        offsets = range(4 * key_column, 4 * (key_column + size))
-        add_block_checksums(key_checksums, scratch, key_rows, offsets)
+        columns = range(key_column, key_column + size)
+        add_column_checksums(key_checksums, scratch, key_rows, columns)
     fill_vectors(tiles.key_gradients, 2 * (tiles.value_gradients - tiles.key_gradients), 0.0)
 
-    buffer, offsets = (tiles.query_gradients, tiles.stride), range(4 * column, 4 * (column + size))
+    buffer, columns = (tiles.query_gradients, tiles.stride), range(column, column + size)
     stop = query_stop
     while stop > max(0, key_row):
         row = max(0, stop - 1 - (stop - 1 - key_row) % TILE_SIZE)
-        count, stored = stop - row, skip_rows(operands.query_gradients, row)
+        count, stored = stop - row, skip_array_rows(operands.partial_gradients, row)
         own_count = max(0, min(count, own_stop - row))
         stored_count = max(0, min(own_count, stored_stop - row))
-        queries = skip_rows(operands.queries, row)
-        gradients = skip_rows(operands.output_gradients, row)
+        queries = skip_array_rows(operands.queries, row)
+        gradients = skip_array_rows(operands.output_gradients, row)
         if is_int8:
             backward_int8.load_queries(tiles, queries, gradients, count)
         else:
@@ -171,16 +176,17 @@ def differentiate_key_block(
         store_streams(tiles.streams, dropout, row, count, head)
         if stored_count:
             _wait_for_progress(previous_progress, own_stop - row)
-            copy_rows(buffer, stored, stored_count, size, 1.0)
+            read_rows(buffer, stored, (stored_count, size), 1.0)
         new_bytes = (own_count - stored_count) * tiles.stride
         fill_vectors(skip_rows(buffer, stored_count)[0], new_bytes, 0.0)
         ranges = (row, count, own_count), (key_row, key_count, blocks[block, 4])
         _process_query_tile(tiles, operands, ranges[0], ranges[1], window, scale, is_int8, dropout)
-        if own_count:
-            copy_rows(stored, buffer, own_count, size, 1.0)
-            system.atomic_exchange(simd.get_row_address(progress, item), own_stop - row)
         if row < key_row + key_count:  # No later block reads these queries.
-            add_block_checksums(query_checksums, scratch, range(row, row + own_count), offsets)
+            write_rows(get_rows(query_gradient, row, column), buffer, (own_count, size))
+            add_column_checksums(query_checksums, scratch, range(row, row + own_count), columns)
+        elif own_count:
+            write_rows(stored, buffer, (own_count, size))
+            system.atomic_exchange(simd.get_row_address(progress, item), own_stop - row)
         stop = row
 
     if key_row + key_count > 0:
@@ -190,4 +196,4 @@ def differentiate_key_block(
         target = get_rows(value_terms, key_row, column)
         unpack_panels(tiles, target, tiles.value_gradients, own_keys)
         rows = range(max(0, key_row), key_row + key_count)
-        add_block_checksums(term_checksums, scratch, rows, range(4 * column, 4 * (column + size)))
+        add_column_checksums(term_checksums, scratch, rows, range(column, column + size))

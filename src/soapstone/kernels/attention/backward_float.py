@@ -18,21 +18,25 @@ from soapstone.kernels.attention.dropout import WeightDropout
 from soapstone.kernels.attention.tiles import (
     PANEL_ROW_BYTES,
     TILE_SIZE,
+    ArrayRows,
     Rows,
-    copy_rows,
     multiply_tiles,
     pair_columns,
     pair_rows,
+    read_rows,
+    skip_array_rows,
     skip_rows,
 )
 from soapstone.kernels.jit.compiler import inline_function, native_function
 
 
 @inline_function
-def load_keys(tiles: Tiles, keys: Rows, values: Rows, key_count: int, scale: float) -> None:
+def load_keys(
+    tiles: Tiles, keys: ArrayRows, values: ArrayRows, key_count: int, scale: float
+) -> None:
     """Write `tiles.keys` and `tiles.transposed_values`."""
     size, target = tiles.head_size, (tiles.keys, tiles.stride)
-    copy_rows(target, keys, key_count, size, 1.0)
+    read_rows(target, keys, (key_count, size), 1.0)
     for row in range(0, key_count * tiles.bfloat16, TILE_SIZE):
         pair_rows(skip_rows(target, row), min(TILE_SIZE, key_count - row), size)
     # A weight's gradient nearly cancels the delta, so values must round as in the forward pass.
@@ -52,11 +56,11 @@ def _pair_both_ways(target: int, source: Rows, row_count: int, column_count: int
 
 
 @inline_function
-def load_queries(tiles: Tiles, queries: Rows, output_gradients: Rows, count: int) -> None:
+def load_queries(tiles: Tiles, queries: ArrayRows, output_gradients: ArrayRows, count: int) -> None:
     """Copy `count` rows of `queries` and `output_gradients`."""
     size, stride = tiles.head_size, tiles.stride
-    copy_rows((tiles.queries, stride), queries, count, size, 1.0)
-    copy_rows((tiles.output_gradients, stride), output_gradients, count, size, 1.0)
+    read_rows((tiles.queries, stride), queries, (count, size), 1.0)
+    read_rows((tiles.output_gradients, stride), output_gradients, (count, size), 1.0)
     if tiles.bfloat16:
         _pair_both_ways(tiles.paired_queries, (tiles.queries, stride), count, size)
         _pair_both_ways(
@@ -79,27 +83,27 @@ def _differentiate_scores(
 
 @inline_function
 def _add_to_panel(
-    tiles: Tiles, panel: int, left: int, scores: int, query_count: int, upcoming: Rows
+    tiles: Tiles, panel: int, left: int, scores: int, query_count: int, upcoming: ArrayRows
 ) -> None:
     """Add the product of the transposed head tile `left` and `scores`, last query first."""
     operand = _reverse_rows((left, tiles.stride), query_count)[0], 4
     right = _reverse_rows((scores, PANEL_ROW_BYTES), query_count)
     target, shape = (panel, PANEL_ROW_BYTES), (tiles.head_size, query_count)
     multiply_tiles(
-        target, operand, -tiles.stride, right, shape, True, 0, upcoming, 4, tiles.bfloat16
+        target, operand, -tiles.stride, right, shape, True, 0, upcoming, 1, tiles.bfloat16
     )
 
 
 @inline_function
-def _add_query_gradients(tiles: Tiles, keys: int, shape: tuple[int, int], upcoming: Rows) -> None:
-    gradients, row_bytes = (tiles.paired_score_gradients, PANEL_ROW_BYTES), 4 * tiles.head_size
-    for column in range(0, row_bytes, PANEL_ROW_BYTES):
+def _add_query_gradients(
+    tiles: Tiles, keys: int, shape: tuple[int, int], upcoming: ArrayRows
+) -> None:
+    gradients, width = (tiles.paired_score_gradients, PANEL_ROW_BYTES), tiles.head_size
+    for column in range(0, 4 * tiles.head_size, PANEL_ROW_BYTES):
         target = tiles.query_gradients + column, tiles.stride
         right = keys + column, tiles.stride
-        multiply_tiles(
-            target, gradients, 4, right, shape, True, 0, upcoming, row_bytes, tiles.bfloat16
-        )
-        row_bytes = 0
+        multiply_tiles(target, gradients, 4, right, shape, True, 0, upcoming, width, tiles.bfloat16)
+        width = 0
 
 
 @inline_function
@@ -109,17 +113,20 @@ def add_gradient_terms(
     """Add the terms of `pair`, whose masked scores are in `tiles.weights`, to the gradients."""
     weights, gradients = tiles.weights, tiles.score_gradients
     query_count, offset, ahead = pair.query_count, pair.offset, pair.upcoming_row
-    panel, upcoming = tiles.transposed_values + offset, skip_rows(operands.output_gradients, ahead)
+    panel, upcoming = (
+        tiles.transposed_values + offset,
+        skip_array_rows(operands.output_gradients, ahead),
+    )
     multiply_by_panel(tiles, gradients, tiles.paired_output_gradients, panel, query_count, upcoming)
     _differentiate_scores(tiles, pair, scale if tiles.bfloat16 else 1.0, dropout)
     if tiles.bfloat16:
         paired, rows = tiles.paired_score_gradients, (weights, PANEL_ROW_BYTES)
         _pair_both_ways(paired, (gradients, PANEL_ROW_BYTES), query_count, pair.key_count)
         pair_rows(_reverse_rows(rows, query_count), query_count, pair.key_count)
-    upcoming = skip_rows(operands.query_gradients, ahead)
+    upcoming = skip_array_rows(operands.partial_gradients, ahead)
     _add_query_gradients(tiles, tiles.keys + offset, (pair.own_count, pair.key_count), upcoming)
     if pair.has_own_keys:
-        panel, upcoming = tiles.value_gradients + offset, skip_rows(operands.log_sums, ahead)
+        panel, upcoming = tiles.value_gradients + offset, skip_array_rows(operands.log_sums, ahead)
         _add_to_panel(tiles, panel, tiles.output_gradients, weights, query_count, upcoming)
-        panel, upcoming = tiles.key_gradients + offset, skip_rows(operands.deltas, ahead)
+        panel, upcoming = tiles.key_gradients + offset, skip_array_rows(operands.deltas, ahead)
         _add_to_panel(tiles, panel, tiles.queries, gradients, query_count, upcoming)

@@ -23,9 +23,12 @@ from soapstone.kernels.attention.tiles import (
     PANEL_ROW_BYTES,
     TILE_SIZE,
     VECTOR_BYTES,
+    ArrayRows,
     Rows,
     fill_vectors,
+    load_array_values,
     pair_columns,
+    skip_array_rows,
     skip_rows,
 )
 from soapstone.kernels.constants import LANE_COUNT
@@ -38,7 +41,6 @@ from soapstone.kernels.int8.blocks import (
     write_start_values,
 )
 from soapstone.kernels.jit.compiler import inline_function, native_function, unspecialized_function
-from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 from soapstone.kernels.simd.int8 import (
@@ -51,7 +53,6 @@ from soapstone.kernels.simd.tile import TILE_COLUMNS, TILE_ROWS, TILE_VECTORS
 
 _BLOCK_ROW_BYTES = 4 * TILE_COLUMNS
 _TILE_WORDS = TILE_SIZE // 4
-_PREFETCH_ROWS = 16
 
 # The *factors* of a tile's tokens are their multipliers, and then their scales.
 _SCALES = 4 * TILE_SIZE
@@ -131,16 +132,16 @@ def _compute_factors(factors: int, peaks: int) -> None:
 
 
 @unspecialized_function
-def _load_tokens(tiles: Tiles, tile: int, factors: int, source: Rows, count: int) -> None:
+def _load_tokens(tiles: Tiles, tile: int, factors: int, source: ArrayRows, count: int) -> None:
     """Write `count` rows of `source`, rounded and padded with zeros, and their `factors`."""
     buffers, size = _get_buffers(tiles), tiles.head_size
     for row in range(TILE_SIZE):
-        address, peaks = skip_rows(source, row)[0], get_initial_peaks()
+        peaks = get_initial_peaks()
         for column in range(0, buffers.width, LANE_COUNT):
             values = simd.broadcast(np.float32, 0.0)
             if row < count and column < size:
-                simd.prefetch(address + _PREFETCH_ROWS * source[1] + 4 * column)
-                values = round_to_bfloat16(load_columns(address, column, size))
+                values = load_array_values(source, row, column, size)
+                values = values if source.value_bytes == 2 else round_to_bfloat16(values)
             simd.store(tile + row * tiles.stride + 4 * column, values)
             peaks = update_peaks(peaks, values)
         simd.store(buffers.peaks + row * VECTOR_BYTES, peaks)
@@ -206,21 +207,21 @@ def _write_header(block: int, scales: Any, word_count: int) -> None:
 
 
 @inline_function
-def load_keys(tiles: Tiles, keys: Rows, values: Rows, key_count: int) -> None:
+def load_keys(tiles: Tiles, keys: ArrayRows, values: ArrayRows, key_count: int) -> None:
     """Write the right operands `tiles.keys`, followed by their factors, and the values'."""
     buffers, tile, stride = _get_buffers(tiles), tiles.queries, tiles.stride
     width, ones = buffers.width, simd.broadcast(np.float32, 1.0)
     fill_vectors(buffers.ones, PANEL_ROW_BYTES, 1.0)
     for key in range(0, key_count, TILE_SIZE):
         offset, factors = key * stride, _get_key_factors(tiles, key * stride)
-        _load_tokens(tiles, tile, factors, skip_rows(keys, key), key_count - key)
+        _load_tokens(tiles, tile, factors, skip_array_rows(keys, key), key_count - key)
         for column in range(0, width, LANE_COUNT):
             block = _get_block(tiles.keys + offset, column, _TILE_WORDS)
             source = tile + 4 * column, stride
             _pack_across(_get_words(block), source, _TILE_WORDS, factors, None, 0)
             _write_header(block, ones, _TILE_WORDS)
         factors, rows = buffers.score_factors, (tiles.weights, VECTOR_BYTES)
-        _load_tokens(tiles, tile, factors, skip_rows(values, key), key_count - key)
+        _load_tokens(tiles, tile, factors, skip_array_rows(values, key), key_count - key)
         for column in range(0, width, TILE_SIZE):
             _pack_along(rows, (tile + 4 * column, stride), factors, buffers.ones, 0)
             for row in range(0, TILE_SIZE, LANE_COUNT):
@@ -248,7 +249,7 @@ def _pack_transposed(tiles: Tiles, target: int, tile: int, factors: int) -> None
 
 
 @inline_function
-def load_queries(tiles: Tiles, queries: Rows, output_gradients: Rows, count: int) -> None:
+def load_queries(tiles: Tiles, queries: ArrayRows, output_gradients: ArrayRows, count: int) -> None:
     """Quantize `count` rows of `queries` and `output_gradients`, and pair the queries."""
     buffers, tile, stride = _get_buffers(tiles), tiles.queries, tiles.stride
     _load_tokens(tiles, tile, buffers.query_factors, queries, count)

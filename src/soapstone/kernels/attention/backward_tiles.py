@@ -10,13 +10,15 @@ from soapstone.kernels.attention.tiles import (
     PANEL_ROW_BYTES,
     SCORE_BYTES,
     TILE_SIZE,
-    Rows,
-    copy_rows,
+    ArrayRows,
     get_head_stride,
     multiply_tiles,
     pair_rows,
+    read_rows,
+    skip_array_rows,
     skip_rows,
     transpose_rows,
+    write_rows,
 )
 from soapstone.kernels.elementary import exp2
 from soapstone.kernels.jit.compiler import inline_function, native_function
@@ -25,11 +27,11 @@ from soapstone.kernels.jit.compiler import inline_function, native_function
 class QueryOperands(NamedTuple):
     """One head of the arrays that have a row for each query."""
 
-    queries: Rows
-    output_gradients: Rows
-    query_gradients: Rows
-    log_sums: Rows
-    deltas: Rows
+    queries: ArrayRows
+    output_gradients: ArrayRows
+    partial_gradients: ArrayRows
+    log_sums: ArrayRows
+    deltas: ArrayRows
 
 
 class Tiles(NamedTuple):
@@ -95,19 +97,21 @@ def divide_scratch(address: int, head_size: int, key_count: int, bfloat16: bool)
 
 
 @native_function
-def pack_panels(tiles: Tiles, target: int, source: Rows, key_count: int, factor: float) -> None:
+def pack_panels(
+    tiles: Tiles, target: int, source: ArrayRows, key_count: int, factor: float
+) -> None:
     """Write `source` times `factor` to the panels at `target`. Overwrites the query tile."""
     buffer = tiles.queries, tiles.stride
     for key in range(0, key_count, TILE_SIZE):
         count, panel = min(TILE_SIZE, key_count - key), target + key * tiles.stride
-        copy_rows(buffer, skip_rows(source, key), count, tiles.head_size, factor)
+        read_rows(buffer, skip_array_rows(source, key), (count, tiles.head_size), factor)
         transpose_rows((panel, PANEL_ROW_BYTES), buffer, count, tiles.head_size)
         if tiles.bfloat16:
             pair_rows((panel, PANEL_ROW_BYTES), tiles.head_size, TILE_SIZE)
 
 
 @native_function
-def unpack_panels(tiles: Tiles, target: Rows, source: int, keys: range) -> None:
+def unpack_panels(tiles: Tiles, target: ArrayRows, source: int, keys: range) -> None:
     """Write `keys` of the panels at `source` to those rows of `target`. Overwrites the query tile.
 
     `keys` starts in the first panel.
@@ -117,8 +121,11 @@ def unpack_panels(tiles: Tiles, target: Rows, source: int, keys: range) -> None:
         count, panel = min(TILE_SIZE, keys.stop - key), source + key * tiles.stride
         transpose_rows(buffer, (panel, PANEL_ROW_BYTES), tiles.head_size, count)
         skipped_count = max(0, keys.start - key)
-        rows = skip_rows(target, key + skipped_count), skip_rows(buffer, skipped_count)
-        copy_rows(rows[0], rows[1], count - skipped_count, tiles.head_size, 1.0)
+        rows, shape = (
+            skip_array_rows(target, key + skipped_count),
+            (count - skipped_count, tiles.head_size),
+        )
+        write_rows(rows, skip_rows(buffer, skipped_count), shape)
 
 
 @inline_function
@@ -127,21 +134,21 @@ def load_statistics(
 ) -> None:
     """Copy the log sums and the scaled deltas of `count` rows."""
     for index in range(count):
-        log_sum = simd.load_scalar(np.float32, skip_rows(operands.log_sums, row + index)[0])
-        delta = simd.load_scalar(np.float32, skip_rows(operands.deltas, row + index)[0])
+        log_sum = simd.load_scalar(np.float32, skip_array_rows(operands.log_sums, row + index)[0])
+        delta = simd.load_scalar(np.float32, skip_array_rows(operands.deltas, row + index)[0])
         simd.store(tiles.statistics + 4 * index, log_sum)
         simd.store(tiles.statistics + PANEL_ROW_BYTES + 4 * index, delta * np.float32(scale))
 
 
 @inline_function
 def multiply_by_panel(
-    tiles: Tiles, target: int, left: int, panel: int, query_count: int, upcoming: Rows
+    tiles: Tiles, target: int, left: int, panel: int, query_count: int, upcoming: ArrayRows
 ) -> None:
     """Write the product of the head tile `left` and a panel of transposed keys or values."""
     scores, right = (target, PANEL_ROW_BYTES), (panel, PANEL_ROW_BYTES)
     shape, operand = (query_count, tiles.head_size), (left, tiles.stride)
     multiply_tiles(
-        scores, operand, 4, right, shape, False, 0, upcoming, 4 * tiles.head_size, tiles.bfloat16
+        scores, operand, 4, right, shape, False, 0, upcoming, tiles.head_size, tiles.bfloat16
     )
 
 

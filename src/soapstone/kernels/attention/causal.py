@@ -15,12 +15,12 @@ from soapstone.kernels import simd
 from soapstone.kernels.attention.backward import differentiate_key_block
 from soapstone.kernels.attention.dropout import NO_DROPOUT, WeightDropout
 from soapstone.kernels.attention.forward import attend_query_block
-from soapstone.kernels.attention.tiles import SCORE_BYTES, TILE_SIZE, get_head_stride, get_rows
+from soapstone.kernels.attention.tiles import SCORE_BYTES, TILE_SIZE, get_head_stride
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
-from soapstone.kernels.fused_checksums import NO_CHECKSUMS, add_checksums_after, claim_checksums
-from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.fused_checksums import add_checksums_after, claim_checksums
+from soapstone.kernels.jit.compiler import Float32Matrix, FloatMatrix, Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.combine import combine_tree
-from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, load_columns
+from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, load_values_before
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 from soapstone.spec.precision import Precision
@@ -49,10 +49,10 @@ class AttentionProblem(NamedTuple):
 
 def compute_attention(
     problem: AttentionProblem,
-    query: Float32Matrix,
-    key: Float32Matrix,
-    value: Float32Matrix,
-    output: Float32Matrix,
+    query: FloatMatrix,
+    key: FloatMatrix,
+    value: FloatMatrix,
+    output: FloatMatrix,
     log_sums: Float32Matrix,
 ) -> None:
     """Write `output`, and for each head the base-2 logarithm of the softmax's denominator."""
@@ -67,13 +67,13 @@ def compute_attention(
         *problem.dropout,
     )
     arrays = (query, key, value, output, log_sums)
-    checksums = claim_checksums(output)
+    checksums = _claim_head_checksums(problem, output)
     attend_query_block.run_in_order(len(blocks) * head_count, blocks, checksums, *settings, *arrays)
 
 
 def compute_deltas(
-    output: Float32Matrix,
-    gradient: Float32Matrix,
+    output: FloatMatrix,
+    gradient: FloatMatrix,
     deltas: Float32Matrix,
     *,
     precision: Precision = Precision.FLOAT32,
@@ -86,18 +86,19 @@ def compute_deltas(
 
 
 def compute_attention_gradients(
-    problem: AttentionProblem, merge_counts: Int64Array, *arrays: Float32Matrix
+    problem: AttentionProblem, merge_counts: Int64Array, *arrays: FloatMatrix
 ) -> None:
     """Write the gradients of the query, key and value rows `problem.rows`.
 
     `arrays` are query, key, value, output gradient, log sums and deltas, then the three gradients.
     The query-side inputs extend to the end of the last sample. `merge_counts` is the sum tree over
     the heads of one key-value group. If it has several leaves, `arrays` ends with two work arrays
-    of the query gradient's shape, for each head's term in the key and value gradients.
+    of the query gradient's shape, for each head's term in the key and value gradients. A bfloat16
+    query gradient needs one more after those.
     """
     head_count, group_heads = arrays[4].shape[1], len(merge_counts)
     gradients = arrays[7:9]
-    terms = arrays[9:] if group_heads > 1 else gradients
+    terms = arrays[9:11] if group_heads > 1 else gradients
     is_int8 = problem.precision == Precision.INT8
     block_size = _choose_block_size(problem, head_count, 5, cached_tiles=3 if is_int8 else 5)
     boundaries = tuple(problem.sample_boundaries.tolist())
@@ -112,18 +113,34 @@ def compute_attention_gradients(
     )
     query, key, value, output_gradient, _, _, query_gradient = arrays[:7]
     own_queries = (query, output_gradient) if len(query) == len(problem.rows) else ()
+    own_keys = (key, value) if len(key) == len(problem.rows) else ()
     checksums = (
-        claim_checksums(query_gradient, *own_queries),
-        claim_checksums(key, value) if len(key) == len(problem.rows) else NO_CHECKSUMS,
-        claim_checksums(*terms),
+        _claim_head_checksums(problem, query_gradient, *own_queries),
+        _claim_head_checksums(problem, *own_keys),
+        _claim_head_checksums(problem, *terms),
     )
-    arguments = (blocks, progress, *checksums, is_int8, *settings, *arrays[:7], *terms)
+    partial_gradient = query_gradient if query_gradient.dtype == np.float32 else arrays[-1]
+    arguments = (
+        blocks,
+        progress,
+        *checksums,
+        is_int8,
+        *settings,
+        *arrays[:7],
+        partial_gradient,
+        *terms,
+    )
     differentiate_key_block.run_in_order(len(progress), *arguments)
     if group_heads > 1:
         for gradient, head_terms in zip(gradients, terms, strict=True):
             width = gradient.shape[1]
             sources = [head_terms[:, i * width : (i + 1) * width] for i in range(group_heads)]
             combine_tree(gradient, sources, merge_counts, "sum")
+
+
+def _claim_head_checksums(problem: AttentionProblem, *operands: FloatMatrix) -> Int64Matrix:
+    """Claim those of `operands` in which each head consists of whole 32-bit words."""
+    return claim_checksums(*(o for o in operands if o.itemsize * problem.head_size % 4 == 0))
 
 
 def _choose_block_size(
@@ -199,8 +216,8 @@ def _compute_delta_rows(
     item: int,
     scratch: int,
     checksums: Int64Matrix,
-    output: Float32Matrix,
-    gradient: Float32Matrix,
+    output: FloatMatrix,
+    gradient: FloatMatrix,
     deltas: Float32Matrix,
     bfloat16: bool,
 ) -> None:
@@ -208,12 +225,11 @@ def _compute_delta_rows(
     rows = get_item_rows(item, output.shape)
     for row in rows:
         for head in range(deltas.shape[1]):
-            left = get_rows(output, row, head * head_size)[0]
-            right = get_rows(gradient, row, head * head_size)[0]
+            start, stop = head * head_size, (head + 1) * head_size
             sums = simd.broadcast(np.float32, 0.0)
-            for feature in range(0, head_size, simd.LANE_COUNT):
-                outputs = load_columns(left, feature, head_size)
-                gradients = load_columns(right, feature, head_size)
+            for column in range(start, stop, simd.LANE_COUNT):
+                outputs = load_values_before(output, row, column, stop)
+                gradients = load_values_before(gradient, row, column, stop)
                 gradients = round_to_bfloat16(gradients) if bfloat16 else gradients
                 sums = simd.fma(outputs, gradients, sums)
             deltas[row, head] = simd.sum_lanes(sums)

@@ -21,7 +21,6 @@ from soapstone.kernels.attention.tiles import (
     SCORE_BYTES,
     TILE_SIZE,
     VECTOR_BYTES,
-    copy_rows,
     fill_vectors,
     get_head_stride,
     get_rows,
@@ -30,13 +29,17 @@ from soapstone.kernels.attention.tiles import (
     multiply_tiles,
     pair_columns,
     pair_rows,
+    read_rows,
+    skip_array_rows,
     skip_rows,
     transpose_rows,
+    write_rows,
 )
 from soapstone.kernels.elementary import LOG2_E, exp2, log
-from soapstone.kernels.fused_checksums import add_block_checksums
+from soapstone.kernels.fused_checksums import add_column_checksums
 from soapstone.kernels.jit.compiler import (
     Float32Matrix,
+    FloatMatrix,
     Int64Array,
     Int64Matrix,
     inline_function,
@@ -134,10 +137,10 @@ def attend_query_block(
     first_head: int,
     drop_threshold: int,
     kept_factor: float,
-    query: Float32Matrix,
-    key: Float32Matrix,
-    value: Float32Matrix,
-    output: Float32Matrix,
+    query: FloatMatrix,
+    key: FloatMatrix,
+    value: FloatMatrix,
+    output: FloatMatrix,
     log_sums: Float32Matrix,
 ) -> None:
     """Compute one head of a block, which is (the sample's first row, first query, query stop)."""
@@ -155,7 +158,8 @@ def attend_query_block(
         panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
         source = get_rows(query, row - first_row, head * head_size)
         query_count = min(TILE_SIZE, stop - row)
-        transpose_rows((panel.queries, PANEL_ROW_BYTES), source, query_count, head_size)
+        read_rows(keys, source, (query_count, head_size), 1.0)
+        transpose_rows((panel.queries, PANEL_ROW_BYTES), keys, query_count, head_size)
         if bfloat16:
             pair_rows((panel.queries, PANEL_ROW_BYTES), head_size, TILE_SIZE)
         store_streams(panel.streams, dropout, row - first_row, query_count, head)
@@ -170,21 +174,21 @@ def attend_query_block(
             get_rows(key, key_row, key_column),
             get_rows(value, key_row, key_column),
         )
-        copy_rows(keys, key_rows, key_count, head_size, scale * LOG2_E)
-        copy_rows(values, value_rows, key_count, head_size, 1.0)
+        read_rows(keys, key_rows, (key_count, head_size), scale * LOG2_E)
+        read_rows(values, value_rows, (key_count, head_size), 1.0)
         if bfloat16:
             pair_columns(keys, keys, key_count, head_size)
             pair_rows(values, key_count, head_size)
-        upcoming_bytes = 4 * head_size  # The first panel prefetches the next key tile.
+        upcoming_width = head_size  # The first panel prefetches the next key tile.
         for row in range(start, min(stop, key_row + key_count - 1 + window), TILE_SIZE):
             count = min(key_count, row + TILE_SIZE - key_row)
             if count <= 0:
                 continue
             panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
             queries, outputs = (panel.queries, PANEL_ROW_BYTES), (panel.outputs, PANEL_ROW_BYTES)
-            shape, upcoming = (count, head_size), skip_rows(key_rows, TILE_SIZE)
+            shape, upcoming = (count, head_size), skip_array_rows(key_rows, TILE_SIZE)
             multiply_tiles(
-                weights, keys, 4, queries, shape, False, 0, upcoming, upcoming_bytes, bfloat16
+                weights, keys, 4, queries, shape, False, 0, upcoming, upcoming_width, bfloat16
             )
             mask_scores(scores, count, key_row - row, window)
             _update_softmax(panel, scores, count, corrections)
@@ -192,7 +196,7 @@ def attend_query_block(
                 _drop_weights(panel, scores, count, key_row - sample_start, dropout)
             if bfloat16:
                 pair_rows(weights, count, TILE_SIZE)
-            shape, upcoming = (head_size, count), skip_rows(value_rows, TILE_SIZE)
+            shape, upcoming = (head_size, count), skip_array_rows(value_rows, TILE_SIZE)
             left = values[0], 4
             multiply_tiles(
                 outputs,
@@ -203,10 +207,10 @@ def attend_query_block(
                 True,
                 corrections,
                 upcoming,
-                upcoming_bytes,
+                upcoming_width,
                 bfloat16,
             )
-            upcoming_bytes = 0
+            upcoming_width = 0
 
     for row in range(start, stop, TILE_SIZE):
         panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
@@ -214,10 +218,10 @@ def attend_query_block(
         _finish_softmax(panel, head_size)
         transpose_rows(keys, (panel.outputs, PANEL_ROW_BYTES), head_size, query_count)
         target = get_rows(output, row - first_row, head * head_size)
-        copy_rows(target, keys, query_count, head_size, 1.0)
+        write_rows(target, keys, (query_count, head_size))
         rows = range(row - first_row, row - first_row + query_count)
-        offsets = range(4 * head * head_size, 4 * (head + 1) * head_size)
-        add_block_checksums(checksums, scratch, rows, offsets)
+        columns = range(head * head_size, (head + 1) * head_size)
+        add_column_checksums(checksums, scratch, rows, columns)
         for index in range(query_count):
             log_sum = simd.load_scalar(np.float32, panel.sums + 4 * index)
             log_sums[row - first_row + index, head] = log_sum

@@ -9,13 +9,19 @@ and a missing term adds zero, so no bit depends on where a pair starts.
 """
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.jit.cache import has_cpu_feature
-from soapstone.kernels.jit.compiler import Float32Matrix, inline_function, unspecialized_function
+from soapstone.kernels.jit.compiler import FloatMatrix, inline_function, unspecialized_function
+from soapstone.kernels.rowwise.rows import (
+    load_bfloat16_columns,
+    load_columns,
+    store_bfloat16_columns,
+    store_columns,
+)
 from soapstone.kernels.simd.bfloat16 import (
     HAS_BFLOAT16_PAIRS,
     multiply_words,
@@ -25,7 +31,16 @@ from soapstone.kernels.simd.bfloat16 import (
 )
 
 Rows = tuple[int, int]
-"""A matrix in memory: its address and row stride."""
+"""A matrix in scratch memory: its address and row stride."""
+
+
+class ArrayRows(NamedTuple):
+    """A part of an operand of the pass, whose values are float32 (4 bytes) or bfloat16 (2)."""
+
+    address: int
+    stride: int
+    value_bytes: int
+
 
 TILE_SIZE = 64
 """Tokens per tile. The bits of the forward pass depend on it."""
@@ -48,9 +63,26 @@ def get_head_stride(head_size: int) -> int:
 
 
 @inline_function
-def get_rows(matrix: Float32Matrix, row: int, column: int) -> Rows:
+def get_rows(matrix: FloatMatrix, row: int, column: int) -> ArrayRows:
     """Return the part of `matrix` that starts at `row` and `column`."""
-    return simd.get_row_address(matrix, row) + 4 * column, matrix.strides[0]
+    stride, value_bytes = matrix.strides
+    return ArrayRows(simd.get_row_address(matrix, row) + value_bytes * column, stride, value_bytes)
+
+
+@inline_function
+def skip_array_rows(rows: ArrayRows, row_count: int) -> ArrayRows:
+    """Return the part of `rows` after the first `row_count`."""
+    return ArrayRows(rows.address + row_count * rows.stride, rows.stride, rows.value_bytes)
+
+
+@inline_function
+def load_array_values(source: ArrayRows, row: int, column: int, column_count: int) -> Any:
+    """Load 16 values of `row`, and prefetch those of a later one."""
+    address = source.address + row * source.stride
+    simd.prefetch(address + _PREFETCH_ROWS * source.stride + source.value_bytes * column)
+    if source.value_bytes == 2:
+        return load_bfloat16_columns(address, column, column_count)
+    return load_columns(address, column, column_count)
 
 
 @inline_function
@@ -113,8 +145,8 @@ def _run_chains(
 
 
 @inline_function
-def _prefetch_four_rows(rows: Rows, row_bytes: int) -> None:
-    for offset in range(0, row_bytes, VECTOR_BYTES):
+def _prefetch_four_rows(rows: ArrayRows, column_count: int) -> None:
+    for offset in range(0, rows.value_bytes * column_count, VECTOR_BYTES):
         for row in range(4):
             simd.prefetch(rows[0] + row * rows[1] + offset)
 
@@ -128,8 +160,8 @@ def multiply_tiles(
     shape: tuple[int, int],
     accumulate: bool,
     corrections: int,
-    upcoming: Rows,
-    upcoming_row_bytes: int,
+    upcoming: ArrayRows,
+    upcoming_column_count: int,
     bfloat16: bool,
 ) -> None:
     """Compute 64 columns of `left` * `right`, each element as one FMA chain.
@@ -143,7 +175,7 @@ def multiply_tiles(
     for column in range(0, PANEL_ROW_BYTES, _REGISTER_ROW_BYTES):
         for row in range(0, shape[0], 4):
             if column == 0 and row < TILE_SIZE:
-                _prefetch_four_rows(skip_rows(upcoming, row), upcoming_row_bytes)
+                _prefetch_four_rows(skip_array_rows(upcoming, row), upcoming_column_count)
             address = target[0] + row * stride + column
             first = second = third = fourth = (zero, zero, zero, zero)
             if corrections:
@@ -195,19 +227,27 @@ def pair_columns(target: Rows, source: Rows, row_count: int, column_count: int) 
 
 
 @unspecialized_function
-def copy_rows(target: Rows, source: Rows, row_count: int, column_count: int, factor: float) -> None:
-    """Copy `source` times `factor`, and turn -0 into +0."""
-    remainder = column_count % simd.LANE_COUNT
-    whole_bytes = 4 * (column_count - remainder)
-    for row in range(row_count):
-        old, new = source[0] + row * source[1], target[0] + row * target[1]
-        for offset in range(0, whole_bytes, VECTOR_BYTES):
-            simd.prefetch(old + _PREFETCH_ROWS * source[1] + offset)
-            simd.prefetch_for_write(new + _PREFETCH_ROWS * target[1] + offset)
-            simd.store(new + offset, simd.fma(simd.load(np.float32, old + offset), factor, 0.0))
-        if remainder:
-            values = simd.load_masked(np.float32, old + whole_bytes, remainder)
-            simd.store_masked(new + whole_bytes, simd.fma(values, factor, 0.0), remainder)
+def read_rows(target: Rows, source: ArrayRows, shape: tuple[int, int], factor: float) -> None:
+    """Copy `source` times `factor`, turn -0 into +0, and pad the rows to whole vectors."""
+    for row in range(shape[0]):
+        for column in range(0, shape[1], simd.LANE_COUNT):
+            values = load_array_values(source, row, column, shape[1])
+            simd.store(skip_rows(target, row)[0] + 4 * column, simd.fma(values, factor, 0.0))
+
+
+@unspecialized_function
+def write_rows(target: ArrayRows, source: Rows, shape: tuple[int, int]) -> None:
+    """Copy `source`, with -0 turned into +0, and round it to the type of `target`."""
+    for row in range(shape[0]):
+        address = skip_array_rows(target, row).address
+        for column in range(0, shape[1], simd.LANE_COUNT):
+            ahead = _PREFETCH_ROWS * target.stride + target.value_bytes * column
+            simd.prefetch_for_write(address + ahead)
+            values = simd.load(np.float32, skip_rows(source, row)[0] + 4 * column) + 0.0
+            if target.value_bytes == 2:
+                store_bfloat16_columns(address, column, shape[1], values)
+            else:
+                store_columns(address, column, shape[1], values)
 
 
 @unspecialized_function
@@ -217,8 +257,6 @@ def transpose_rows(target: Rows, source: Rows, row_count: int, column_count: int
         for column in range(0, column_count, simd.LANE_COUNT):
             new = target[0] + column * target[1] + 4 * row
             old = source[0] + row * source[1] + 4 * column
-            for index in range(simd.LANE_COUNT):
-                simd.prefetch(old + (_PREFETCH_ROWS + index) * source[1])
             simd.transpose_tile(
                 new, target[1], old, source[1], row_count - row, column_count - column
             )

@@ -20,6 +20,7 @@ from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import (
     Float32Array,
     Float32Matrix,
+    FloatMatrix,
     Int64Array,
     Int64Matrix,
     inline_function,
@@ -29,8 +30,9 @@ from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
     get_vector,
-    load_columns,
-    store_columns,
+    load_values_before,
+    prefetch_values,
+    store_values_before,
 )
 from soapstone.kernels.simd import system
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
@@ -40,11 +42,13 @@ _MAX_ITEM_COLUMNS = 16384
 
 
 @inline_function
-def _compute_head_scale(head: int, size: int, epsilon: np.float32) -> Any:
-    """Return 1 / sqrt(mean square + `epsilon`) of the `size` values at the address `head`."""
+def _compute_head_scale(
+    source: FloatMatrix, row: int, start: int, size: int, epsilon: np.float32
+) -> Any:
+    """Return 1 / sqrt(mean square + `epsilon`) of `size` values of `row` from column `start` on."""
     squares = simd.broadcast(np.float32, 0.0)
-    for column in range(0, size, LANE_COUNT):
-        values = load_columns(head, column, size)
+    for column in range(start, start + size, LANE_COUNT):
+        values = load_values_before(source, row, column, start + size)
         squares = simd.fma(values, values, squares)
     return compute_scale(simd.sum_lanes(squares), size, epsilon)
 
@@ -54,8 +58,8 @@ def _normalize_rows(
     item: int,
     scratch: int,
     checksums: Int64Matrix,
-    output: Float32Matrix,
-    source: Float32Matrix,
+    output: FloatMatrix,
+    source: FloatMatrix,
     weight: Float32Array,
     has_unit_offset: bool,
     epsilon: np.float32,
@@ -64,14 +68,13 @@ def _normalize_rows(
     rows = get_item_rows(item, source.shape)
     add_checksums_before(checksums, scratch, rows)
     for row in rows:
-        for offset in range(0, 4 * source.shape[1], 4 * size):
-            head = simd.get_row_address(source, row) + offset
-            scale = _compute_head_scale(head, size, epsilon)
-            for column in range(0, size, LANE_COUNT):
-                simd.prefetch(head + source.strides[0] + 4 * column)
-                values = load_columns(head, column, size) * scale
-                values *= load_weights(weight, column, has_unit_offset)
-                store_columns(simd.get_row_address(output, row) + offset, column, size, values)
+        for start in range(0, source.shape[1], size):
+            scale, stop = _compute_head_scale(source, row, start, size, epsilon), start + size
+            for column in range(start, stop, LANE_COUNT):
+                prefetch_values(source, row + 1, column)
+                values = load_values_before(source, row, column, stop) * scale
+                values *= load_weights(weight, column - start, has_unit_offset)
+                store_values_before(output, row, column, stop, values)
     add_checksums_after(checksums, scratch, rows)
 
 
@@ -79,11 +82,11 @@ def _normalize_rows(
 def _differentiate_block(
     item: int,
     scratch: int,
-    source_gradient: Float32Matrix,
+    source_gradient: FloatMatrix,
     sums: Int64Array,
     checksum: Int64Array,
-    gradient: Float32Matrix,
-    source: Float32Matrix,
+    gradient: FloatMatrix,
+    source: FloatMatrix,
     weight: Float32Array,
     has_unit_offset: bool,
     epsilon: np.float32,
@@ -101,26 +104,25 @@ def _differentiate_block(
         simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
     for row in range(boundaries[block], boundaries[block + 1]):
         for index in range(head_count):
-            offset = 4 * size * (first_head + index)
-            head = simd.get_row_address(source, row) + offset
-            head_gradient = simd.get_row_address(gradient, row) + offset
-            result = simd.get_row_address(source_gradient, row) + offset
+            start = size * (first_head + index)
+            stop = start + size
             products = simd.broadcast(np.float32, 0.0)
-            for column in range(0, size, LANE_COUNT):
-                terms = load_columns(head_gradient, column, size)
-                terms *= load_weights(weight, column, has_unit_offset)
-                products = simd.fma(terms, load_columns(head, column, size), products)
-            scale = _compute_head_scale(head, size, epsilon)
+            for column in range(start, stop, LANE_COUNT):
+                terms = load_values_before(gradient, row, column, stop)
+                terms *= load_weights(weight, column - start, has_unit_offset)
+                products = simd.fma(terms, load_values_before(source, row, column, stop), products)
+            scale = _compute_head_scale(source, row, start, size, epsilon)
             slope = simd.sum_lanes(products) / np.float32(size) * scale * scale
-            for column in range(0, size, LANE_COUNT):
-                simd.prefetch(head + source.strides[0] + 4 * column)
-                simd.prefetch(head_gradient + gradient.strides[0] + 4 * column)
-                values = load_columns(head, column, size)
-                terms = load_columns(head_gradient, column, size)
-                address = totals + 4 * (index * padded_size + column)
+            for column in range(start, stop, LANE_COUNT):
+                prefetch_values(source, row + 1, column)
+                prefetch_values(gradient, row + 1, column)
+                values = load_values_before(source, row, column, stop)
+                terms = load_values_before(gradient, row, column, stop)
+                address = totals + 4 * (index * padded_size + column - start)
                 simd.store(address, simd.fma(terms, values * scale, simd.load(np.float32, address)))
-                terms *= load_weights(weight, column, has_unit_offset)
-                store_columns(result, column, size, simd.fma(values, -slope, terms) * scale)
+                terms *= load_weights(weight, column - start, has_unit_offset)
+                results = simd.fma(values, -slope, terms) * scale
+                store_values_before(source_gradient, row, column, stop, results)
     peaks = simd.broadcast(np.int32, 0)
     lane_sums = simd.broadcast(np.int64, 0)
     for index in range(head_count):
@@ -136,7 +138,7 @@ def _differentiate_block(
     return compute_headroom_mask(peaks, limit)
 
 
-def _count_heads(source: Float32Matrix, head_size: int) -> int:
+def _count_heads(source: FloatMatrix, head_size: int) -> int:
     if source.shape[1] % head_size or head_size > _MAX_ITEM_COLUMNS:
         raise ValueError(
             f"head_size={head_size} does not divide {source.shape[1]} columns, "
@@ -146,8 +148,8 @@ def _count_heads(source: Float32Matrix, head_size: int) -> int:
 
 
 def normalize_heads(
-    output: Float32Matrix,
-    source: Float32Matrix,
+    output: FloatMatrix,
+    source: FloatMatrix,
     weight: Float32Matrix,
     epsilon: float,
     *,
@@ -162,10 +164,10 @@ def normalize_heads(
 
 
 def compute_head_norm_gradients(
-    source_gradient: Float32Matrix,
+    source_gradient: FloatMatrix,
     sums: Int64Matrix,
-    gradient: Float32Matrix,
-    source: Float32Matrix,
+    gradient: FloatMatrix,
+    source: FloatMatrix,
     weight: Float32Matrix,
     epsilon: float,
     boundaries: Int64Array,

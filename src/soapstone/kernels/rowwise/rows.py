@@ -82,20 +82,34 @@ def is_bfloat16(matrix: FloatMatrix) -> bool:
 
 
 @inline_function
-def load_values(matrix: FloatMatrix, row: int, column: int) -> Any:
-    """Load 16 values of `matrix` as float32. Those past its last column are +0."""
+def load_values_before(matrix: FloatMatrix, row: int, column: int, column_stop: int) -> Any:
+    """Load 16 values of `matrix` as float32. Those from `column_stop` on are +0."""
     if is_bfloat16(matrix):
-        return load_bfloat16_columns(simd.get_row_address(matrix, row), column, matrix.shape[1])
-    return load_columns(simd.get_row_address(matrix, row), column, matrix.shape[1])
+        return load_bfloat16_columns(simd.get_row_address(matrix, row), column, column_stop)
+    return load_columns(simd.get_row_address(matrix, row), column, column_stop)
+
+
+@inline_function
+def store_values_before(
+    matrix: FloatMatrix, row: int, column: int, column_stop: int, values: Any
+) -> None:
+    """Store 16 float32 values in `matrix`, rounded to its type, up to `column_stop`."""
+    if is_bfloat16(matrix):
+        store_bfloat16_columns(simd.get_row_address(matrix, row), column, column_stop, values)
+    else:
+        store_columns(simd.get_row_address(matrix, row), column, column_stop, values)
+
+
+@inline_function
+def load_values(matrix: FloatMatrix, row: int, column: int) -> Any:
+    """Like `load_values_before`, up to the last column of `matrix`."""
+    return load_values_before(matrix, row, column, matrix.shape[1])
 
 
 @inline_function
 def store_values(matrix: FloatMatrix, row: int, column: int, values: Any) -> None:
-    """Store 16 float32 values in `matrix`, rounded to its type, up to its last column."""
-    if is_bfloat16(matrix):
-        store_bfloat16_columns(simd.get_row_address(matrix, row), column, matrix.shape[1], values)
-    else:
-        store_columns(simd.get_row_address(matrix, row), column, matrix.shape[1], values)
+    """Like `store_values_before`, up to the last column of `matrix`."""
+    store_values_before(matrix, row, column, matrix.shape[1], values)
 
 
 @inline_function
