@@ -50,7 +50,7 @@ def time_planner(job, cluster, previous=None):
 
 def describe_commit(result, node):
     """The busiest node is assumed to have a partner that owns as much."""
-    element_bytes = get_written_bytes_per_element(result.plan.snapshot_interval)
+    element_bytes = get_written_bytes_per_element(result.problem.job, result.plan.snapshot_interval)
     owned_bytes = element_bytes * max(result.assembly.owned_elements)
     day_bytes = COPY_COUNT * owned_bytes * DAY_SECONDS / result.plan.predicted.step_seconds
     return {

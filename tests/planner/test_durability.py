@@ -18,7 +18,7 @@ TINY_DISK_BYTES = 600 * 10**6  # Full state needs 563 MB.
 
 @pytest.mark.parametrize(("interval", "written", "disk"), [(1, 12, 48), (4, 6, 60), (8, 5, 76)])
 def test_bytes_per_element(interval, written, disk):
-    assert get_written_bytes_per_element(interval) == written
+    assert get_written_bytes_per_element(describe_job(), interval) == written
     assert get_disk_bytes_per_element(describe_job(), interval) == disk
 
 

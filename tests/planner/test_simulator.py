@@ -31,7 +31,9 @@ def test_data_parallel_traffic_is_weights_gradients_and_the_second_copy():
         describe_job(is_tied=True, checkpoint=FULL_STATE), describe_cluster(4), "data"
     )
     count = simulated.problem.graph.parameter_count
-    expected = count * (3 / 4 * (4 + rates.PACKED_GRADIENT_BYTES) + 12 / 4)
+    expected = count * (
+        3 / 4 * (4 - rates.DELTA_SAVED_BYTES + rates.PACKED_GRADIENT_BYTES) + 12 / 4
+    )
     assert get_link_bytes(simulated, "NIC out", "host0", 10) == pytest.approx(expected, rel=0.02)
 
 
@@ -41,7 +43,8 @@ def test_a_replica_without_micro_batches_still_receives_its_weights():
     simulated = simulate_plan(job, cluster, build_plan(job, cluster, strategy))
     assert simulated.simulation.shares == [[1, 0]]
     remote_count, own_count = simulated.assembly.owned_elements
-    expected = (4 + 12) * remote_count + rates.PACKED_GRADIENT_BYTES * own_count
+    expected = (4 - rates.DELTA_SAVED_BYTES + 12) * remote_count
+    expected += rates.PACKED_GRADIENT_BYTES * own_count
     assert get_link_bytes(simulated, "NIC in", "host1", 10) == pytest.approx(expected, rel=0.02)
 
 

@@ -26,7 +26,8 @@ def test_host_relays_send_each_chunk_once_to_each_other_host():
         describe_cluster(12, host=HOSTS),
     )
     plan, problem, *_ = find_plan(job, cluster, "data")
-    copy_bytes = problem.graph.parameter_count * (4 + rates.PACKED_GRADIENT_BYTES)
+    element_bytes = 4 - rates.DELTA_SAVED_BYTES + rates.PACKED_GRADIENT_BYTES
+    copy_bytes = problem.graph.parameter_count * element_bytes
     for name, copy_count in [("direct", 8), ("host", 2)]:
         strategy = SetExchange(name, problem.hardware).apply(plan.strategy)
         byte_count = count_exchanged_bytes(job, cluster, strategy)

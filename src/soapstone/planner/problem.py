@@ -38,7 +38,7 @@ class Problem:
             )
         )
         self.written_bytes_per_element = durability.get_written_bytes_per_element(
-            self.snapshot_interval
+            job, self.snapshot_interval
         )
         self.replayed_bytes_per_element = durability.get_replayed_bytes_per_element(
             self.snapshot_interval

@@ -9,6 +9,7 @@ from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.workload import get_step_tokens
 from soapstone.spec.checkpoint_steps import count_required_checkpoints
 from soapstone.spec.job import Job
+from soapstone.spec.precision import Precision
 
 _SHORT_INTERVALS = (2, 3, 4)
 _LONG_INTERVAL = 8
@@ -47,14 +48,19 @@ def measure_model_work(job: Job, graph: Graph) -> ModelWork:
     return ModelWork(graph.parameter_count, flops / tokens * get_step_tokens(job))
 
 
-def get_written_bytes_per_element(snapshot_interval: int) -> float:
+def get_written_bytes_per_element(job: Job, snapshot_interval: int) -> float:
     """Return the mean bytes that a step adds to one copy."""
-    gradient_bytes = (snapshot_interval - 1) * rates.GRADIENT_BYTES_PER_ELEMENT
+    is_packed = job.precision == Precision.INT8
+    link_bytes = rates.LOGGED_GRID_BYTES if is_packed else rates.GRADIENT_BYTES_PER_ELEMENT
+    gradient_bytes = (snapshot_interval - 1) * link_bytes
     return (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes) / snapshot_interval
 
 
 def get_replayed_bytes_per_element(snapshot_interval: int) -> float:
-    """Return the mean bytes that one holder reads and replays in a step, at the cost of writes."""
+    """Return the mean bytes that one holder reads and replays in a step, at the cost of writes.
+
+    A packed gradient takes as long as its float32 bytes.
+    """
     gradient_bytes = snapshot_interval / 2 * rates.GRADIENT_BYTES_PER_ELEMENT
     return (1 - 1 / snapshot_interval) * (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes)
 
@@ -126,7 +132,7 @@ def _compute_time_ratio(
     """Return the largest ratio of the time that storing a step takes to its limit."""
     nodes = range(len(hardware))
     gflops = sum(map(hardware.get_gflops, nodes))
-    written_bytes = 2 * work.parameter_count * get_written_bytes_per_element(snapshot_interval)
+    written_bytes = 2 * work.parameter_count * get_written_bytes_per_element(job, snapshot_interval)
     disk_bytes = written_bytes + work.parameter_count * get_replayed_bytes_per_element(
         snapshot_interval
     )

@@ -43,6 +43,14 @@ PACK_SECONDS_PER_ELEMENT = 1.0e-9
 UNPACKED_SECONDS_PER_ELEMENT = 0.6e-9
 """The same without packing: the mean of zeroing and adding."""
 
+PACKED_GRID_BYTES = 1.3
+LOGGED_GRID_BYTES = 1.5
+"""Bytes of an int8 job's gradient element: from one replica, and of all replicas in the log."""
+
+DELTA_SAVED_BYTES = 1.25
+DELTA_SECONDS_PER_ELEMENT = 0.8e-9
+"""What packing a weight as a difference saves at a learning rate of 3e-4, and its time a side."""
+
 CONVERT_BYTES_PER_ELEMENT = 12
 UPDATE_BYTES_PER_ELEMENT = 16
 """The memory traffic that takes as long as converting a gradient, and as AdamW."""
@@ -79,18 +87,28 @@ part of its arithmetic time that bfloat16 shortens.
 """
 
 
-class GradientFormat(NamedTuple):
+class ElementFormat(NamedTuple):
     """An element's bytes on the network, and its CPU time on each side besides the network's."""
 
     element_bytes: float
     element_seconds: float
 
 
-def get_gradient_format(is_packed: bool) -> GradientFormat:
-    """Return the costs of packed or of plain int64 gradients."""
+def get_gradient_format(is_packed: bool, precision: Precision = Precision.FLOAT32) -> ElementFormat:
+    """Return the costs of the packed or plain sums of a matrix. Those of int8 are half as wide."""
+    is_narrow = precision == Precision.INT8
+    scale = 0.5 if is_narrow else 1.0
     if is_packed:
-        return GradientFormat(PACKED_GRADIENT_BYTES, PACK_SECONDS_PER_ELEMENT)
-    return GradientFormat(8.0, UNPACKED_SECONDS_PER_ELEMENT)
+        element_bytes = PACKED_GRID_BYTES if is_narrow else PACKED_GRADIENT_BYTES
+        return ElementFormat(element_bytes, scale * PACK_SECONDS_PER_ELEMENT)
+    return ElementFormat(scale * 8, scale * UNPACKED_SECONDS_PER_ELEMENT)
+
+
+def get_weight_format(sent_bytes: float, is_packed: bool) -> ElementFormat:
+    """Return the costs of a weight of `sent_bytes`. Only an owner packs, for a resident copy."""
+    if is_packed:
+        return ElementFormat(sent_bytes - DELTA_SAVED_BYTES, DELTA_SECONDS_PER_ELEMENT)
+    return ElementFormat(sent_bytes, 0.0)
 
 
 class Work(NamedTuple):

@@ -13,7 +13,9 @@ from soapstone.program.exchange_routes import ExchangeRoutes, Neighborhood
 from soapstone.program.lowering import Lowering
 
 _Totals = dict[int, list[float]]
-"""The elements, gradient bytes, pieces and weight bytes for each peer."""
+"""For each peer: the elements, gradient bytes, pieces, weight bytes and packable weights."""
+
+_TOTAL_COUNT = 5
 
 
 class ExchangeModel:
@@ -23,7 +25,8 @@ class ExchangeModel:
         self._graph, self._hardware, self._owners = problem.graph, problem.hardware, owners
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
         self._routes, self._topology = ExchangeRoutes(lowering), lowering.strategy.gradient_exchange
-        self._format = rates.get_gradient_format(lowering.strategy.pack_gradients)
+        self._format = rates.get_gradient_format(self._routes.is_packed, problem.job.precision)
+        self._has_deltas = lowering.strategy.has_weight_deltas
         self._written_bytes_per_element = problem.written_bytes_per_element
         self._replayed_bytes_per_element = problem.replayed_bytes_per_element
         structure = problem.structure
@@ -48,8 +51,8 @@ class ExchangeModel:
             share = _get_used_share(shards[0], tokens) if is_by_row else 1.0
             for senders, totals in self._route_pieces(route_kind, shards, nodes, tokens):
                 if kind in (UseKind.FETCH, UseKind.GATHER):
-                    transfers = {p: (share * size, n) for p, (_, _, n, size) in totals.items()}
-                    hardware.add_collective(usage, senders, transfers, is_outbound=False)
+                    is_packed = self._has_deltas and route_kind == UseKind.FETCH
+                    self._add_fetch(usage, senders, totals, share, is_packed)
                 else:
                     self._add_flush(usage, senders, totals)
             if kind in (UseKind.GATHER, UseKind.FLUSH):
@@ -117,7 +120,7 @@ class ExchangeModel:
         self, shards: Iterable[ParameterShard], tokens: float, relay_source: int | None = None
     ) -> _Totals:
         """Sum the pieces of `shards` by owner, or by the next hop from `relay_source`."""
-        totals: _Totals = defaultdict(lambda: [0.0] * 4)
+        totals: _Totals = defaultdict(lambda: [0.0] * _TOTAL_COUNT)
         for shard in shards:
             element_bytes = self._get_gradient_bytes(shard, tokens)
             weight_bytes = self._graph.get_sent_encoding(shard.parameter).get_row_bytes(1)
@@ -129,31 +132,58 @@ class ExchangeModel:
                 total[1] += element_count * element_bytes
                 total[2] += 1
                 total[3] += element_count * weight_bytes
+                total[4] += element_count * bool(shard.parameter.columns)
         return totals
+
+    def _add_fetch(
+        self, usage: Usage, nodes: Sequence[int], totals: _Totals, share: float, is_packed: bool
+    ) -> None:
+        """Charge the fetching of `share` of the same pieces by each of `nodes`."""
+        added_bytes, element_seconds = rates.get_weight_format(0.0, is_packed)
+        transfers = {
+            peer: (share * size + packable * added_bytes, count)
+            for peer, (_, _, count, size, packable) in totals.items()
+        }
+        self._hardware.add_collective(usage, nodes, transfers, is_outbound=False)
+        if is_packed:
+            seconds = {peer: total[4] * element_seconds for peer, total in totals.items()}
+            self._add_thread_times(usage, nodes, seconds, "io_thread", "io_thread")
 
     def _add_flush(self, usage: Usage, nodes: Sequence[int], totals: _Totals) -> None:
         """Charge the packing, sending and adding of the same pieces from each of `nodes`."""
-        hardware, members = self._hardware, set(nodes)
         # Offer, credit and data are three messages, where a transfer has two.
-        transfers = {peer: (size, 1.5 * count) for peer, (_, size, count, _) in totals.items()}
-        hardware.add_collective(usage, nodes, transfers, is_outbound=True)
+        transfers = {peer: (size, 1.5 * count) for peer, (_, size, count, *_) in totals.items()}
+        self._hardware.add_collective(usage, nodes, transfers, is_outbound=True)
         seconds = {
             peer: elements * self._format.element_seconds + count * rates.KERNEL_CALL_SECONDS
-            for peer, (elements, _, count, _) in totals.items()
+            for peer, (elements, _, count, *_) in totals.items()
         }
+        self._add_thread_times(usage, nodes, seconds, "packer", "adder")
+
+    def _add_thread_times(
+        self,
+        usage: Usage,
+        nodes: Sequence[int],
+        seconds: dict[int, float],
+        node_thread: str,
+        peer_thread: str,
+    ) -> None:
+        """Charge `seconds[peer]` to two `NodeResources`, for each node's exchange with `peer`."""
+        hardware = self._hardware
+        members = set(nodes)
         total_seconds = sum(seconds.values())
-        for node in nodes:
-            packing = hardware.scale_seconds(node, total_seconds - seconds.get(node, 0.0))
-            hardware.add_thread_time(usage, node, hardware.node_resources[node].packer, packing)
+        charges = [(node, node_thread, total_seconds - seconds.get(node, 0.0)) for node in nodes]
         for peer, value in seconds.items():
-            adding = hardware.scale_seconds(peer, value * (len(nodes) - (peer in members)))
-            hardware.add_thread_time(usage, peer, hardware.node_resources[peer].adder, adding)
+            charges.append((peer, peer_thread, value * (len(nodes) - (peer in members))))
+        for node, name, value in charges:
+            thread = getattr(hardware.node_resources[node], name)
+            hardware.add_thread_time(usage, node, thread, hardware.scale_seconds(node, value))
 
     def _get_gradient_bytes(self, shard: ParameterShard, tokens: float) -> float:
         """Rows that no token looked up are zero."""
         if shard.parameter not in self._looked_up or not self._routes.is_packed:
             return self._format.element_bytes
-        return rates.PACKED_GRADIENT_BYTES * _get_used_share(shard, tokens)
+        return self._format.element_bytes * _get_used_share(shard, tokens)
 
     def _list_pieces(self, shard: ParameterShard) -> list[tuple[int, int, int]]:
         """Return the chunk, owner and element count of each part of `shard` in one chunk."""
@@ -173,7 +203,7 @@ def _get_used_share(shard: ParameterShard, tokens: float) -> float:
 
 def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int) -> _Totals:
     """Return `totals` by the next hop from `node`, if all members lead equally many chunks."""
-    relayed: _Totals = defaultdict(lambda: [0.0] * 4)
+    relayed: _Totals = defaultdict(lambda: [0.0] * _TOTAL_COUNT)
 
     def add_total(peer: int, total: Sequence[float], fraction: float) -> None:
         relayed[peer] = [a + fraction * b for a, b in zip(relayed[peer], total, strict=True)]
@@ -183,6 +213,7 @@ def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int)
         for owner in [owner for owner in outside if domains[owner] == domains[node]]:
             add_total(owner, outside.pop(owner), led_fraction)
         outside_total = [sum(column) for column in zip(*outside.values(), strict=True)]
+        outside_total[4:] = [0.0]  # Relays do not pack weights.
         for member in members if outside else ():
             add_total(member, outside_total, led_fraction / len(members))
         led_fraction = 1 / len(members)
