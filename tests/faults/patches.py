@@ -47,7 +47,7 @@ def _is_partial_read(server, connection, chain, part):
 
 # Phase: the owner and name of a function, whether to stop after the call, and which calls count.
 BREAKPOINTS = {
-    "compute": (Executor, "run_batch", False, None),
+    "compute": (Executor, "finish_batch", False, None),
     "reduce": (AllReduce, "sum_integers", False, None),
     "update": (adamw, "update_chunk", True, None),
     "before_fsync": (SegmentWriter, "finish", False, None),
@@ -66,7 +66,7 @@ BREAKPOINTS = {
 # Kind: the owner and name of a function, and the longest delay of a call in seconds.
 SLOWDOWNS = {
     "slow-disk": (os, "fsync", 0.2),
-    "slow-cpu": (Executor, "run_batch", 0.6),
+    "slow-cpu": (Executor, "finish_batch", 0.6),
     "slow-link": (socket.socket, "sendmsg", 0.01),
 }
 

@@ -36,9 +36,10 @@ def install_sample_log(node_directory: Path):
         current.step, current.attempt = step, current.attempt + 1
         return original(engine, step, scale)
 
-    def bind_micro_batch(original, executor, micro_batch, settings):
+    def bind_micro_batch(original, executor, slot, batch, settings):
+        bound = original(executor, slot, batch, settings)
         if settings.mode is Mode.TRAINING:
-            tokens, start = micro_batch.tokens, current.start
+            tokens, start = bound.source.tokens, current.start
             rows = tokens.sample_boundaries[:-1]
             samples = tuple((int(tokens.epochs[r]), int(tokens.sample_indices[r])) for r in rows)
             entry = LoggedBatch(
@@ -46,7 +47,7 @@ def install_sample_log(node_directory: Path):
             )
             with node_directory.with_suffix(".samples").open("ab") as log:
                 log.write(b"\n" + msgspec.json.encode(entry))
-        return original(executor, micro_batch, settings)
+        return bound
 
     wrap_function(_Worker, "train_job", train_job)
     wrap_function(Engine, "compute_gradients", compute_gradients)

@@ -109,3 +109,11 @@ def test_a_slowdown_that_no_probe_sees_is_retried_rarely():
             cluster.speeds[1].record_idle_step(1.0)
     assert max(seconds[10:]) == pytest.approx(60)
     assert sum(seconds) < 1.05 * 33 * len(seconds)
+
+
+def test_slow_replicas_do_not_hold_up_the_micro_batches_of_a_fast_one():
+    replicas = [[(node,) for node in range(7)], [(7,), (8,)]]
+    cluster = PolicyCluster(replicas, ((2,) * 6 + (8,), (4, 4)))
+    seconds = {6: 3.0, 7: 3.0, 8: 4.0}
+    ends = [cluster.run_step(112, lambda node, _: seconds.get(node, 24.0)) for _ in range(2)]
+    assert ends[-1] < 1.1 * 112 / (1 / 3 + 1 / 4)

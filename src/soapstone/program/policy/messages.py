@@ -12,7 +12,7 @@ class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
 
 
 class RouteRequest(_Message):
-    """To the router: the previous stage has started the forward task of `micro_batch`."""
+    """To the router: the previous stage has ended the first piece of `micro_batch`."""
 
     micro_batch: int
     route: tuple[int, ...]

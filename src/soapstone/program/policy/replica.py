@@ -115,18 +115,18 @@ class Replica:
         return priority, order, -self.stage
 
     def start_piece(self) -> Unit:
-        """Return the micro-batch of the best ready piece. Its first requests the next stage."""
+        """Return the micro-batch of the best ready piece."""
         unit = self._units[heapq.heappop(self._ready)[-1]]
         if not unit.piece:
             self.first_unit = self.first_unit or unit
             self._started_count += 1
-            if (stage := self.stage + 1) < len(self._shapes):
-                request = RouteRequest(stage, unit.micro_batch, unit.route)
-                self._send_message(self._shapes[stage].router_node, request)
         return unit
 
     def end_piece(self, unit: Unit) -> None:
-        """Move `unit` on to its next piece."""
+        """Move `unit` on to its next piece. After its first, the next stage can start."""
+        if not unit.piece and (stage := self.stage + 1) < len(self._shapes):
+            request = RouteRequest(stage, unit.micro_batch, unit.route)
+            self._send_message(self._shapes[stage].router_node, request)
         self.backlog -= unit.pieces[unit.piece].fraction
         unit.piece += 1
         if unit.piece < len(unit.pieces):
