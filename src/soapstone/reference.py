@@ -23,13 +23,14 @@ from soapstone.graph.operator import Access, Matrix, Operator, Pass
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.rowwise.combine import combine_tree
+from soapstone.kernels.rowwise.grid import GridSettings, compute_multipliers
 from soapstone.kernels.rowwise.narrowing import round_matrix
 from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
-from soapstone.optimizer.grid import compute_row_multipliers
+from soapstone.optimizer.grid import build_grid_settings
 from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
@@ -316,7 +317,8 @@ class ReferenceTrainer:
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
-        accumulators = [self._prepare_accumulator(step, chunk) for chunk in self.graph.chunks]
+        settings = build_grid_settings(self._job, step)
+        accumulators = [self._prepare_accumulator(chunk, settings) for chunk in self.graph.chunks]
         totals = self._run_batches(step, scale, [self._schedule.get_step(step)], Mode.TRAINING)
         chunks = []
         for chunk in self.graph.chunks:
@@ -360,14 +362,15 @@ class ReferenceTrainer:
         with ThreadPoolExecutor(self._thread_count) as executor:
             return format_digest(sum(executor.map(hash_states, range(self._thread_count))))
 
-    def _prepare_accumulator(self, step: int, chunk: Chunk) -> NDArray[Any] | adamw.GridSums:
-        """Return the accumulator of `chunk`, with its multipliers for `step` if it has any."""
+    def _prepare_accumulator(
+        self, chunk: Chunk, settings: GridSettings
+    ) -> NDArray[Any] | adamw.GridSums:
+        """Return the accumulator of `chunk`, with its new multipliers if it has any."""
         number, parameter, region = chunk
         if not parameter.is_quantized:
             return self._accumulators[number]
         multipliers = self._multipliers[parameter][region.row_start : region.row_stop]
-        moment = self.states[number].second_moment
-        compute_row_multipliers(self._job, step, chunk, moment, multipliers)
+        compute_multipliers(multipliers, self.states[number].second_moment, settings)
         return adamw.GridSums(self._accumulators[number], multipliers)
 
     def _fill_states(self, sources: Iterable[ChunkState] | None) -> None:

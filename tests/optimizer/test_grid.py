@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soapstone.kernels.rowwise.grid import compute_multipliers
 from soapstone.models.build import build_graph
 from soapstone.optimizer.adamw import GridSums, convert_gradients
-from soapstone.optimizer.grid import compute_row_multipliers
+from soapstone.optimizer.grid import build_grid_settings
 from soapstone.spec.precision import Precision
 from tests.support.jobs import build_tiny_job
 
@@ -21,20 +22,14 @@ def compute_spacings(tmp_path):
     job = build_tiny_job(tmp_path, precision=Precision.INT8)
     chunk = build_graph(job).chunks[0]
 
-    def compute(*roots, is_serial=False, batch_size=8):
+    def compute(*roots, batch_size=8):
         squares = np.full(chunk.region.row_count, roots[-1] ** 2)
         squares[: len(roots)] = np.square(roots)
         squares *= 1 - job.optimizer.betas[1] ** (STEP - 1)
         moment = np.repeat(squares, chunk.region.column_count).astype(np.float32)
         multipliers = np.empty(len(squares), np.float32)
-        compute_row_multipliers(
-            replace(job, global_batch_size=batch_size),
-            STEP,
-            chunk,
-            moment,
-            multipliers,
-            is_serial=is_serial,
-        )
+        settings = build_grid_settings(replace(job, global_batch_size=batch_size), STEP)
+        compute_multipliers(multipliers, moment, settings)
         return 1 / multipliers[: len(roots)]
 
     return compute
@@ -44,12 +39,9 @@ def get_expected_spacing(root):
     return 2.0 ** np.floor(np.log2(root * TOKEN_COUNT / BLOCK_COUNT**0.5 / 16))
 
 
-@pytest.mark.parametrize("is_serial", [False, True])
-def test_spacing_is_the_power_of_two_below_a_sixteenth_of_a_block(compute_spacings, is_serial):
+def test_spacing_is_the_power_of_two_below_a_sixteenth_of_a_block(compute_spacings):
     roots = np.array([1e-3, 1.5e-3, 2.1e-3, 3e-3])
-    assert np.array_equal(
-        compute_spacings(*roots, is_serial=is_serial), get_expected_spacing(roots)
-    )
+    assert np.array_equal(compute_spacings(*roots), get_expected_spacing(roots))
 
 
 def test_an_idle_row_takes_a_floor_from_its_chunk(compute_spacings):

@@ -140,9 +140,9 @@ def _build_call(checksum: Int64Array, values: Any, is_rounded: bool) -> tuple[An
     return _add_elements, (item_count, checksum, matrix, is_rounded)
 
 
-def add_checksum(checksum: Int64Array, values: Float32Matrix) -> None:
-    """Add the checksum of the vector or matrix `values` to `checksum[0]`, on the pool."""
-    elements, arguments = _build_call(checksum, values, False)
+def add_checksum(checksum: Int64Array, values: Float32Matrix, *, is_rounded: bool = False) -> None:
+    """Add `compute_checksum` of the vector or matrix `values` to `checksum[0]`, on the pool."""
+    elements, arguments = _build_call(checksum, values, is_rounded)
     elements.run(*arguments)
 
 

@@ -6,12 +6,8 @@ the root changes every update equally little. journal/int8-gradients.md has the 
 
 import math
 
-import numpy as np
-from numpy.typing import NDArray
-
-from soapstone.graph.graph import Chunk
 from soapstone.graph.grid import get_term_limit
-from soapstone.kernels.rowwise.grid import GridSettings, compute_multipliers
+from soapstone.kernels.rowwise.grid import GridSettings
 from soapstone.optimizer.adamw import get_bias_correction
 from soapstone.spec.job import Job
 
@@ -29,20 +25,8 @@ _MIN_INITIAL_RANGE_BITS = 8
 """Without a moment, a block's gradient of the summed loss saturates no earlier than at 2 ** 8."""
 
 
-def compute_row_multipliers(
-    job: Job,
-    step: int,
-    chunk: Chunk,
-    second_moment: NDArray[np.float32],
-    multipliers: NDArray[np.float32],
-    *,
-    is_serial: bool = False,
-) -> None:
-    """Write the reciprocal of the grid's spacing in `step`, for each row of `chunk`.
-
-    `second_moment` is the chunk's, after the previous step. With `is_serial`, any thread may call
-    this. Otherwise it launches kernels on the pool.
-    """
+def build_grid_settings(job: Job, step: int) -> GridSettings:
+    """Return the scalars from which `compute_multipliers` derives each chunk's grid in `step`."""
     sample_count = max(1, len(job.get_positions(step)))
     sample_tokens = job.data.mean_sample_tokens
     block_count = sample_count * math.ceil(sample_tokens / job.token_block)
@@ -54,11 +38,9 @@ def compute_row_multipliers(
     square_factor = spacing_factor * spacing_factor / block_count
     epsilon = job.optimizer.epsilon
     initial_exponent = get_term_limit(block_count).bit_length() - 1 - _MIN_INITIAL_RANGE_BITS
-    settings = GridSettings(
+    return GridSettings(
         square_factor=square_factor / get_bias_correction(job.optimizer.betas[1], max(1, step - 1)),
         min_row_fraction=_MIN_ROW_FRACTION,
         min_square=square_factor * epsilon * epsilon,
         initial_multiplier=2.0 ** min(initial_exponent, _MAX_INITIAL_EXPONENT),
     )
-    moments = second_moment.reshape(chunk.region.row_count, -1)
-    compute_multipliers(multipliers, moments, settings, is_serial=is_serial)

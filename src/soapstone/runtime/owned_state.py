@@ -10,11 +10,12 @@ from numpy.typing import NDArray
 from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Matrix
+from soapstone.kernels.rowwise.grid import compute_multipliers
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.kernels.threadpool.pool import get_thread_count, rotate_threads
 from soapstone.models.non_finite import build_update_error
 from soapstone.optimizer import adamw
-from soapstone.optimizer.grid import compute_row_multipliers
+from soapstone.optimizer.grid import build_grid_settings
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.program.arena_layout import StateLayout
 from soapstone.runtime.arena import Arena
@@ -76,10 +77,11 @@ class OwnedState:
 
     def compute_multipliers(self, job: Job, step: int, targets: dict[int, Matrix]) -> None:
         """Write the row multipliers of `step` for the chunks in `targets`, from the step before."""
+        settings = build_grid_settings(job, step)
         stream = LaunchStream()
         for number, target in targets.items():
             with stream.capture_launches():
-                self._launch_multipliers(job, step, number, target)
+                compute_multipliers(target, self.chunks[number].second_moment, settings)
         stream.finish_launches()
 
     def apply_update(
@@ -110,16 +112,13 @@ class OwnedState:
             hashes = threads.map(lambda n: hash_chunk(n, step, self.chunks[n]), self.chunks)
             return format_digest(sum(hashes))
 
-    def _launch_multipliers(self, job: Job, step: int, number: int, target: Matrix) -> None:
-        moment = self.chunks[number].second_moment
-        compute_row_multipliers(job, step, self.graph.chunks[number], moment, target)
-
     def _run_adamw(
         self, job: Job, metrics: StepMetrics, symbols: Symbols, publish: Callable[[int], None]
     ) -> None:
         # Each computation of the update has its own coefficients, which checks those too.
         self.check.compute_expected_update(adamw.build_update(job, metrics))
         self.update = adamw.build_update(job, metrics)
+        settings = build_grid_settings(job, metrics.step + 1)
         stream = LaunchStream()
         for number in self.chunks:
             with stream.capture_launches():
@@ -131,9 +130,8 @@ class OwnedState:
                     is_rounded=encoding is BFLOAT16,
                 )
                 if number in self.multipliers:
-                    self._launch_multipliers(
-                        job, metrics.step + 1, number, self.multipliers[number]
-                    )
+                    moment = self.chunks[number].second_moment
+                    compute_multipliers(self.multipliers[number], moment, settings)
             stream.add_callback(functools.partial(publish, number))
         has_non_finite_value = stream.pop_result()
         self.check.finish_update(self.update)

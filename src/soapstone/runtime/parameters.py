@@ -98,7 +98,7 @@ class Parameters:
         self.workspace = arena.get_array(layout.workspace, (layout.workspace_bytes,), np.uint8)
         self._server = WeightServer(peers, monitor, ownership, state, symbols, staging, window)
         self._weights = WeightFetcher(
-            peers, monitor, ownership, routes, self._server, self.multipliers, delta_buffers
+            peers, monitor, ownership, routes, state, self._server, self.multipliers, delta_buffers
         )
         self._rows = RowExchange(peers, monitor, ownership, state, self.multipliers)
         self.accumulator_check = AccumulatorCheck(graph.parameters)

@@ -13,13 +13,17 @@ from soapstone.failpoints import has_failpoint, reach_failpoint
 from soapstone.graph.batch import Indices
 from soapstone.graph.encoding import BFLOAT16, FLOAT32
 from soapstone.graph.operator import ParameterShard
+from soapstone.kernels.checksums import add_checksum
 from soapstone.kernels.deltas import apply_deltas
+from soapstone.kernels.rowwise.elementwise import copy_matrix
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership, Piece
 from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
-from soapstone.runtime.row_multipliers import RowMultipliers
+from soapstone.runtime.row_multipliers import RowMultipliers, encode_multipliers
 from soapstone.runtime.weight_server import ServedPiece, WeightServer
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.waits import WaitReason
@@ -96,6 +100,7 @@ class WeightFetcher:
         monitor: Monitor,
         ownership: Ownership,
         routes: ExchangeRoutes,
+        state: OwnedState,
         server: WeightServer,
         multipliers: RowMultipliers,
         buffers: list[NDArray[np.uint8]],
@@ -104,6 +109,7 @@ class WeightFetcher:
         self._monitor = monitor
         self._ownership = ownership
         self._routes = routes
+        self._state = state
         self._server = server
         self._multipliers = multipliers
         self._has_buffers = bool(buffers)
@@ -148,27 +154,39 @@ class WeightFetcher:
         """Copy this node's own pieces, and wait for the others'."""
         if fetch.is_complete:
             return
-        for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ()):
-            self._copy_owned_piece(fetch, piece)
+        self._copy_owned_pieces(fetch)
         self._monitor.wait_until(lambda: self.has_arrived(fetch), WaitReason.WEIGHTS)
         fetch.is_complete = True
         if fetch.is_resident:
             self._resident_steps[fetch.shard] = fetch.step
         reach_copy_failpoint(fetch.copies, fetch.step, fetch.is_resident)
 
-    def _copy_owned_piece(self, fetch: Fetch, piece: Piece) -> None:
+    def _copy_owned_pieces(self, fetch: Fetch) -> None:
+        """Copy on the thread pool: a single node converts all weights of an int8 job each step."""
         parameter, region = fetch.shard
-        target = fetch.matrix[piece.shard_index]
-        if self._server.is_stored_in(piece.chunk, target):
-            return
-        source = self._server.get_owned_piece(fetch.step, (piece.chunk, region), parameter.encoding)
-        fetch.copies.append(WeightCopy(target, source.checksum))
-        if source.multipliers:
-            convert_matrix(target, source.matrix, is_serial=True)
+        pieces = [
+            piece
+            for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ())
+            if not np.may_share_memory(self._state.weights[piece.chunk], fetch.matrix)
+        ]
+        targets = [fetch.matrix[piece.shard_index] for piece in pieces]
+        checksums = np.zeros((len(pieces), 1), np.int64)
+        multipliers = []
+        stream = LaunchStream()
+        for piece, target, checksum in zip(pieces, targets, checksums, strict=True):
+            rows, columns = self._ownership.get_chunk_index(piece.chunk, region)
+            source = self._state.weights[piece.chunk][rows, columns]
+            with stream.capture_launches():
+                add_checksum(checksum, source, is_rounded=parameter.encoding is BFLOAT16)
+                copy_matrix(source, target)
+            if parameter.is_quantized:
+                multipliers.append((self._state.multipliers[piece.chunk], rows))
+        if multipliers:
+            indices = np.r_[tuple(map(_get_rows, pieces))]
             with self._monitor.lock:
-                self._multipliers.store_rows(parameter, _get_rows(piece), source.multipliers)
-        else:
-            target[:] = source.matrix
+                self._multipliers.store_rows(parameter, indices, encode_multipliers(multipliers))
+        stream.finish_launches()
+        fetch.copies.extend(map(WeightCopy, targets, checksums[:, 0].tolist()))
 
     def _list_sources(self, shard: ParameterShard, is_resident: bool) -> list[_Source]:
         """Return the requests for `shard`. One for owned pieces never waits for a relayed piece.

@@ -128,11 +128,7 @@ class WeightServer:
                 self._queue_relayed(pending)
         self._serve_requests()
 
-    def is_stored_in(self, chunk: int, matrix: NDArray[Any]) -> bool:
-        """Return whether `matrix` overlaps the memory of the weights of the owned `chunk`."""
-        return np.may_share_memory(self._state.weights[chunk], matrix)
-
-    def get_owned_piece(self, step: int, key: PieceKey, encoding: Encoding) -> ServedPiece:
+    def _get_owned_piece(self, step: int, key: PieceKey, encoding: Encoding) -> ServedPiece:
         """Return the float32 piece `key`, with the checksum that a copy in `encoding` must have."""
         piece = self._owned_pieces.get((key, encoding))
         if piece is None or piece.step != step:
@@ -187,7 +183,7 @@ class WeightServer:
         encoding = self._ownership.get_sent_encoding(request.chunks[0])
         keys = [(chunk, request.region) for chunk in request.chunks]
         pieces = [
-            self._arrived.get(key) or self.get_owned_piece(request.step, key, encoding)
+            self._arrived.get(key) or self._get_owned_piece(request.step, key, encoding)
             for key in keys
         ]
         arrays = [piece.matrix for piece in pieces]

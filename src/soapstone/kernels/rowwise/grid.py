@@ -64,20 +64,11 @@ def _convert_means(
 
 
 def compute_multipliers(
-    multipliers: Float32Array,
-    moments: Float32Matrix,
-    settings: GridSettings,
-    *,
-    is_serial: bool = False,
+    multipliers: Float32Array, second_moment: Float32Array, settings: GridSettings
 ) -> None:
-    """Write the reciprocal of the spacing of each row of `moments` to `multipliers`.
-
-    With `is_serial`, any thread may call this.
-    """
-    if len(multipliers) != len(moments):
-        raise ValueError(f"expected {len(moments)} multipliers, got {len(multipliers)}")
+    """Write the reciprocal of each row's spacing, given a chunk's moment of the previous step."""
+    moments = second_moment.reshape(len(multipliers), -1)
     means = np.empty(len(moments), np.float64)
-    average_rows = _average_rows.run_serial if is_serial else _average_rows.run
-    convert_means = _convert_means.run_serial if is_serial else _convert_means.run
-    average_rows(count_row_items(moments), means, moments)
-    convert_means(1, multipliers, means, *settings)
+    _average_rows.run(count_row_items(moments), means, moments)
+    # On the pool, this single item does not make the caller wait for the first kernel.
+    _convert_means.run_in_order(1, multipliers, means, *settings)
