@@ -59,8 +59,8 @@ tree does.
 | Option | Verdict |
 |---|---|
 | Narrow only the residual stream | The MLP's three tensors are 57% of what a 1.1B layer saves, and most of the traffic of its row-wise kernels. |
-| Narrow every tensor | Attention and the rotary kernels take float32, so conversions would have added traffic. |
-| Narrow the tensors over the hidden and intermediate dimensions (chosen) | The saved bytes of a 1.1B layer fall from 119 to 69 KB a token (counted). |
+| Narrow the tensors over the hidden and intermediate dimensions | The saved bytes of a 1.1B layer fall from 119 to 69 KB a token (counted). This came first, while attention's kernels took only float32. |
+| Narrow attention's too (chosen) | 59 KB, and one rule |
 | Compile each kernel for each mix of types | Up to 32 variants of one kernel. A flag that is read at run time is a predictable branch in a kernel that waits for memory. |
 
 A pass declares `supports_bfloat16`. For any other, lowering converts before and after, so every operator of every family worked in int8 on the first run, and

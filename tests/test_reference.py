@@ -34,10 +34,10 @@ STORED_DIGESTS = {
     ("gpt_neox", "bf16"): "f4f4afc5c40a279521ab5db297398b43",
     ("gemma3_text", "fp32"): "a1fdf85ca917995c45a4bfe9d921177a",
     ("gemma3_text", "bf16"): "44298156b9dd82ea6a4a15ddd261b9cf",
-    ("gpt2", "int8"): "9c8f6d1013a8d4a7751dd9642c7f1dbc",
-    ("llama", "int8"): "65646c580c4a6750499ed43b6ba8fae0",
-    ("qwen2", "int8"): "66af236b22cdb95391a773c699e82d1c",
-    ("gemma3_text", "int8"): "530eccaa507e0056e63864aafab74df0",
+    ("gpt2", "int8"): "da108627a513230b818e314f97de621d",
+    ("llama", "int8"): "ae4f6e94845509d75ef6a06053b1875c",
+    ("qwen2", "int8"): "77f5af88b751bcd47549dcf715fd907c",
+    ("gemma3_text", "int8"): "32438c8b2fb38a59dcaaf7a3b9950d7f",
 }
 """The digests after 4 steps. Once released, they change only with ARITHMETIC_VERSION."""
 
