@@ -41,4 +41,6 @@ timed, because its commit has idle machines, and would shorten the interval.
 
 The prediction is one number, so a slow step cannot be compared with it part by part. Instead, each node's compute rate, each
 disk's write time and each link's write time are compared with the median's, and converted to seconds. The largest delay is named if it explains a third of
-the excess. The thresholds are judgement, not fitted. The rules are tested on constructed reports; a real slow disk or link was not tried.
+the excess. The thresholds are judgement, not fitted. The rules are tested on constructed reports. Two busy loops on the core of one of three
+pipeline nodes got that node named; a real slow disk or link was not tried. The peak is only as good as the probe at join: a node that
+joins while its cores are busy gets too high a share of it.

@@ -103,7 +103,7 @@ class WorkMeter:
             step_seconds=stop_time - start_time,
             tail_seconds=stop_time - (timings[-1].stop_time if timings else start_time),
             model_gflop=sum(
-                t.fill * self._model_gflop[t.task.stage, t.task.phase] for t in timings
+                t.fill * t.fraction * self._model_gflop[t.task.stage, t.task.phase] for t in timings
             ),
             wait_seconds=dict(wait_seconds),
             sent_bytes=dict(self._sent_bytes - earlier_bytes),
