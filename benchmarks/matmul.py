@@ -1,4 +1,4 @@
-"""Time the three matrix products of each linear layer of two models against the FMA peak.
+"""Time the three matrix products of each linear layer of a model against the FMA peak.
 
 Weights and accumulators rotate through a buffer much larger than the caches, as in training.
 Run it on idle cores: `taskset -c 0-7 python benchmarks/matmul.py --threads 1 8`.
@@ -21,7 +21,7 @@ from soapstone.kernels.peak import measure_fma_peak
 from soapstone.kernels.threadpool import pool
 from soapstone.spec.precision import Precision
 
-COLD_BYTES = 2**30
+COLD_BYTES = 2**31
 BLOCK_LENGTH = 512
 
 
@@ -36,12 +36,14 @@ class Layer(NamedTuple):
     count: int
 
 
-def list_layers(hidden: int, key: int, inner: int, vocabulary: int, depth: int) -> list[Layer]:
-    """Return the linear layers of a Llama model with heads of 64 features."""
+def list_layers(
+    hidden: int, key: int, inner: int, vocabulary: int, depth: int, head_size: int = 64
+) -> list[Layer]:
+    """Return the linear layers of a Llama model. The last one is the head."""
     return [
-        Layer("query", hidden, hidden, BLOCK_LENGTH, 64, depth),
-        Layer("key, value", hidden, key, BLOCK_LENGTH, 64, 2 * depth),
-        Layer("attention output", hidden, hidden, 64, BLOCK_LENGTH, depth),
+        Layer("query", hidden, hidden, BLOCK_LENGTH, head_size, depth),
+        Layer("key, value", hidden, key, BLOCK_LENGTH, head_size, 2 * depth),
+        Layer("attention output", hidden, hidden, head_size, BLOCK_LENGTH, depth),
         Layer("gate, up", hidden, inner, BLOCK_LENGTH, BLOCK_LENGTH, 2 * depth),
         Layer("down", inner, hidden, BLOCK_LENGTH, BLOCK_LENGTH, depth),
         Layer("head", hidden, vocabulary, BLOCK_LENGTH, BLOCK_LENGTH, 1),
@@ -51,6 +53,7 @@ def list_layers(hidden: int, key: int, inner: int, vocabulary: int, depth: int) 
 MODELS = {
     "135m": list_layers(576, 192, 1536, 49152, 30),
     "1b": list_layers(2048, 256, 5632, 32000, 22),
+    "30b": list_layers(6656, 6656, 17920, 32000, 56, 128),
 }
 
 
@@ -204,7 +207,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--threads", type=int, nargs="+", default=[1, len(os.sched_getaffinity(0))])
     parser.add_argument("--rows", type=int, nargs="+", default=[512, 2048])
-    parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
+    parser.add_argument("--models", nargs="+", choices=MODELS, default=["135m", "1b"])
     parser.add_argument("--seconds", type=float, default=0.1, help="minimum time per product")
     parser.add_argument("--precision", type=Precision, choices=list(Precision), default="fp32")
     parser.add_argument("--layers", action="store_true", help="print every layer too")

@@ -42,7 +42,13 @@ from soapstone.kernels.matmul.queues import (
     count_panels,
     define_driver,
 )
-from soapstone.kernels.matmul.tile import Stacks, get_tile_lock, prefetch_tile
+from soapstone.kernels.matmul.tile import (
+    Stacks,
+    get_tile_lock,
+    locate_resumed_tile,
+    merge_tile,
+    prefetch_tile,
+)
 from soapstone.kernels.rowwise.rows import store_bfloat16_columns, store_columns
 from soapstone.kernels.simd import int8, system
 from soapstone.kernels.simd import tile as tiles
@@ -56,6 +62,9 @@ ADDEND_STEP, ADDEND_ROW = range(2)
 _TOTALS = partition.PACKED_RIGHT
 _SPARE_TILE = _TOTALS + 256
 _UNIT_STEPS = _SPARE_TILE + TILE_BYTES
+
+_ITERATION_BYTES = 4 * int8.ITERATION_WORDS * TILE_ROWS
+"""The bytes of the left operand that one iteration of the inner loop reads."""
 
 _RIGHT_PREFETCH_UNITS = 4
 """The last units of a phase, which prefetch the next phase's right operand."""
@@ -153,8 +162,16 @@ def _load_field(fields: int, offset: int) -> int:
 
 
 @inline_function
-def _multiply_step(fields: int, word_count: int, row: int, panel: int, tile_index: int) -> Any:
-    """Return `int8.multiply_block` of the unit's tile number `tile_index`."""
+def _multiply_step(
+    fields: int, word_count: int, row: int, panel: int, tile_index: int, upcoming: tuple[int, int]
+) -> Any:
+    """Return `int8.multiply_block` of the unit's tile number `tile_index`.
+
+    `upcoming` has the fields and the row of the next call, whose left rows this one prefetches.
+    """
+    next_fields, next_row = upcoming
+    next_rows = _load_field(next_fields, _LEFT) + next_row * _load_field(next_fields, _LEFT_STRIDE)
+    simd.prefetch(_load_field(next_fields, _SCALES) + 4 * (next_row + TILE_ROWS - 1))
     stride = _load_field(fields, _LEFT_STRIDE)
     first = _load_field(fields, _LEFT) + row * stride
     rows = (
@@ -173,6 +190,10 @@ def _multiply_step(fields: int, word_count: int, row: int, panel: int, tile_inde
         left_step,
         _load_field(fields, _NEXT_RIGHT) + iteration * right_step,
         right_step,
+        next_rows,
+        _ITERATION_BYTES,
+        next_rows + _ITERATION_BYTES // 2,
+        _ITERATION_BYTES,
     )
     block = _load_field(fields, _RIGHT) + panel * _load_field(fields, _RIGHT_STRIDE)
     return int8.multiply_block(rows, block, word_count, prefetches)
@@ -269,13 +290,15 @@ def _multiply_strip(
             for step in range(len(steps)):
                 fields = scratch + _UNIT_STEPS + step * field_stride
                 word_count = steps[step, schedule.WORD_COUNT]
-                tile = _multiply_step(fields, word_count, row, panel, tile_index)
-                level, local_level = steps[step, schedule.LEVEL], steps[step, schedule.LOCAL_LEVEL]
-                top = level + steps[step, schedule.MERGE_COUNT]
+                upcoming = fields + field_stride, row
+                if step == len(steps) - 1:
+                    is_last_panel = panel == count_panels(unit.right) - 1
+                    upcoming = scratch + _UNIT_STEPS, row + TILE_ROWS * is_last_panel
+                tile = _multiply_step(fields, word_count, row, panel, tile_index, upcoming)
                 scales = load_row_scales(_load_field(fields, _SCALES) + 4 * row)
                 if steps[step, schedule.IS_RESUMED]:
-                    stack = block_stack if top < local_level else local_stack
-                    tile = int8.add_scaled_tile(tile, scales, stack + top * TILE_BYTES)
+                    resumed = locate_resumed_tile(steps, step, local_stack, block_stack)
+                    tile = int8.add_scaled_tile(tile, scales, resumed)
                 else:
                     tile = int8.scale_tile(tile, scales)
                 index = unit.left.first_step + step
@@ -283,15 +306,9 @@ def _multiply_strip(
                     tiles.store_tile(scratch + _SPARE_TILE, PANEL_ROW_BYTES, tile)
                     _add_addends(product, index, output_row, output_column, scratch + _SPARE_TILE)
                     tile = tiles.load_tile(scratch + _SPARE_TILE)
-                while top > level:
-                    top -= 1
-                    stack = block_stack if top < local_level else local_stack
-                    tile = tiles.add_tile(stack + top * TILE_BYTES, tile)
-                destination = steps[step, schedule.DESTINATION]
-                stack = block_stack if destination == schedule.TO_BLOCK_STACK else local_stack
-                result = stack + level * TILE_BYTES
+                tile, result = merge_tile(tile, steps, step, local_stack, block_stack)
                 tiles.store_tile(result, PANEL_ROW_BYTES, tile)
-                if destination != schedule.TO_OUTPUT:
+                if steps[step, schedule.DESTINATION] != schedule.TO_OUTPUT:
                     continue
                 if not product.accumulate:
                     write_tile(output, result, product.value_bytes)

@@ -30,7 +30,7 @@ WHOLE_ROW = -2
 NO_EXCLUSIONS = np.empty(0, np.int64)
 
 _ITEM_ROWS = LANE_COUNT
-_ITEM_ROW_BYTES = 512
+_ITEM_COLUMNS = 128
 _COPY_OFFSET = 2**20
 """Where scratch memory holds the copy of a part of the source without its excluded entries."""
 
@@ -152,7 +152,7 @@ def _exclude_entries(
     address = simd.get_row_address(source, rows.start) + columns.start * value_bytes
     if not has_exclusion:
         return address, source.strides[0]
-    stride = _ITEM_ROW_BYTES
+    stride = 4 * _ITEM_COLUMNS
     for index in range(len(rows)):
         target, excluded = copy + index * stride, exclusions[rows.start + index]
         _copy_bytes(target, address + index * source.strides[0], len(columns) * value_bytes)
@@ -164,9 +164,8 @@ def _exclude_entries(
 @inline_function
 def _locate_item(item: int, source: FloatMatrix) -> tuple[int, range]:
     """Return the block and the columns of an item of `_quantize_columns`."""
-    width = _ITEM_ROW_BYTES // source.strides[1]
-    index, group = divmod(item, (source.shape[1] + width - 1) // width)
-    return index, range(group * width, min((group + 1) * width, source.shape[1]))
+    index, group = divmod(item, (source.shape[1] + _ITEM_COLUMNS - 1) // _ITEM_COLUMNS)
+    return index, range(group * _ITEM_COLUMNS, min((group + 1) * _ITEM_COLUMNS, source.shape[1]))
 
 
 @kernel
@@ -181,7 +180,7 @@ def _quantize_columns(
     exclusions: Int64Array,
     checksums: Int64Matrix,
 ) -> None:
-    """Quantize one block of the columns that take `_ITEM_ROW_BYTES` of each row."""
+    """Quantize one block of `_ITEM_COLUMNS` columns."""
     index, columns = _locate_item(item, source)
     next_index, next_columns = _locate_item(item + 1, source)
     source_stride, value_bytes = source.strides
@@ -200,7 +199,7 @@ def _quantize_columns(
         )
         for vector in range(vector_count):
             for row in range(vector, ROTATION_SIZE, vector_count):
-                _prefetch_bytes(upcoming + row * source_stride, _ITEM_ROW_BYTES)
+                _prefetch_bytes(upcoming + row * source_stride, _ITEM_COLUMNS * value_bytes)
             buffer = scratch + vector * blocks.COLUMN_BUFFER_BYTES
             origin = address + vector * LANE_COUNT * value_bytes
             count = len(columns) - vector * LANE_COUNT
@@ -240,6 +239,6 @@ def quantize(
     if sum_axis:
         item_count = -(-target.free_count // _ITEM_ROWS)
     else:
-        item_count = (len(table) - 1) * -(-target.free_count * source.itemsize // _ITEM_ROW_BYTES)
+        item_count = (len(table) - 1) * -(-target.free_count // _ITEM_COLUMNS)
     quantizer = _quantize_rows if sum_axis else _quantize_columns
     quantizer.run(item_count, *arguments, source, exclusions, claim_checksums(source))

@@ -14,8 +14,9 @@ from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import inline_function
 from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Region
 from soapstone.kernels.random import generate_bits
+from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.simd import system
-from soapstone.kernels.simd.tile import TILE_COLUMNS, TILE_ROWS
+from soapstone.kernels.simd.tile import TILE_COLUMNS
 
 MAX_TERM = 2**24
 """The largest limit that has an effect. It is exact in float32, and a tile's sum fits int32."""
@@ -51,6 +52,11 @@ def get_column_bits(key: int, first_column: int) -> Any:
 
 
 @inline_function
+def _add_dither(values: Any, multiplier: Any, bits: Any) -> Any:
+    return simd.fma(values, multiplier, simd.bitcast(np.float32, bits) - 1.5)
+
+
+@inline_function
 def add_vector(
     address: int, count: int, values: Any, multiplier: Any, bits: Any, limit: Any
 ) -> Any:
@@ -58,7 +64,7 @@ def add_vector(
 
     `bits` is the XOR of the row's and the columns' bits. A value that is not finite adds zero.
     """
-    scaled = simd.fma(values, multiplier, simd.bitcast(np.float32, bits) - 1.5)
+    scaled = _add_dither(values, multiplier, bits)
     integers = simd.convert(np.int32, simd.maximum(simd.minimum(scaled, limit), -limit))
     integers = simd.select(simd.bitcast(np.int32, abs(values)) < _INFINITY_BITS, integers, 0)
     if count >= LANE_COUNT:
@@ -90,25 +96,37 @@ def flush_totals(totals: int, checksum_address: int, block_limit: float) -> int:
 
 
 @inline_function
-def _add_rows(
-    output: Region, tile: int, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
-) -> None:
+def _add_row(
+    address: int, count: int, source: int, multiplier: Any, bits: tuple[Any, int], limit: Any
+) -> tuple[Any, Any]:
+    """Add a row of a stored tile; return its peaks and the sums of its integers in each lane.
+
+    `bits` holds the row's bits and the address of the columns'.
+    """
     peaks = lane_sums = simd.broadcast(np.int32, 0)
-    for index in range(output.row_count):
-        row_multiplier = simd.load_scalar(np.float32, rounding.multipliers + 4 * (row + index))
-        multiplier = row_multiplier * rounding.factor
-        row_bits = simd.load_scalar(np.uint32, bits[0] + 4 * index)
-        for offset in range(0, output.row_bytes, 64):
-            count = (output.row_bytes - offset) >> 2
-            values = simd.load(np.float32, tile + index * PANEL_ROW_BYTES + offset)
-            values = simd.select(simd.get_lane_indices(np.int32) < count, values, 0.0)
-            address = output.address + index * output.stride + offset
-            element_bits = simd.load(np.uint32, bits[1] + offset) ^ row_bits
-            lane_sums += add_vector(
-                address, count, values, multiplier, element_bits, rounding.limit
-            )
-            peaks = update_peaks(peaks, values)
-    update_totals(totals, peaks, lane_sums)
+    if count == TILE_COLUMNS:
+        for offset in range(0, PANEL_ROW_BYTES, 64):
+            peaks = update_peaks(peaks, simd.load(np.float32, source + offset))
+        # Nearly every row is finite and within the limit, which saves a third of the instructions.
+        if not simd.any_lane(
+            ~(simd.bitcast(np.float32, peaks) * multiplier < limit - np.float32(1))
+        ):
+            for offset in range(0, PANEL_ROW_BYTES, 64):
+                values = simd.load(np.float32, source + offset)
+                element_bits = simd.load(np.uint32, bits[1] + offset) ^ bits[0]
+                integers = simd.convert(np.int32, _add_dither(values, multiplier, element_bits))
+                simd.store(address + offset, simd.load(np.int32, address + offset) + integers)
+                lane_sums += integers
+            return peaks, lane_sums
+    for offset in range(0, 4 * count, 64):
+        lane_count = count - (offset >> 2)
+        values = load_columns(source + offset, 0, lane_count)
+        element_bits = simd.load(np.uint32, bits[1] + offset) ^ bits[0]
+        lane_sums += add_vector(
+            address + offset, lane_count, values, multiplier, element_bits, limit
+        )
+        peaks = update_peaks(peaks, values)
+    return peaks, lane_sums
 
 
 @inline_function
@@ -119,8 +137,17 @@ def add_tile(
 
     `bits` holds the addresses of the `get_row_bits` and the `get_column_bits` of the tile.
     """
-    if output.row_count == TILE_ROWS and output.row_bytes == 4 * TILE_COLUMNS:
-        whole = Region(output.address, output.stride, TILE_ROWS, 4 * TILE_COLUMNS)
-        _add_rows(whole, tile, rounding, row, bits, totals)
-    else:
-        _add_rows(output, tile, rounding, row, bits, totals)
+    peaks = lane_sums = simd.broadcast(np.int32, 0)
+    for index in range(output.row_count):
+        multiplier = simd.load_scalar(np.float32, rounding.multipliers + 4 * (row + index))
+        row_peaks, row_sums = _add_row(
+            output.address + index * output.stride,
+            output.row_bytes >> 2,
+            tile + index * PANEL_ROW_BYTES,
+            multiplier * rounding.factor,
+            (simd.load_scalar(np.uint32, bits[0] + 4 * index), bits[1]),
+            rounding.limit,
+        )
+        peaks = simd.maximum(peaks, row_peaks)
+        lane_sums += row_sums
+    update_totals(totals, peaks, lane_sums)

@@ -50,7 +50,6 @@ _BYTES = ir.VectorType(ir.IntType(8), 4 * _REGISTER_LANES)
 _WORDS = Vector(types.int32)
 _ROW_ADDRESSES = types.UniTuple(types.int64, TILE_ROWS)
 _ROW_SCALES = types.UniTuple(types.float32, TILE_ROWS)
-_PREFETCHES = types.UniTuple(types.int64, 4)
 
 
 def _emit_pointer(builder: Any, address: Any, *offsets: Any) -> Any:
@@ -88,9 +87,9 @@ def _emit_vectors(builder: Any, registers: list[Any]) -> list[Any]:
 
 
 def _emit_prefetches(builder: Any, prefetches: list[Any], iteration: Any) -> None:
-    for address, step in (prefetches[:2], prefetches[2:]):
+    for address, step in zip(prefetches[::2], prefetches[1::2], strict=True):
         pointer = _emit_pointer(builder, address, builder.mul(iteration, step))
-        operands = [pointer, INT32(0), INT32(2), INT32(1)]
+        operands = [pointer, INT32(0), INT32(3), INT32(1)]
         emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), operands)
 
 
@@ -125,7 +124,7 @@ def _emit_sums(
 def multiply_block(typing: Any, rows: Any, block: Any, word_count: Any, prefetches: Any) -> Any:
     """Return the dot products of the left `rows` with the right `block`, times the right scales.
 
-    `prefetches` holds two pairs of an address and the bytes by which each iteration advances it.
+    `prefetches` holds pairs of an address and the bytes by which each iteration advances it.
     """
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
@@ -141,7 +140,8 @@ def multiply_block(typing: Any, rows: Any, block: Any, word_count: Any, prefetch
         sums = (builder.sitofp(total, _FLOATS) for total in _emit_vectors(builder, registers))
         return cgutils.pack_array(builder, list(map(builder.fmul, sums, itertools.cycle(scales))))
 
-    return TILE(_ROW_ADDRESSES, types.int64, types.int64, _PREFETCHES), lower
+    prefetch_type = types.UniTuple(types.int64, len(prefetches))
+    return TILE(_ROW_ADDRESSES, types.int64, types.int64, prefetch_type), lower
 
 
 def _emit_row_factors(builder: Any, scales: Any) -> list[Any]:
