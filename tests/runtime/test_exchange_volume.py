@@ -30,24 +30,24 @@ def build_job(directory, precision="fp32", is_tied=False):
         directory,
         config=CONFIG | {"tie_word_embeddings": is_tied},
         feature_block=128,
-        last_step=3,
+        last_step=2,
         precision=precision,
         optimizer=Optimizer(learning_rate=1e-4),
     )
 
 
 def count_sent_bytes(job, plan):
-    """Return the bytes of all steps by message type. Weights are fetched once for each step."""
+    """Return the bytes of the last step by message type."""
     engines = set()
     results = run_engines(job, plan, before_step=lambda _, engine, step: engines.add(engine))
     assert results == run_reference(job)
-    return sum((engine._monitor.sent_bytes for engine in engines), Counter())
+    return sum((Counter(engine.work.sent_bytes) for engine in engines), Counter())
 
 
 def count_distinct_tokens(job):
-    reader, schedule = JobReader(job, Mode.TRAINING), SampleSchedule(job)
-    steps = (reader.read_samples(schedule.get_step(step + 1)) for step in range(job.last_step))
-    return sum(len(np.unique([sample.tokens[:-1] for sample in step])) for step in steps)
+    sample_ids = SampleSchedule(job).get_step(job.last_step)
+    samples = JobReader(job, Mode.TRAINING).read_samples(sample_ids)
+    return len(np.unique([sample.tokens[:-1] for sample in samples]))
 
 
 def count_whole_elements(job):
@@ -60,28 +60,26 @@ def test_unpacked_weights_move_once_a_step_and_embedding_rows_at_most_once(tmp_p
     plan = plan_job(job, build_cluster(2), "data")
     plan = replace(plan, strategy=replace(plan.strategy, pack_gradients=False))
     sent = count_sent_bytes(job, plan)
-    assert sent["WeightData"] == 4 * job.last_step * count_whole_elements(job)
+    assert sent["WeightData"] == 4 * count_whole_elements(job)
     assert 0 < sent["RowData"] <= 4 * WIDTH * count_distinct_tokens(job)
 
 
-def test_only_the_head_fetches_a_tied_table_whole(tmp_path):
+def test_a_tied_table_stays_with_the_head_and_only_used_rows_move(tmp_path):
     job = build_job(tmp_path, is_tied=True)
     plan = plan_job(job, build_cluster(2), "pipeline")
-    (head_node,), *_ = plan.strategy.stages[-1].replicas
-    plan = replace(plan, owners=((len(plan.list_owners()), head_node),))
     sent = count_sent_bytes(job, plan)
     assert sent["RowData"] == 4 * WIDTH * count_distinct_tokens(job)
-    assert sent["WeightData"] < 4 * job.last_step * count_whole_elements(job)
+    assert sent["WeightData"] == 0
+    assert 0 < sent["GradientData"] < 1.2 * sent["RowData"]
 
 
 def test_weights_move_as_differences_and_int8_sends_under_60_percent_of_bfloat16(tmp_path):
     plan = plan_job(build_job(tmp_path), build_cluster(2), "data")
     plan = replace(plan, strategy=replace(plan.strategy, pack_gradients=True))
     sent = {}
-    for precision, first_bytes, max_bits in [("fp32", 4, 22), ("bf16", 2, 6), ("int8", 2, 6)]:
+    for precision, max_bits in [("fp32", 22), ("bf16", 6), ("int8", 6)]:
         job = build_job(tmp_path, precision)
         sent[precision] = count_sent_bytes(job, plan)
-        later_bytes = sent[precision]["WeightData"] / count_whole_elements(job) - first_bytes
-        assert 8 * later_bytes / (job.last_step - 1) < max_bits
+        assert 8 * sent[precision]["WeightData"] / count_whole_elements(job) < max_bits
     assert sent["int8"]["GradientData"] < 0.4 * sent["bf16"]["GradientData"]
     assert sent["int8"].total() < 0.6 * sent["bf16"].total()

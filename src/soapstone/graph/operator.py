@@ -83,8 +83,8 @@ class Pass:
     `phase` is when the pass runs. Passes with `is_gradient` are left out of validation; all passes
     outside the forward phase have it.
 
-    `term_count` is this pass's part of `Operator.term_count`. With `get_weight_rows(context)`, it
-    reads only those rows of its parameter, so no others need to be fetched.
+    `term_count` is this pass's part of `Operator.term_count`. With `get_parameter_rows(context)`,
+    it accesses only those rows of its parameter, so no others need to travel.
 
     A pass without weights and writes may have `run_many(calls, *accumulators)`. It equals `run` for
     each `(context, *reads)` of `calls`, but accesses the accumulators once. The contexts must
@@ -105,7 +105,7 @@ class Pass:
     supports_bfloat16: bool = False
     term_count: int = 1
     run_many: Callable[..., None] | None = None
-    get_weight_rows: Callable[..., NDArray[np.int64]] | None = None
+    get_parameter_rows: Callable[..., NDArray[np.int64]] | None = None
 
     def get_encoding(self, tensor: Tensor, path: TreePath = ()) -> Encoding:
         """Return the encoding in which a program gives the pass the subtree `path` of `tensor`."""

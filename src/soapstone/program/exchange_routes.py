@@ -50,7 +50,7 @@ def find_whole_uses(templates: Iterable[Template]) -> dict[ParameterUse, int]:
     operators: dict[ParameterUse, int] = {}
     for template in templates:
         for item in chain(*template.phases.values()):
-            if isinstance(item, Compute) and not item.work.get_weight_rows:
+            if isinstance(item, Compute) and not item.work.get_parameter_rows:
                 for use in item.weights:
                     operators[use] = min(item.operator, operators.get(use, item.operator))
     return operators
@@ -75,13 +75,16 @@ class ExchangeRoutes:
         for stage, templates in zip(strategy.stages, lowering.templates, strict=True):
             for rank, template in enumerate(templates):
                 nodes = tuple(replica[rank] for replica in stage.replicas)
-                for shard, buffer in find_whole_uses([template]):
-                    self._groups[shard, False] += () if buffer else (nodes,)
-                for shard in template.resident_accumulators:
-                    self._groups[shard, True] += (nodes,)
+                for shard in {use.shard for use in find_whole_uses([template])}:
+                    self._groups[shard, False] += (nodes,) * (shard in template.resident_weights)
+                    self._groups[shard, True] += (nodes,) * (
+                        shard in template.resident_accumulators
+                    )
 
     def get_gradient_hop(self, shard: ParameterShard, chunk: int, owner: int, node: int) -> Hop:
         """Return what `node` does with the part of the accumulator `shard` in chunk `chunk`."""
+        if not self.has_whole_shard(shard, node, True):
+            return Hop(owner)
         if self._is_ring and node != owner:
             members = sorted(set().union(*self._groups[shard, True]))
             ring = [m for m in members if m > owner] + [m for m in members if m < owner] + [owner]
@@ -93,9 +96,9 @@ class ExchangeRoutes:
         """Return the node that gives `node` the part of the weights `shard` in chunk `chunk`."""
         return _find_hop(self.get_neighborhoods(shard, False)[node], chunk, owner, node).target
 
-    def has_whole_shard(self, shard: ParameterShard, node: int) -> bool:
-        """Return whether `node` fetches all rows of the resident weights `shard`."""
-        return node in self.get_neighborhoods(shard, False)
+    def has_whole_shard(self, shard: ParameterShard, node: int, is_accumulator: bool) -> bool:
+        """Return whether `node` exchanges all rows of the resident `shard`, not single ones."""
+        return node in self.get_neighborhoods(shard, is_accumulator)
 
     def get_neighborhoods(
         self, shard: ParameterShard, is_accumulator: bool

@@ -289,7 +289,7 @@ class Template:
     def lookups(self) -> list[Compute]:
         """The forward passes of the finished template that read only some rows of their weights."""
         forward = self.phases[Phase.FORWARD]
-        return [item for item in forward if type(item) is Compute and item.work.get_weight_rows]
+        return [item for item in forward if type(item) is Compute and item.work.get_parameter_rows]
 
     @cached_property
     def input_pieces(self) -> dict[int, int]:

@@ -36,26 +36,37 @@ class OwnerLimits(NamedTuple):
 
 
 class ChunkUsers(NamedTuple):
-    """The nodes that compute with a chunk, and each node's bytes per element if it owned it."""
+    """The nodes that should own a chunk, and each node's bytes per element if it owned it.
+
+    They compute with it. Those that only look up its rows exchange little of it, so they count only
+    if no node uses it whole.
+    """
 
     nodes: NDArray[np.int64]
     element_bytes: NDArray[np.int64]
 
 
+class _Role(NamedTuple):
+    """What a rank would save of an owner's bytes per element, and whether it uses all rows."""
+
+    saved_bytes: int
+    is_whole: bool
+
+
 def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[ChunkUsers]:
     """Return the users of each chunk. Chunks with the same users share one object."""
-    roles: list[dict[tuple[int, int], int]] = [{} for _ in graph.chunks]
+    roles: list[dict[tuple[int, int], _Role]] = [{} for _ in graph.chunks]
     for stage, templates in enumerate(lowering.templates):
         options = lowering.strategy.stages[stage]
         for rank, template in enumerate(templates):
-            for parameter, region in _list_weight_shards(template):
+            for (parameter, region), is_whole in _list_weight_shards(template).items():
                 saved_bytes = _get_sum_bytes(parameter) * options.resident_accumulators
                 saved_bytes += 4 * (options.resident_weights and not parameter.is_quantized)
                 for number, _, chunk_region in graph.chunks_by_parameter[parameter]:
                     if region.contains(chunk_region):
-                        roles[number][stage, rank] = saved_bytes
+                        roles[number][stage, rank] = _Role(saved_bytes, is_whole)
                     elif region.intersect(chunk_region):
-                        roles[number].setdefault((stage, rank), 0)
+                        roles[number].setdefault((stage, rank), _Role(0, is_whole))
     state_bytes = _STATE_BYTES_PER_ELEMENT + lowering.strategy.has_weight_deltas
     keys = [
         (tuple(chunk_roles.items()), state_bytes + _get_sum_bytes(chunk.parameter))
@@ -69,21 +80,27 @@ def _get_sum_bytes(parameter: Parameter) -> int:
     return parameter.accumulator_encoding.get_row_bytes(1)
 
 
-def _list_weight_shards(template: Template) -> set[ParameterShard]:
-    instructions = template.phases[Phase.FORWARD]
-    return {use.shard for item in instructions if isinstance(item, Compute) for use in item.weights}
+def _list_weight_shards(template: Template) -> dict[ParameterShard, bool]:
+    """Return whether a pass uses all rows, for each shard of `template`."""
+    shards: dict[ParameterShard, bool] = {}
+    for item in template.phases[Phase.FORWARD]:
+        if isinstance(item, Compute):
+            for shard, _ in item.weights:
+                shards[shard] = shards.get(shard, False) or not item.work.get_parameter_rows
+    return shards
 
 
 def _build_users(
-    lowering: Lowering, roles: dict[tuple[int, int], int], owner_bytes: int, node_count: int
+    lowering: Lowering, roles: dict[tuple[int, int], _Role], owner_bytes: int, node_count: int
 ) -> ChunkUsers:
     """Weights and sums that lie inside a resident shard cost their owner nothing more."""
     element_bytes = np.full(node_count, owner_bytes)
     is_user = np.zeros(node_count, bool)
-    for (stage, rank), saved_bytes in roles.items():
+    has_whole_user = any(role.is_whole for role in roles.values())
+    for (stage, rank), (saved_bytes, is_whole) in roles.items():
         nodes = [replica[rank] for replica in lowering.strategy.stages[stage].replicas]
         element_bytes[nodes] = np.minimum(element_bytes[nodes], owner_bytes - saved_bytes)
-        is_user[nodes] = True
+        is_user[nodes] |= is_whole or not has_whole_user
     return ChunkUsers(np.flatnonzero(is_user), element_bytes)
 
 

@@ -126,7 +126,11 @@ class GradientCollector:
             self._monitor.notify()
 
     def _handle_offer(self, peer: int, offer: GradientOffer) -> None:
-        self._offers += [(peer, offer, chunk) for chunk in offer.chunks]
+        if offer.rows == []:
+            self._record_offer(offer, offer.chunks)
+            return
+        chunks = offer.chunks if offer.rows is None else offer.chunks[:1]
+        self._offers += [(peer, offer, chunk) for chunk in chunks]
         self._grant_slots()
 
     def _grant_slots(self) -> None:
@@ -145,7 +149,8 @@ class GradientCollector:
     def _add_slot(self, message: GradientData) -> None:
         slot = message.slot
         offer, chunk = self._granted.pop(slot)
-        add_piece = self.relays.get((chunk, offer.region), self._add_owned_piece)
+        add_owned = self._add_owned_piece if offer.rows is None else self._add_owned_rows
+        add_piece = self.relays.get((chunk, offer.region), add_owned)
         data = self._buffers[slot][: self._received_bytes.pop(slot)]
         is_relayed = (chunk, offer.region) in self.relays
         reach_failpoint("gradient.received", arrays=[data], step=offer.step, is_relayed=is_relayed)
@@ -159,5 +164,23 @@ class GradientCollector:
         piece = self._get_piece(chunk, offer.region)
         with self._owned[chunk].lock:
             payload.add_to(piece)
+        self._record_offer(offer, [chunk])
+
+    def _add_owned_rows(self, offer: GradientOffer, first_chunk: int, payload: Payload) -> None:
+        rows = np.array(offer.rows)
+        columns = slice(*offer.region[2:])
+        dtype = self._owned[first_chunk].matrix.dtype
+        values = np.zeros((len(rows), columns.stop - columns.start), dtype)
+        payload.add_to(values)
+        parameter = self._ownership.get_parameter(first_chunk)
+        for chunk, index in self._ownership.split_rows(parameter, rows).items():
+            with self._owned[chunk].lock:
+                self._owned[chunk].matrix[index, columns] += values[: len(index)]
+            values = values[len(index) :]
+        self._record_offer(offer, offer.chunks)
+
+    def _record_offer(self, offer: GradientOffer, chunks: list[int]) -> None:
         coverage = Coverage(offer.block_count, offer.block_hash)
-        self._record_coverage(offer.step, chunk, coverage, piece.size)
+        for chunk in chunks:
+            size = self._get_piece(chunk, offer.region).size
+            self._record_coverage(offer.step, chunk, coverage, size)

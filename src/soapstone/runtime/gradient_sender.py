@@ -7,9 +7,10 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 from queue import SimpleQueue
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from soapstone.failpoints import reach_failpoint
@@ -47,6 +48,18 @@ class _Relay:
     coverage: Coverage = field(default_factory=Coverage)
 
 
+class _Rows(NamedTuple):
+    """The rows `indices` of an accumulator, which are the only ones of some chunks to be used."""
+
+    matrix: Accumulator
+    indices: NDArray[np.int64]
+
+    def pop_values(self) -> Accumulator:
+        values = self.matrix[self.indices]
+        self.matrix[self.indices] = 0
+        return values
+
+
 class GradientSender:
     """Sends each piece of an accumulator when its target has a buffer for it, and zeroes it."""
 
@@ -68,6 +81,7 @@ class GradientSender:
             self._free_buffers.put(buffer)
         self._flush_ids = count()
         self._pieces: dict[int, dict[int, Accumulator]] = {}  # Unsent, by flush and chunk.
+        self._rows: dict[tuple[int, int], _Rows] = {}  # Those that stand for such a piece.
         self._targets: dict[tuple[int, Region], int] = {}  # By chunk and resident shard region.
         self._relays: dict[tuple[int, Region], _Relay] = {}
         self._packer = BackgroundQueue("gradient-packer", monitor)
@@ -84,9 +98,17 @@ class GradientSender:
                     self._collector.relays[chunk, shard.region] = self._add_relayed_piece
 
     def start_flush(
-        self, step: int, use: ParameterUse, matrix: Accumulator, coverage: Coverage
+        self,
+        step: int,
+        use: ParameterUse,
+        matrix: Accumulator,
+        coverage: Coverage,
+        is_used: NDArray[np.bool_] | None,
     ) -> int:
-        """Start sending `matrix`, a sum over `coverage`, which may be empty. Return a flush id."""
+        """Start sending `matrix`, a sum over `coverage`, which may be empty. Return a flush id.
+
+        With `is_used`, only those rows can be nonzero, and they go directly to their owners.
+        """
         flush, shard = next(self._flush_ids), use.shard
         pieces, relayed, chunks_by_target = {}, [], defaultdict(list)
         for owner, owned_pieces in self._ownership.get_pieces(shard).items():
@@ -109,10 +131,12 @@ class GradientSender:
                 self._packer.submit(
                     partial(self._move_pieces, flush, step, chunks, shard, coverage)
                 )
+                continue
+            offer = GradientOffer(flush, step, chunks, shard.region, *coverage)
+            if is_used is None:
+                self._peers.send(target, offer)
             else:
-                self._peers.send(
-                    target, GradientOffer(flush, step, chunks, shard.region, *coverage)
-                )
+                self._offer_rows(target, offer, matrix, is_used)
         return flush
 
     def wait_for_flush(self, flush: int) -> None:
@@ -127,6 +151,27 @@ class GradientSender:
         """End the packing thread, also if it waits for a buffer that a closed mesh never frees."""
         self._free_buffers.put(None)
         self._packer.close()
+
+    def _offer_rows(
+        self, owner: int, offer: GradientOffer, matrix: Accumulator, is_used: NDArray[np.bool_]
+    ) -> None:
+        """Send `offer` in groups of chunks, each with no more used rows than one chunk has."""
+        first_row = offer.region[0]
+        pieces = (self._ownership.get_shard_rows(chunk, offer.region) for chunk in offer.chunks)
+        used = [(rows, rows.start + np.flatnonzero(is_used[rows])) for rows in pieces]
+        max_count = max(rows.stop - rows.start for rows, _ in used)
+        groups: list[tuple[list[int], list[int]]] = []
+        for chunk, (_, indices) in zip(offer.chunks, used, strict=True):
+            if not groups or len(groups[-1][1]) + len(indices) > max_count:
+                groups.append(([], []))
+            groups[-1][0].append(chunk)
+            groups[-1][1].extend((indices + first_row).tolist())
+        for chunks, rows in groups:
+            if rows:
+                self._rows[offer.offer, chunks[0]] = _Rows(matrix, np.array(rows) - first_row)
+            for chunk in chunks[bool(rows) :]:
+                self._finish_piece(offer.offer, chunk)
+            self._peers.send(owner, replace(offer, chunks=chunks, rows=rows))
 
     def _add_relayed_piece(self, offer: GradientOffer, chunk: int, payload: Payload) -> None:
         region = Region(*offer.region)
@@ -163,8 +208,9 @@ class GradientSender:
         self._packer.submit(partial(self._send_piece, peer, credit))
 
     def _send_piece(self, peer: int, credit: GradientCredit) -> None:
-        piece = self._pieces[credit.offer][credit.chunk]
-        if self._routes.is_packed:
+        rows = self._rows.pop((credit.offer, credit.chunk), None)
+        piece = rows.pop_values() if rows else self._pieces[credit.offer][credit.chunk]
+        if rows or self._routes.is_packed:
             if (buffer := self._free_buffers.get()) is None:
                 raise ConnectionError("the gradient sender is closed")
             byte_count, checksum = pack_integers(buffer, piece)
@@ -185,7 +231,7 @@ class GradientSender:
     ) -> None:
         self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), checksum)
         reach_failpoint("gradient.sending", arrays=[data])
-        message = GradientData(credit.slot, self._routes.is_packed, checksum)
+        message = GradientData(credit.slot, data.dtype == np.uint8, checksum)
         self._peers.send(peer, message, get_byte_views(data), on_sent)
 
     def _clear_piece(self, credit: GradientCredit) -> None:

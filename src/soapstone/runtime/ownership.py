@@ -46,6 +46,12 @@ class Ownership:
         starts = self._row_starts[chunks[0].number : chunks[-1].number + 1]
         return starts.searchsorted(rows, "right") + (chunks[0].number - 1)
 
+    def split_rows(self, parameter: Parameter, rows: Indices) -> dict[int, Indices]:
+        """Return the ascending `rows` of `parameter` as indices into chunks, by chunk number."""
+        numbers, starts = np.unique(self.find_chunks(parameter, rows), return_index=True)
+        parts = zip(numbers.tolist(), np.split(rows, starts[1:]), strict=False)
+        return {number: part - self._row_starts[number] for number, part in parts}
+
     def get_parameter(self, chunk: int) -> Parameter:
         """Return the parameter that chunk number `chunk` is a part of."""
         return self._graph.chunks[chunk].parameter
@@ -53,6 +59,12 @@ class Ownership:
     def get_sent_encoding(self, chunk: int) -> Encoding:
         """Return the encoding in which the weights of chunk number `chunk` travel."""
         return self._graph.get_sent_encoding(self.get_parameter(chunk))
+
+    def get_shard_rows(self, chunk: int, shard_region: tuple[int, ...]) -> slice:
+        """Return the rows of a shard's matrix that are in chunk number `chunk`."""
+        start, stop, *_ = self._graph.chunks[chunk].region
+        first_row, row_stop, *_ = shard_region
+        return slice(max(start, first_row) - first_row, min(stop, row_stop) - first_row)
 
     def get_chunk_index(self, chunk: int, shard_region: tuple[int, ...]) -> tuple[slice, slice]:
         """Return the index, in a chunk's matrix, of the part of it inside `shard_region`."""

@@ -39,7 +39,7 @@ class Parameters:
 
     Resident weights are fetched once for each step, and resident accumulators are flushed once.
     Others live in the task's scratch memory, which starts at `scratch_offset`. Of weights that
-    `templates` only look up, just the rows that micro-batches need are fetched. `memory` lists the
+    `templates` only look up, just the rows that micro-batches need travel. `memory` lists the
     arrays with fixed addresses by their content, for failpoints.
     """
 
@@ -133,6 +133,12 @@ class Parameters:
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._resident_fetches: list[Fetch] = []
         self._row_fetches: dict[ParameterUse, RowFetch] = {}
+        self._row_accumulators = {
+            shard
+            for shard in layout.accumulators
+            if not routes.has_whole_shard(shard, peers.node, is_accumulator=True)
+        }
+        self._used_rows: dict[ParameterUse, NDArray[np.bool_]] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
 
@@ -164,11 +170,20 @@ class Parameters:
             self._row_fetches[use] = self._rows.start_fetch(*arguments)
 
     def request_rows(self, compute: Compute, context: PassContext) -> None:
-        """Start fetching the rows that `compute` looks up. Call this before `wait_for_weights`."""
-        if get_rows := compute.work.get_weight_rows:
-            for use in compute.weights:
-                if use in self._row_fetches:
-                    self._rows.request_rows(self._row_fetches[use], get_rows(context))
+        """Start fetching the rows that `compute` looks up, or note those that it adds to.
+
+        Call this before `wait_for_weights`.
+        """
+        if compute.work.get_parameter_rows is None:
+            return
+        rows = compute.work.get_parameter_rows(context)
+        for use in (*compute.weights, *compute.accumulators):
+            region = use.shard.region
+            indices = rows[(rows >= region.row_start) & (rows < region.row_stop)] - region.row_start
+            if compute.weights and use in self._row_fetches:
+                self._rows.request_rows(self._row_fetches[use], indices)
+            if compute.accumulators and (use.buffer or use.shard in self._row_accumulators):
+                self._used_rows.setdefault(use, np.zeros(region.row_count, bool))[indices] = True
 
     def prefetch_rows(self, template: Template, context: PassContext) -> None:
         """Start fetching the rows of resident weights that a later task of `template` looks up."""
@@ -228,7 +243,8 @@ class Parameters:
         That holds even if no pass used it, because other nodes may relay through this one.
         """
         matrix, coverage = self.get_accumulator(use), self._coverage.pop(use, Coverage())
-        self._flushes[use] = self.sender.start_flush(self._step + 1, use, matrix, coverage)
+        is_used = self._used_rows.pop(use, None)
+        self._flushes[use] = self.sender.start_flush(self._step + 1, use, matrix, coverage, is_used)
 
     def wait_for_flush(self, use: ParameterUse) -> None:
         """Block until the memory of `use` can be reused."""

@@ -111,7 +111,11 @@ class ImportedPiece(_Message):
 
 
 class GradientOffer(_Message):
-    """The sender has a sum over `block_count` token blocks for the part of `chunks` in `region`."""
+    """The sender has a sum over `block_count` token blocks for the part of `chunks` in `region`.
+
+    With `rows`, all other rows of the parameter are zero. Those are then sent as one packed matrix,
+    on a credit for the first chunk, unless there are none. Otherwise each chunk has its own credit.
+    """
 
     offer: int
     step: int
@@ -119,6 +123,7 @@ class GradientOffer(_Message):
     region: tuple[int, int, int, int]
     block_count: int
     block_hash: int
+    rows: list[int] | None = None
 
 
 class GradientCredit(_Message):

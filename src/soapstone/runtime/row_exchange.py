@@ -1,7 +1,6 @@
 """Distribution of single rows of embedding tables, as micro-batches look them up."""
 
 from collections import deque
-from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
@@ -13,7 +12,6 @@ from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import Indices
 from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.operator import ParameterShard
-from soapstone.graph.tensor import Parameter
 from soapstone.kernels.checksums import compute_checksum
 from soapstone.kernels.rowwise.narrowing import convert_matrix
 from soapstone.runtime.monitor import Monitor
@@ -83,11 +81,10 @@ class RowExchange:
         return RowFetch(step, shard, matrix, is_resident, is_requested)
 
     def request_rows(self, fetch: RowFetch, indices: Indices) -> None:
-        """Fetch the rows `indices` of the parameter that are in the shard and are not requested."""
+        """Fetch those of the rows `indices` of the matrix that have not been requested."""
         parameter, region = fetch.shard
-        rows = indices[(indices >= region.row_start) & (indices < region.row_stop)]
-        rows = np.unique(rows[~fetch.is_requested[rows - region.row_start]])
-        fetch.is_requested[rows - region.row_start] = True
+        rows = np.unique(indices[~fetch.is_requested[indices]]) + region.row_start
+        fetch.is_requested[indices] = True
         chunks = self._ownership.find_chunks(parameter, rows)
         owners = self._ownership.owners[chunks]
         max_rows = max(1, _MAX_REQUEST_ELEMENTS // region.column_count)
@@ -152,7 +149,7 @@ class RowExchange:
     def _read_rows(self, request: RowRequest) -> tuple[NDArray[Any], RowData]:
         """Return the rows in their parameter's encoding, and a checksum from a second read."""
         parameter = self._ownership.get_parameter(request.last_chunk)
-        indices = self._index_chunks(parameter, np.array(request.rows))
+        indices = self._ownership.split_rows(parameter, np.array(request.rows))
         columns = slice(*request.columns)
         values, second = (
             np.concatenate([self._state.weights[n][index, columns] for n, index in indices.items()])
@@ -169,14 +166,6 @@ class RowExchange:
         reach_failpoint("rows.read", arrays=[values], step=request.step)
         checksum = compute_checksum(second, is_rounded=parameter.is_quantized)
         return values, RowData(request.request, checksum, multipliers)
-
-    def _index_chunks(self, parameter: Parameter, rows: Indices) -> Mapping[int, Indices]:
-        """Return the ascending `rows` as indices into their chunks, by chunk number."""
-        numbers, starts = np.unique(self._ownership.find_chunks(parameter, rows), return_index=True)
-        return {
-            number: part - self._state.graph.chunks[number].region.row_start
-            for number, part in zip(numbers.tolist(), np.split(rows, starts[1:]), strict=True)
-        }
 
     def _get_buffers(self, message: RowData, _: int) -> list[memoryview]:
         fetch, rows = self._targets[message.request]

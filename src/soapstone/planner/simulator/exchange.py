@@ -47,12 +47,11 @@ class ExchangeModel:
         usage, hardware, blocking_counts = create_usage(), self._hardware, Counter[int]()
         for (kind, rank, is_by_row), shards in groups.items():
             nodes = [replica[rank] for replica in replicas]
-            route_kind = UseKind.GATHER if is_by_row else kind  # Rows are not relayed.
-            share = _get_used_share(shards[0], tokens) if is_by_row else 1.0
-            for senders, totals in self._route_pieces(route_kind, shards, nodes, tokens):
+            parts = [(nodes, self._sum_rows(shards, tokens))] if is_by_row else None
+            for senders, totals in parts or self._route_pieces(kind, shards, nodes):
                 if kind in (UseKind.FETCH, UseKind.GATHER):
-                    is_packed = self._has_deltas and route_kind == UseKind.FETCH
-                    self._add_fetch(usage, senders, totals, share, is_packed)
+                    is_packed = self._has_deltas and kind == UseKind.FETCH and not is_by_row
+                    self._add_fetch(usage, senders, totals, is_packed)
                 else:
                     self._add_flush(usage, senders, totals)
             if kind in (UseKind.GATHER, UseKind.FLUSH):
@@ -94,22 +93,32 @@ class ExchangeModel:
         return Load(usage, thread_seconds)
 
     def _is_by_row(self, use: ShardUse, replica: Sequence[int]) -> bool:
-        """Return whether `use` fetches only the rows that tokens look up."""
-        if use.kind == UseKind.FETCH:
-            return not self._routes.has_whole_shard(use.shard, replica[use.rank])
-        return use.kind == UseKind.GATHER and use.shard.parameter in self._looked_up
+        """Return whether `use` moves only the rows that tokens look up."""
+        if use.kind in (UseKind.GATHER, UseKind.FLUSH):
+            return use.shard.parameter in self._looked_up
+        is_accumulator = use.kind == UseKind.LAST_FLUSH
+        return not self._routes.has_whole_shard(use.shard, replica[use.rank], is_accumulator)
+
+    def _sum_rows(self, shards: list[ParameterShard], tokens: float) -> _Totals:
+        """Sum the rows that `tokens` look up by owner. About one token in three is new."""
+        share = min(1.0, tokens / 3 / shards[0].parameter.rows.size)
+        totals = self._sum_pieces(shards)
+        for total in totals.values():
+            total[:] = [share * value for value in total]
+            total[2] = max(1.0, total[2])
+        return totals
 
     def _route_pieces(
-        self, kind: UseKind, shards: list[ParameterShard], nodes: list[int], tokens: float
+        self, kind: UseKind, shards: list[ParameterShard], nodes: list[int]
     ) -> Iterator[tuple[list[int], _Totals]]:
         """Yield parts of `nodes`, with what each node of the part exchanges with each peer."""
         is_flush = kind == UseKind.LAST_FLUSH
         if self._topology == "ring" and is_flush:
-            yield from (([node], self._sum_pieces(shards, tokens, node)) for node in nodes)
+            yield from (([node], self._sum_pieces(shards, node)) for node in nodes)
         elif self._topology in ("direct", "ring") or kind in (UseKind.GATHER, UseKind.FLUSH):
-            yield nodes, self._sum_pieces(shards, tokens)
+            yield nodes, self._sum_pieces(shards)
         else:
-            totals, parts = self._sum_pieces(shards, tokens), defaultdict(list)
+            totals, parts = self._sum_pieces(shards), defaultdict(list)
             neighborhoods = self._routes.get_neighborhoods(shards[0], is_flush)
             for node in nodes:
                 parts[neighborhoods[node][0].domains[node]].append(node)
@@ -117,31 +126,30 @@ class ExchangeModel:
                 yield part, _relay_totals(totals, neighborhoods[part[0]], part[0])
 
     def _sum_pieces(
-        self, shards: Iterable[ParameterShard], tokens: float, relay_source: int | None = None
+        self, shards: Iterable[ParameterShard], relay_source: int | None = None
     ) -> _Totals:
         """Sum the pieces of `shards` by owner, or by the next hop from `relay_source`."""
         totals: _Totals = defaultdict(lambda: [0.0] * _TOTAL_COUNT)
         for shard in shards:
-            element_bytes = self._get_gradient_bytes(shard, tokens)
             weight_bytes = self._graph.get_sent_encoding(shard.parameter).get_row_bytes(1)
             for chunk, peer, element_count in self._list_pieces(shard):
                 if relay_source is not None:
                     peer = self._routes.get_gradient_hop(shard, chunk, peer, relay_source).target
                 total = totals[peer]
                 total[0] += element_count
-                total[1] += element_count * element_bytes
+                total[1] += element_count * self._format.element_bytes
                 total[2] += 1
                 total[3] += element_count * weight_bytes
                 total[4] += element_count * bool(shard.parameter.columns)
         return totals
 
     def _add_fetch(
-        self, usage: Usage, nodes: Sequence[int], totals: _Totals, share: float, is_packed: bool
+        self, usage: Usage, nodes: Sequence[int], totals: _Totals, is_packed: bool
     ) -> None:
-        """Charge the fetching of `share` of the same pieces by each of `nodes`."""
+        """Charge the fetching of the same pieces by each of `nodes`."""
         added_bytes, element_seconds = rates.get_weight_format(0.0, is_packed)
         transfers = {
-            peer: (share * size + packable * added_bytes, count)
+            peer: (size + packable * added_bytes, count)
             for peer, (_, _, count, size, packable) in totals.items()
         }
         self._hardware.add_collective(usage, nodes, transfers, is_outbound=False)
@@ -179,12 +187,6 @@ class ExchangeModel:
             thread = getattr(hardware.node_resources[node], name)
             hardware.add_thread_time(usage, node, thread, hardware.scale_seconds(node, value))
 
-    def _get_gradient_bytes(self, shard: ParameterShard, tokens: float) -> float:
-        """Rows that no token looked up are zero."""
-        if shard.parameter not in self._looked_up or not self._routes.is_packed:
-            return self._format.element_bytes
-        return self._format.element_bytes * _get_used_share(shard, tokens)
-
     def _list_pieces(self, shard: ParameterShard) -> list[tuple[int, int, int]]:
         """Return the chunk, owner and element count of each part of `shard` in one chunk."""
         if shard not in self._pieces:
@@ -194,11 +196,6 @@ class ExchangeModel:
                 if (common := chunk.region.intersect(shard.region))
             ]
         return self._pieces[shard]
-
-
-def _get_used_share(shard: ParameterShard, tokens: float) -> float:
-    """Return the share of a table's rows that `tokens` look up. About one in three is new."""
-    return min(1.0, tokens / 3 / shard.parameter.rows.size)
 
 
 def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int) -> _Totals:
