@@ -139,6 +139,20 @@ def test_flip_in_the_weights_that_differences_apply_to_is_detected(tmp_path):
         run_engines(*build_case(tmp_path, precision="int8"))
 
 
+@pytest.mark.parametrize("precision", ["fp32", "int8"])
+def test_flip_in_a_row_of_an_embedding_accumulator_is_detected_when_the_row_is_used(
+    tmp_path, precision
+):
+    def flip_rows(memory, step, **_):
+        for matrix in memory["row_accumulator"] if step == 1 else ():
+            matrix[:, 0] ^= 1
+
+    job, plan = build_case(tmp_path, "pipeline", precision, node_count=2)
+    set_failpoint("engine.before_passes", flip_rows)
+    with pytest.raises(CorruptionError, match="the accumulated gradient of embedding"):
+        run_engines(job, replace(plan, owners=((len(plan.list_owners()), 1),)))
+
+
 @pytest.mark.parametrize("name", ["gradient.summed", "gradient.sending"])
 def test_flip_in_an_int32_sum_is_detected(tmp_path, name):
     def flip_sign(arrays, **_):
@@ -293,10 +307,11 @@ def test_overflow_from_changed_weights_does_not_count(tmp_path):
         run_engines(*build_case(tmp_path))
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(10))
 def test_no_flip_changes_a_result_of_a_random_strategy(tmp_path, seed):
     generator = random.Random(seed)
     kind = generator.choice(["resident_weights", "resident_accumulator", "message_buffer"])
+    kind = ["row_accumulator", "symbols"][seed - 8] if seed >= 8 else kind
     flip_once(generator.choice(STEP_FAILPOINTS), kind, seed=seed, step=2)
     job, plan = draw_case(tmp_path, seed)
     try:

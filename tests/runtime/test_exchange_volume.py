@@ -11,6 +11,7 @@ from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
 from soapstone.spec.job import Optimizer
 from soapstone.spec.mode import Mode
+from soapstone.spec.plan import Strategy
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
 
@@ -73,9 +74,14 @@ def test_a_tied_table_stays_with_the_head_and_only_used_rows_move(tmp_path):
     assert 0 < sent["GradientData"] < 1.2 * sent["RowData"]
 
 
-def test_weights_move_as_differences_and_int8_sends_under_60_percent_of_bfloat16(tmp_path):
-    plan = plan_job(build_job(tmp_path), build_cluster(2), "data")
-    plan = replace(plan, strategy=replace(plan.strategy, pack_gradients=True))
+def test_weights_move_as_differences_and_int8_sends_under_60_percent_of_bfloat16(
+    tmp_path, monkeypatch
+):
+    """Each of two stages owns the other's chunks. Between replicas, the bytes depend on routing."""
+    plan = plan_job(build_job(tmp_path), build_cluster(2), "pipeline")
+    owners = tuple((chunk_count, 1 - node) for chunk_count, node in plan.owners)
+    plan = replace(plan, owners=owners, strategy=replace(plan.strategy, pack_gradients=True))
+    monkeypatch.setattr(Strategy, "has_weight_deltas", True)
     sent = {}
     for precision, max_bits in [("fp32", 22), ("bf16", 6), ("int8", 6)]:
         job = build_job(tmp_path, precision)

@@ -34,13 +34,18 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     window = Window(window_chunks * weights.nbytes, 4)
     peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
     state = SimpleNamespace(weights={0: weights}, multipliers={})
-    exchange = WeightServer(peers, monitor, ownership, state, {}, [], window)
+    work = []
+    exchange = WeightServer(
+        peers, monitor, ownership, state, {}, [], window, SimpleNamespace(submit=work.append)
+    )
     peers.connect(lambda _: mesh)
     expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]
     for peer in sorted(expected_order):
         peers.handle_message(peer, msgspec.msgpack.encode(WeightRequest(7, 0, [0], region)))
     exchange.publish_chunks(0, 0)
     for acknowledged_count, peer in enumerate(expected_order):
+        while work:
+            work.pop(0)()
         assert mesh.receivers == expected_order[: acknowledged_count + expected_count]
         peers.handle_message(peer, msgspec.msgpack.encode(WeightAck(7)))
     monitor.wait_until(lambda: True)

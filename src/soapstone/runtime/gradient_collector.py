@@ -68,6 +68,7 @@ class GradientCollector:
         owned: dict[int, OwnedAccumulator],
         buffers: list[NDArray[np.uint8]],
         check: AccumulatorCheck,
+        unpacker: BackgroundQueue,
     ) -> None:
         self._check = check
         self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
@@ -77,7 +78,7 @@ class GradientCollector:
         self._received_bytes: dict[int, int] = {}
         self._coverage: dict[tuple[int, int], Coverage] = {}
         self.relays: dict[tuple[int, tuple[int, ...]], AddPiece] = {}
-        self._adder = BackgroundQueue("gradient-adder", monitor)
+        self._unpacker = unpacker
         peers.register(GradientOffer, self._handle_offer)
         peers.register(GradientData, self._handle_data, self._get_buffers)
 
@@ -112,10 +113,6 @@ class GradientCollector:
                 f"surplus gradients arrived for (step, chunk) {list(self._coverage)}"
             )
 
-    def close(self) -> None:
-        """End the adding thread."""
-        self._adder.close()
-
     def _get_piece(self, chunk: int, shard_region: tuple[int, ...]) -> Accumulator:
         return self._owned[chunk].matrix[self._ownership.get_chunk_index(chunk, shard_region)]
 
@@ -144,7 +141,7 @@ class GradientCollector:
         return [self._buffers[message.slot][:payload_bytes].data]
 
     def _handle_data(self, _: int, message: GradientData) -> None:
-        self._adder.submit(partial(self._add_slot, message))
+        self._unpacker.submit(partial(self._add_slot, message))
 
     def _add_slot(self, message: GradientData) -> None:
         slot = message.slot

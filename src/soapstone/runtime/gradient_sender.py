@@ -72,6 +72,7 @@ class GradientSender:
         collector: GradientCollector,
         buffers: list[NDArray[np.uint8]],
         check: AccumulatorCheck,
+        packer: BackgroundQueue,
     ) -> None:
         self._check = check
         self._peers, self._monitor, self._ownership = peers, monitor, ownership
@@ -84,7 +85,7 @@ class GradientSender:
         self._rows: dict[tuple[int, int], _Rows] = {}  # Those that stand for such a piece.
         self._targets: dict[tuple[int, Region], int] = {}  # By chunk and resident shard region.
         self._relays: dict[tuple[int, Region], _Relay] = {}
-        self._packer = BackgroundQueue("gradient-packer", monitor)
+        self._packer = packer
         peers.register(GradientCredit, self._handle_credit)
 
     def route_shard(self, shard: ParameterShard, matrix: Accumulator, lock: threading.Lock) -> None:
@@ -148,9 +149,8 @@ class GradientSender:
         self._monitor.wait_until(lambda: not self._pieces, WaitReason.GRADIENTS)
 
     def close(self) -> None:
-        """End the packing thread, also if it waits for a buffer that a closed mesh never frees."""
+        """Wake the packer if it waits for a buffer that a closed mesh never frees."""
         self._free_buffers.put(None)
-        self._packer.close()
 
     def _offer_rows(
         self, owner: int, offer: GradientOffer, matrix: Accumulator, is_used: NDArray[np.bool_]

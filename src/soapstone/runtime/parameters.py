@@ -20,7 +20,7 @@ from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumulator
 from soapstone.runtime.gradient_sender import GradientSender
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
-from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers
@@ -96,20 +96,44 @@ class Parameters:
         }
         self.prepared = PreparedWeights(layout.preparations, prepared)
         self.workspace = arena.get_array(layout.workspace, (layout.workspace_bytes,), np.uint8)
-        self._server = WeightServer(peers, monitor, ownership, state, symbols, staging, window)
+        self._packer = BackgroundQueue("packer", monitor)
+        self._unpacker = BackgroundQueue("unpacker", monitor)
+        self._server = WeightServer(
+            peers, monitor, ownership, state, symbols, staging, window, self._packer
+        )
         self._weights = WeightFetcher(
-            peers, monitor, ownership, routes, state, self._server, self.multipliers, delta_buffers
+            peers,
+            monitor,
+            ownership,
+            routes,
+            state,
+            self._server,
+            self.multipliers,
+            delta_buffers,
+            self._unpacker,
         )
         self._rows = RowExchange(peers, monitor, ownership, state, self.multipliers)
         self.accumulator_check = AccumulatorCheck(graph.parameters)
         self.collector = GradientCollector(
-            peers, monitor, ownership, sums, receive_buffers, self.accumulator_check
+            peers, monitor, ownership, sums, receive_buffers, self.accumulator_check, self._unpacker
         )
         self.sender = GradientSender(
-            peers, monitor, ownership, routes, self.collector, send_buffers, self.accumulator_check
+            peers,
+            monitor,
+            ownership,
+            routes,
+            self.collector,
+            send_buffers,
+            self.accumulator_check,
+            self._packer,
         )
-        for shard in layout.accumulators:
-            matrix = self.get_accumulator(ParameterUse(shard, None))
+        self._row_accumulators = {
+            shard
+            for shard in layout.accumulators
+            if not routes.has_whole_shard(shard, peers.node, is_accumulator=True)
+        }
+        accumulators = {s: self.get_accumulator(ParameterUse(s, None)) for s in layout.accumulators}
+        for shard, matrix in accumulators.items():
             self.sender.route_shard(shard, matrix, self.locks[shard])
         self.memory: dict[str, list[NDArray[Any]]] = {
             name: [getattr(chunk, name) for chunk in state.chunks.values()]
@@ -125,19 +149,15 @@ class Parameters:
                 self.get_weights(ParameterUse(s, None)) for s in layout.resident_weights
             ],
             "resident_accumulator": [
-                self.get_accumulator(ParameterUse(shard, None)) for shard in layout.accumulators
+                item for shard, item in accumulators.items() if shard not in self._row_accumulators
             ],
+            "row_accumulator": [accumulators[shard] for shard in self._row_accumulators],
             "message_buffer": [*send_buffers, *receive_buffers, *staging, *delta_buffers],
             "symbols": list(symbols.values()),
         }
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._resident_fetches: list[Fetch] = []
         self._row_fetches: dict[ParameterUse, RowFetch] = {}
-        self._row_accumulators = {
-            shard
-            for shard in layout.accumulators
-            if not routes.has_whole_shard(shard, peers.node, is_accumulator=True)
-        }
         self._used_rows: dict[ParameterUse, NDArray[np.bool_]] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
@@ -257,9 +277,10 @@ class Parameters:
         self.sender.wait_for_all_flushes()
 
     def close(self) -> None:
-        """End the gradient threads."""
-        self.collector.close()
+        """End the threads that pack and unpack."""
         self.sender.close()
+        self._packer.close()
+        self._unpacker.close()
 
     def _get_offset(self, use: ParameterUse, resident_offsets: dict[ParameterShard, int]) -> int:
         if use.buffer:

@@ -3,6 +3,7 @@
 import heapq
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from typing import Any, NamedTuple
 
@@ -19,7 +20,7 @@ from soapstone.kernels.rowwise.elementwise import copy_matrix
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.program.exchange_routes import ExchangeRoutes
-from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership, Piece
 from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
@@ -104,6 +105,7 @@ class WeightFetcher:
         server: WeightServer,
         multipliers: RowMultipliers,
         buffers: list[NDArray[np.uint8]],
+        unpacker: BackgroundQueue,
     ) -> None:
         self._peers = peers
         self._monitor = monitor
@@ -114,6 +116,7 @@ class WeightFetcher:
         self._multipliers = multipliers
         self._has_buffers = bool(buffers)
         self._free_buffers = buffers
+        self._unpacker = unpacker
         self._request_ids = count()
         self._sources: dict[tuple[ParameterShard, bool], list[_Source]] = {}
         self._targets: dict[int, _Target] = {}
@@ -243,9 +246,14 @@ class WeightFetcher:
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
         target = self._targets.pop(message.request)
+        if message.is_packed or self._is_widened(target):
+            self._unpacker.submit(partial(self._decode_payload, target, message))
+        else:
+            self._finish_request(target, message)
+
+    def _finish_request(self, target: _Target, message: WeightData) -> None:
         fetch = target.fetch
         parameter, region = fetch.shard
-        self._decode_payload(target, message)
         if target.buffer is not None:
             self._free_buffers.append(target.buffer)
             self._send_queued_requests()
@@ -276,8 +284,10 @@ class WeightFetcher:
                 apply_deltas(matrix, target.buffer[: target.payload_bytes], is_rounded)
             except ValueError as error:
                 raise CorruptionError(f"packed weights changed in memory: {error}") from None
-        elif self._is_widened(target):
+        else:
             convert_matrix(matrix, get_upper_half(matrix), is_serial=True)
+        with self._monitor.lock:
+            self._finish_request(target, message)
 
 
 def _get_rows(piece: Piece) -> slice:

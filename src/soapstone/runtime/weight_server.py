@@ -10,11 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.failpoints import reach_failpoint
-from soapstone.graph.encoding import BFLOAT16, Encoding
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.kernels.checksums import compute_checksum
 from soapstone.kernels.deltas import pack_deltas
 from soapstone.kernels.rowwise.narrowing import convert_matrix
-from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState, Symbols
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import (
@@ -29,7 +29,7 @@ from soapstone.runtime.row_multipliers import encode_multipliers
 
 
 class Window(NamedTuple):
-    """A node has more unacknowledged bytes than `byte_count` only in `message_count` messages."""
+    """More than `byte_count` unpacked bytes are unacknowledged only in `message_count` messages."""
 
     byte_count: int
     message_count: int
@@ -63,7 +63,7 @@ class _Pending(NamedTuple):
 
 
 class WeightServer:
-    """Serves the chunks of `state` from the I/O thread as they are updated.
+    """Serves the chunks of `state` from the thread `packer` as they are updated.
 
     It also serves the pieces of the node's resident shards as they arrive, to the nodes that it is
     a relay for. Chunks and shards change only after the step's sum over all nodes, which each node
@@ -89,6 +89,7 @@ class WeightServer:
         symbols: Symbols,
         staging: list[NDArray[np.uint8]],
         window: Window,
+        packer: BackgroundQueue,
     ) -> None:
         self.symbols = symbols
         self.symbol_step: int | None = None
@@ -97,6 +98,7 @@ class WeightServer:
         self._ownership = ownership
         self._state = state
         self._free_staging = staging
+        self._packer = packer
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
         self._arrived: dict[PieceKey, ServedPiece] = {}
         self._owned_pieces: dict[tuple[PieceKey, Encoding], ServedPiece] = {}
@@ -174,12 +176,33 @@ class WeightServer:
             if step != self._published[0]:
                 raise RuntimeError(f"worker {pending.peer} asked for old weights of step {step}")
             heapq.heappush(self._ready, pending)
-        while self._ready and not self._is_window_full() and self._send_answer(self._ready[0]):
+        while self._ready and not self._is_window_full() and self._start_answer(self._ready[0]):
             heapq.heappop(self._ready)
 
-    def _send_answer(self, pending: _Pending) -> bool:
-        """Answer `pending` and return True, unless it needs a staging buffer and none is free."""
+    def _start_answer(self, pending: _Pending) -> bool:
+        """Submit `pending` and return True, unless it needs a staging buffer and none is free."""
         request = pending.request
+        chunk = request.chunks[0]
+        encoding = self._ownership.get_sent_encoding(chunk)
+        is_packed = request.has_previous and request.step == self.symbol_step
+        is_packed &= chunk in self.symbols
+        arrived = self._arrived.get((chunk, request.region))
+        dtype = arrived.matrix.dtype if arrived else FLOAT32.dtype
+        is_staged = is_packed or dtype != encoding.dtype
+        if is_staged and not self._free_staging:
+            return False
+        buffer = self._free_staging.pop() if is_staged else None
+        spans = (self._ownership.get_shard_rows(item, request.region) for item in request.chunks)
+        row_count = sum(rows.stop - rows.start for rows in spans)
+        byte_count = encoding.get_size_bytes(row_count, request.region[3] - request.region[2])
+        self._unacknowledged_bytes[pending.peer, request.request] = byte_count
+        self._window_bytes += byte_count
+        self._packer.submit(partial(self._send_answer, pending.peer, request, buffer, is_packed))
+        return True
+
+    def _send_answer(
+        self, peer: int, request: WeightRequest, buffer: NDArray[np.uint8] | None, is_packed: bool
+    ) -> None:
         encoding = self._ownership.get_sent_encoding(request.chunks[0])
         keys = [(chunk, request.region) for chunk in request.chunks]
         pieces = [
@@ -187,25 +210,16 @@ class WeightServer:
             for key in keys
         ]
         arrays = [piece.matrix for piece in pieces]
-        is_packed = request.has_previous and request.step == self.symbol_step
-        is_packed &= request.chunks[0] in self.symbols
         on_sent: Callable[[], None] | None = None
-        if is_packed or arrays[0].dtype != encoding.dtype:
-            if not self._free_staging:
-                return False
-            buffer = self._free_staging.pop()
+        if buffer is not None:
             arrays = [self._stage_piece(buffer, keys[0], arrays[0], encoding, is_packed)]
             name = "weights.packed" if is_packed else "weights.rounded"
             reach_failpoint(name, arrays=arrays, step=request.step)
             on_sent = partial(self._release_staging, buffer)
-        byte_count = sum(array.nbytes for array in arrays)
-        self._unacknowledged_bytes[pending.peer, request.request] = byte_count
-        self._window_bytes += byte_count
         checksums = [piece.checksum for piece in pieces]
         message = WeightData(request.request, checksums, pieces[0].multipliers, is_packed)
         payload = [view for array in arrays for view in get_byte_views(array)]
-        self._peers.send(pending.peer, message, payload, on_sent)
-        return True
+        self._peers.send(peer, message, payload, on_sent)
 
     def _stage_piece(
         self,

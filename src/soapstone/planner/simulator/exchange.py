@@ -155,7 +155,7 @@ class ExchangeModel:
         self._hardware.add_collective(usage, nodes, transfers, is_outbound=False)
         if is_packed:
             seconds = {peer: total[4] * element_seconds for peer, total in totals.items()}
-            self._add_thread_times(usage, nodes, seconds, "io_thread", "io_thread")
+            self._add_thread_times(usage, nodes, seconds, "adder", "packer")
 
     def _add_flush(self, usage: Usage, nodes: Sequence[int], totals: _Totals) -> None:
         """Charge the packing, sending and adding of the same pieces from each of `nodes`."""
