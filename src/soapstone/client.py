@@ -189,6 +189,7 @@ class Client:
         idempotency_key: str | None = None,
         strategy: StrategyName = "search",
         search_seed: int = 0,
+        search_seconds: float | None = None,
         plan: Plan | None = None,
         origin: Origin | None = None,
     ) -> str:
@@ -203,7 +204,8 @@ class Client:
             if not (is_repeated or self._inherits_attachments(job, origin)):
                 raise _build_tokenizer_error(job)
             self._store_attachments(job)  # A backup's server may have returned in the meantime.
-        specification = api.Specification(job, api.Planning(strategy, search_seed, plan))
+        planning = api.Planning(strategy, search_seed, plan, search_seconds)
+        specification = api.Specification(job, planning)
         key = idempotency_key or uuid.uuid4().hex
         submission = api.Submission(specification, key, origin)
         with _report_if_unanswered(f"repeat it with the idempotency key {key} to get the job"):

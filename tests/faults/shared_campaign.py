@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
+from soapstone.planner.layout import build_strategy
 from soapstone.planner.planning import build_plan, plan_job
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.moves import SetExchange
 from soapstone.protocol.api import Planning
 from soapstone.spec.job import Checkpoint, Resources
 from tests.faults import checker
@@ -54,8 +54,9 @@ def build_relay_plan(job, node_count, exchange, nodes_per_host=2):
     hosts = [f"host{index // nodes_per_host}" for index in range(node_count)]
     nodes_per_rack = nodes_per_host * max(1, len(set(hosts)) // 2)
     cluster = describe_cluster(node_count, nodes_per_rack=nodes_per_rack, host=hosts)
-    move = SetExchange(exchange, Problem(job, cluster).hardware)
-    return build_plan(job, cluster, move.apply(plan_job(job, cluster, "data").strategy))
+    hardware, data = Problem(job, cluster).hardware, plan_job(job, cluster, "data").strategy
+    strategy = build_strategy(hardware, data.stages, data.micro_batch_tokens, exchange)
+    return build_plan(job, cluster, strategy)
 
 
 def _build_recorders(directory, cluster, generator):

@@ -59,14 +59,16 @@ def test_splits_are_named_by_their_dimensions():
     job, cluster = describe_job(layer_count=1), describe_cluster(2)
     plan = plan_job(job, cluster, "tensor")
     (stage,) = explain_plan(simulate_plan(job, cluster, plan)).stages
-    assert (stage.splits["vocabulary/2"], stage.splits["intermediate/2"]) == (2, 4)
+    assert (stage.splits["vocabulary in 2 parts"], stage.splits["heads in 2 parts"]) == (2, 4)
+    assert "mlp.up" in stage.split_operators["intermediate features in 2 parts"]
 
 
 def test_the_trace_has_each_task_once_without_overlap():
     simulated = find_plan(describe_job(), describe_cluster(3), "pipeline")
     events = json.loads(json.dumps(build_predicted_trace(simulated)))["traceEvents"]
     tasks = [event for event in events if "stage" in event.get("args", {})]
-    assert len(tasks) == 2 * 3 * simulated.plan.schedule.micro_batch_count
+    distinct = {(task["name"], task["args"]["stage"]) for task in tasks}  # Slices share a name.
+    assert len(distinct) == 2 * 3 * simulated.plan.schedule.micro_batch_count
     for node in range(3):
         spans = sorted((e["ts"], e["ts"] + e["dur"]) for e in tasks if e["pid"] == node)
         assert all(earlier[1] <= later[0] for earlier, later in pairwise(spans))

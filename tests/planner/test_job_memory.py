@@ -39,6 +39,8 @@ def test_the_step_that_keep_every_always_keeps_is_planned():
 def test_a_given_plan_whose_owners_do_not_fit_is_refused():
     job = describe_job()
     plan = plan_job(job, describe_cluster(2), "pipeline")
+    plan = replace(plan, schedule=replace(plan.schedule, slots=((1,), (1,))))
+    plan = adapt_plan(job, describe_cluster(2), plan)
     cluster = describe_cluster(2, memory_bytes=plan.predicted.peak_memory_bytes + (20 << 20))
     with pytest.raises(InputError, match="the given plan does not fit: node0 needs"):
         adapt_plan(job, cluster, replace(plan, owners=((len(plan.list_owners()), 0),)))
@@ -82,10 +84,10 @@ def test_the_search_matches_a_baseline_at_its_least_memory(
 
 
 def test_a_sample_of_millions_of_tokens_is_refused_without_estimates(monkeypatch):
-    def fail_enumeration(problem):
+    def fail_enumeration(problem, name):
         raise AssertionError("strategies are estimated for a sample that fits no node")
 
-    monkeypatch.setattr("soapstone.planner.planning.Enumerator", fail_enumeration)
+    monkeypatch.setattr("soapstone.planner.planning.estimate_best", fail_enumeration)
     with pytest.raises(InputError, match="does not fit"):
         check_fit(describe_job(sequence_length=1 << 24), describe_cluster(4))
 

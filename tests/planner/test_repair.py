@@ -3,11 +3,8 @@ from msgspec.structs import replace
 
 from soapstone.planner import planning
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
-from soapstone.planner.problem import Problem
 from soapstone.planner.replan import repair
-from soapstone.planner.replan.regrouping import Regrouper
 from soapstone.planner.search import finalists
-from soapstone.planner.search.enumeration import Enumerator
 from tests.support.planning import describe_cluster, describe_job
 
 
@@ -58,21 +55,28 @@ def test_a_spare_node_takes_the_role_of_a_lost_one():
     assert list_replica_names(plan) == [["node1", "node8"], list_replica_names(previous)[1]]
 
 
-def test_a_low_prediction_of_the_previous_plan_causes_no_reshape(monkeypatch):
+def test_a_low_prediction_of_the_previous_plan_causes_no_reshape():
     job, cluster = describe_job(batch_size=56), describe_cluster(9)
     previous = plan_job(job, describe_cluster(8), "data")
     previous = replace(previous, predicted=replace(previous.predicted, step_seconds=1e-3))
-    monkeypatch.delattr(Enumerator, "list_regular")
-    assert plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous).node_count == 8
+    plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
+    assert [len(stage.replicas) for stage in plan.strategy.stages] == [8]
 
 
-def test_a_group_that_loses_its_only_replica_gets_one_from_another_group():
+def test_a_group_that_loses_its_only_replica_gets_one_from_another_group(monkeypatch):
     job, cluster = describe_job(batch_size=48), describe_cluster(8)
     previous = build_two_groups(job, cluster, 1)
-    indices = {node: node - 1 for node in range(1, 8)}
-    enumerator = Enumerator(Problem(job, cluster.select_nodes(cluster.nodes[1:])))
-    groupings = Regrouper(enumerator, previous.strategy, indices).list_groupings()
-    assert [[len(group) for group in groups.values()] for groups in groupings] == [[0, 7], [1, 6]]
+    monkeypatch.setattr(repair, "_RESHAPE_PENALTY", 10)
+    plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
+    assert [len(stage.replicas) for stage in plan.strategy.stages] in ([7], [1, 6])
+    assert plan.predicted.step_seconds < 1.2 * previous.predicted.step_seconds
+
+
+def test_a_repair_gives_way_to_a_much_faster_shape():
+    job = describe_job(batch_size=56)
+    previous, survivors = plan_job(job, describe_cluster(8), "tensor"), describe_cluster(7)
+    plan = simulate_plan(job, survivors, plan_job(job, survivors, previous=previous)).plan
+    assert plan.predicted.step_seconds < 1.05 * plan_job(job, survivors).predicted.step_seconds
 
 
 def test_a_large_cluster_chooses_new_owners_for_a_new_shape(monkeypatch):

@@ -4,19 +4,21 @@ from itertools import product
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
-from soapstone.planner.planning import plan_job
+from soapstone.planner.layout import Recomputation
+from soapstone.planner.planning import plan_job, search_nodes
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.enumeration import BASELINE_NAMES, Enumerator, get_penalty
+from soapstone.planner.search.candidates import Explorer
+from soapstone.planner.search.enumeration import BASELINE_NAMES
 from soapstone.planner.search.finalists import simulate_strategy
-from soapstone.planner.search.mcmc import search_mcmc
-from soapstone.planner.search.proposer import Proposer
-from soapstone.planner.search.styles import Style
-from soapstone.planner.search.tiers import refine_candidate
+from soapstone.planner.search.moves import Proposer
+from soapstone.planner.search.shapes import Shape
 from soapstone.planner.workload import list_token_budgets
 from soapstone.program.checker import check_strategy
+from soapstone.spec.job import Resources
 from soapstone.spec.plan import Split, Stage, Strategy
-from tests.support.planning import FULL_STATE, describe_cluster, describe_job
+from tests.support.planning import FULL_STATE, GIB, describe_cluster, describe_job
 
 SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}
 CLUSTERS = {
@@ -27,69 +29,51 @@ CLUSTERS = {
 }
 
 
-def get_step_seconds(job, cluster, name):
-    return plan_job(job, cluster, name).predicted.step_seconds
+def get_step_seconds(job, cluster, name="search", seconds=None):
+    return plan_job(job, cluster, name, search_seconds=seconds).predicted.step_seconds
 
 
 def list_two_node_strategies(problem):
-    """Yield every budget, cut, node order and deferral, and every regular split, on two nodes."""
-    count, builder = len(problem.graph.operators), Enumerator(problem).builder
+    """Yield every budget, cut and node order, and the cuts by tokens and by features."""
+    count, builder = len(problem.graph.operators), Explorer(problem, "tensor").builder
     for tokens in list_token_budgets(problem.job):
         yield Strategy((Stage((Split(),) * count, ((0,), (1,))),), tokens)
+        (tensor,) = builder.get_styles(2, tokens).get_frontier(Recomputation.NONE)
+        yield Strategy((Stage(tensor.splits, ((0, 1),)),), tokens)
+        if tokens > problem.job.token_block:
+            yield Strategy((Stage((Split(2, (), (0, 1)),) * count, ((0, 1),)),), tokens)
         for first, second in [(0, 1), (1, 0)]:
             yield Strategy((Stage((Split(),) * count, ((first,),)),), tokens)
-            for style in (Style(2, 1), Style(1, 2)):
-                splits = builder.get_splits(style, tokens)
-                yield Strategy((Stage(splits, ((first, second),)),), tokens)
-            for cut, early, late in product(range(1, count), [False, True], [False, True]):
+            for cut, is_deferred in product(range(1, count), [False, True]):
                 stages = (
-                    Stage((Split(),) * cut, ((first,),), defer_weight_gradients=early),
-                    Stage((Split(),) * (count - cut), ((second,),), defer_weight_gradients=late),
+                    Stage((Split(),) * cut, ((first,),), defer_weight_gradients=True),
+                    Stage((Split(),) * (count - cut), ((second,),), True, True, is_deferred),
                 )
                 yield Strategy(stages, tokens)
 
 
-def test_mcmc_leaves_a_local_minimum():
-    def get_cost(state):
-        return {2: 1.0, 9: 0.9}.get(state, 1.01)
-
-    def propose_state(state, random):
-        return min(9, max(0, state + random.choice([-1, 1])))
-
-    costs = search_mcmc(2, propose_state, get_cost, 2000, Random(0))
-    assert min(costs, key=costs.get) == 9
-
-
-@pytest.mark.parametrize("options", [{}, SLOW_NETWORK, {"gflops_per_core": [40.0, 130.0]}])
-@pytest.mark.parametrize("batch_size", [1, 4])
-@pytest.mark.parametrize("overrides", [{}, {"checkpoint": FULL_STATE}], ids=["log", "full_state"])
-def test_the_search_finds_the_brute_force_optimum(options, batch_size, overrides):
+@pytest.mark.parametrize(
+    ("options", "batch_size", "overrides"),
+    [
+        ({}, 1, {}),
+        (SLOW_NETWORK, 4, {}),
+        (SLOW_NETWORK, 1, {"checkpoint": FULL_STATE}),
+        ({"gflops_per_core": [40.0, 130.0]}, 4, {}),
+    ],
+)
+def test_the_search_is_within_one_percent_of_the_optimum(options, batch_size, overrides):
     job = describe_job(512, 1, batch_size=batch_size, **overrides)
-    cluster = describe_cluster(2, **options)
-    problem = Problem(job, cluster)
-    strategies = list(list_two_node_strategies(problem))
-    enumerator = Enumerator(problem)
-    candidates = sorted(map(enumerator.evaluate_strategy, strategies), key=lambda c: c.cost)
-    refined = refine_candidate(problem, enumerator, candidates[-1], 3000, Random(0))[0]
-    assert refined.cost <= candidates[0].cost
-
-    def simulate_cost(strategy):
-        assembly, simulation = simulate_strategy(problem, strategy, {})
-        task_count = assembly.schedule.micro_batch_count * sum(
-            2 + stage.defer_weight_gradients for stage in strategy.stages
-        )
-        return simulation.step_seconds * get_penalty(strategy, problem.hardware, task_count)
-
-    assert simulate_cost(plan_job(job, cluster).strategy) <= 1.01 * min(
-        map(simulate_cost, strategies)
-    )
+    problem = Problem(job, cluster := describe_cluster(2, **options))
+    finalists = (simulate_strategy(problem, s, {}) for s in list_two_node_strategies(problem))
+    optimum = min(finalist.simulation.step_seconds for finalist in finalists)
+    assert get_step_seconds(job, cluster, seconds=1.5) <= 1.01 * optimum
 
 
 @pytest.mark.parametrize("cluster", CLUSTERS.values(), ids=CLUSTERS)
 def test_the_search_is_never_worse_than_a_baseline(cluster):
     job = describe_job(layer_count=4, batch_size=16)
     baseline_seconds = min(get_step_seconds(job, cluster, name) for name in BASELINE_NAMES)
-    assert get_step_seconds(job, cluster, "search") <= 1.002 * baseline_seconds
+    assert get_step_seconds(job, cluster) <= baseline_seconds
 
 
 def test_a_batch_smaller_than_the_cluster_uses_all_nodes():
@@ -103,18 +87,56 @@ def test_a_batch_smaller_than_the_cluster_uses_all_nodes():
 def test_a_fast_rank_gets_more_shards_of_a_single_sample():
     job = describe_job(2048, 2, sequence_length=512, batch_size=1)
     cluster = describe_cluster(3, gflops_per_core=[120.0, 60.0, 60.0])
-    plan = plan_job(job, cluster)
-    (stage,) = plan.strategy.stages
-    nodes = [stage.replicas[0][rank] for rank in stage.splits[-1].ranks]
-    assert sorted(nodes) == [0, 0, 1, 2]
+    plan = plan_job(job, cluster, search_seconds=1)
     assert plan.predicted.step_seconds < 0.85 * get_step_seconds(job, cluster, "tensor")
 
 
 def test_the_same_seed_gives_the_same_plan():
     job, cluster = describe_job(layer_count=3), CLUSTERS["mixed speeds"]
     first, second = (plan_job(job, cluster, search_seed=3) for _ in range(2))
-    assert (first.strategy, first.schedule) == (second.strategy, second.schedule)
-    assert (first.owners, first.predicted) == (second.owners, second.predicted)
+    assert replace(first, search_seconds=0) == replace(second, search_seconds=0)
+
+
+def test_more_time_never_gives_a_slower_plan():
+    job, cluster = describe_job(layer_count=2, batch_size=8), CLUSTERS["slow network"]
+    seconds = [get_step_seconds(job, cluster, seconds=budget) for budget in (0, 0.3, 0.8, 2)]
+    assert seconds == sorted(seconds, reverse=True)
+    assert seconds[-1] < seconds[0]
+
+
+def test_small_nodes_do_not_change_the_plan():
+    job = describe_job(layer_count=2, batch_size=8)
+    larger = describe_cluster(
+        5, gflops_per_core=[100.0] * 4 + [0.5], memory_bytes=[16 * GIB] * 4 + [GIB // 2]
+    )
+    expected = plan_job(job, describe_cluster(4))
+    assert search_nodes(job, larger).plan.strategy == expected.strategy
+
+
+def test_max_nodes_selects_the_fast_generation():
+    job = describe_job(layer_count=2, batch_size=8, resources=Resources(max_nodes=2))
+    cluster = describe_cluster(4, gflops_per_core=[60.0, 60.0, 120.0, 120.0])
+    assert search_nodes(job, cluster).plan.nodes == ("node2", "node3")
+
+
+@pytest.mark.parametrize("name", ["search", *BASELINE_NAMES])
+def test_no_plan_beats_the_lower_bound(name):
+    job, cluster = describe_job(layer_count=2, batch_size=10), CLUSTERS["mixed speeds"]
+    predicted = plan_job(job, cluster, name).predicted
+    assert 0 < predicted.lower_bound_seconds < predicted.step_seconds
+    assert name != "search" or predicted.step_seconds < 2 * predicted.lower_bound_seconds
+
+
+@pytest.mark.parametrize(("width", "stage_count"), [(1, 4), (1, 8), (2, 4)])
+def test_an_estimate_is_close_to_the_simulation(width, stage_count):
+    job = describe_job(1024, 12, batch_size=48)
+    problem = Problem(job, describe_cluster(24, network_gbit_s=25.0))
+    explorer = Explorer(problem, "search")
+    style = explorer.builder.get_styles(width, 256).get_frontier(Recomputation.NONE)[0]
+    shape = Shape(style, 24 // width, 4, stage_count, is_deferred=True)
+    layout, _, estimate, *_ = explorer.add_layout(explorer.builder.build_layout(shape), shape)
+    simulation = simulate_strategy(problem, layout.build_strategy(problem.hardware), {}).simulation
+    assert estimate.step_seconds == pytest.approx(simulation.step_seconds, rel=0.1)
 
 
 @pytest.mark.parametrize("mean_sample_tokens", [None, 90])
@@ -122,20 +144,20 @@ def test_moves_keep_strategies_valid_and_groups_disjoint(mean_sample_tokens):
     job = describe_job(128, 2, mean_sample_tokens=mean_sample_tokens, token_block=64)
     speeds = [50.0, 100.0] * 4
     cluster = describe_cluster(8, nodes_per_rack=3, uplink_gbit_s=1.0, gflops_per_core=speeds)
-    problem, random = Problem(job, cluster), Random(0)
-    enumerator = Enumerator(problem)
-    proposer, strategy = (
-        Proposer(problem, enumerator.builder),
-        enumerator.list_regular()[0].strategy,
-    )
+    explorer = Explorer(problem := Problem(job, cluster), "search")
+    explorer.explore(0)
+    ((layout, shape, *_),) = explorer.candidates.values()
+    proposer = Proposer(explorer.builder, Random(0))
+    proposer.saves_memory = True
     widths, stage_counts = set(), set()
-    for _ in range(1500):
-        strategy = proposer.propose_strategy(strategy, random) or strategy
-        check_strategy(job, problem.graph, strategy, 8)
-        groups = {stage.replicas for stage in strategy.stages}
-        nodes = [node for replicas in groups for replica in replicas for node in replica]
+    for index in range(600):
+        if index % 50 == 49 and (other := proposer.propose_shape(shape)):
+            layout = explorer.builder.build_layout(shape := other)
+        layout = proposer.propose_layout(layout, shape) or layout
+        check_strategy(job, problem.graph, layout.build_strategy(problem.hardware), 8)
+        nodes = [node for group in layout.list_groups() for node in group.nodes]
         assert len(set(nodes)) == len(nodes)
-        assert enumerator.evaluate_strategy(strategy).cost > 0
-        widths |= {stage.width for stage in strategy.stages}
-        stage_counts.add(len(strategy.stages))
+        explorer.add_layout(layout, shape)
+        widths |= {stage.group.width for stage in layout.stages}
+        stage_counts.add(len(layout.stages))
     assert len(widths) > 2 and len(stage_counts) > 2

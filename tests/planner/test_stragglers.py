@@ -4,8 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.stragglers.speeds import scale_cluster
-from soapstone.planner.planning import build_plan, plan_job, predict_running_step, simulate_plan
-from soapstone.planner.replan.eviction import search_with_eviction
+from soapstone.planner.planning import (
+    build_plan,
+    plan_job,
+    predict_running_step,
+    search_nodes,
+    simulate_plan,
+)
 from soapstone.protocol.speed import Speed
 from soapstone.spec.job import Resources
 from soapstone.spec.plan import Strategy
@@ -42,7 +47,7 @@ def test_the_running_plan_is_simulated_as_the_planner_did():
 @pytest.mark.parametrize("speed", [Speed(cpu=0.001), Speed(link=1e-4), Speed(disk=1e-4)])
 def test_a_very_slow_node_costs_no_more_than_its_absence(speed):
     job, cluster = describe_job(), describe_cluster(5)
-    plan = search_with_eviction(job, scale_cluster(cluster, {"node4": speed}), 0)
+    plan = search_nodes(job, scale_cluster(cluster, {"node4": speed})).plan
     without = plan_job(job, describe_cluster(4))
     assert plan.predicted.step_seconds <= without.predicted.step_seconds
 
@@ -50,7 +55,7 @@ def test_a_very_slow_node_costs_no_more_than_its_absence(speed):
 def test_eviction_respects_min_nodes():
     job = describe_job(resources=Resources(min_nodes=5))
     cluster = scale_cluster(describe_cluster(5), {"node4": Speed(link=1e-4)})
-    assert len(search_with_eviction(job, cluster, 0).nodes) == 5
+    assert len(search_nodes(job, cluster).plan.nodes) == 5
 
 
 def test_replicas_of_a_short_pipeline_hold_the_micro_batches_of_a_straggler():

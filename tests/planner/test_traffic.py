@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.planner.cost import rates
+from soapstone.planner.layout import build_strategy
 from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
-from soapstone.planner.search.moves import SetExchange
 from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 
 SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}
@@ -29,7 +29,9 @@ def test_host_relays_send_each_chunk_once_to_each_other_host():
     element_bytes = 4 - rates.DELTA_SAVED_BYTES + rates.PACKED_GRADIENT_BYTES
     copy_bytes = problem.graph.parameter_count * element_bytes
     for name, copy_count in [("direct", 8), ("host", 2)]:
-        strategy = SetExchange(name, problem.hardware).apply(plan.strategy)
+        strategy = build_strategy(
+            problem.hardware, plan.strategy.stages, plan.strategy.micro_batch_tokens, name
+        )
         byte_count = count_exchanged_bytes(job, cluster, strategy)
         assert byte_count == pytest.approx(copy_count * copy_bytes, rel=0.01)
 

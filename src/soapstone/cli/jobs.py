@@ -26,6 +26,7 @@ def run_submit(
     overrides: options.Overrides = None,
     strategy: options.Strategy = None,
     search_seed: options.SearchSeed = 0,
+    search_seconds: options.SearchSeconds = None,
     plan_path: options.PlanPath = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
@@ -51,7 +52,7 @@ def run_submit(
             f"--resume-from {resume_from}: the cluster cannot read a directory of `train`; pass "
             f"the result of `soapstone export {resume_from} --full-state --output DIR`"
         )
-    planning = options.build_planning(strategy, search_seed, plan_path)
+    planning = options.build_planning(strategy, search_seed, plan_path, search_seconds)
     arguments = {"JOB": job_path, "--plan": plan_path}
 
     def check_job(job: Job) -> list[InputFile]:
@@ -87,6 +88,7 @@ def run_submit(
                 idempotency_key=idempotency_key,
                 strategy=planning.strategy,
                 search_seed=planning.search_seed,
+                search_seconds=planning.search_seconds,
                 plan=planning.plan,
                 origin=origin,
             )
@@ -197,6 +199,7 @@ def run_update(
         int | None,
         typer.Option(min=0, max=options.MAX_INTEGER, help="A new seed for the plan search."),
     ] = None,
+    search_seconds: options.SearchSeconds = None,
     plan_path: options.PlanPath = None,
     address: options.Address = None,
     ca_file: options.CaFile = None,
@@ -204,14 +207,17 @@ def run_update(
     """Change a job's name, resources.*, checkpoint.*, plan or uncommitted training.skip_steps."""
     from soapstone.jobs.update import update_settings
 
-    if not overrides and (strategy, search_seed, plan_path) == (None, None, None):
-        raise InputError("nothing to update: pass --set, --strategy, --search-seed or --plan")
-    given = options.build_planning(strategy, search_seed or 0, plan_path)
+    if not overrides and {strategy, search_seed, search_seconds, plan_path} == {None}:
+        raise InputError(
+            "nothing to update: pass --set, --strategy, --search-seed, --search-seconds or --plan"
+        )
+    given = options.build_planning(strategy, search_seed or 0, plan_path, search_seconds)
 
     def change_specification(old: Specification) -> Specification:
         method = given if strategy or plan_path else old.planning
         seed = old.planning.search_seed if search_seed is None else search_seed
-        planning = Planning(method.strategy, seed, method.plan)
+        seconds = old.planning.search_seconds if search_seconds is None else search_seconds
+        planning = Planning(method.strategy, seed, method.plan, seconds)
         return replace(old, job=update_settings(old.job, overrides or ()), planning=planning)
 
     _print_state(create_client(address, ca_file).modify_job(job_id, change_specification))

@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from soapstone.protocol.api import Planning
+from soapstone.protocol.api import MAX_SEARCH_SECONDS, Planning
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, refuse_unwritable, warn_user
 from soapstone.spec.plan import Plan, StrategyName
@@ -80,6 +80,14 @@ Strategy = Annotated[
 ]
 SearchSeed = Annotated[
     int, typer.Option("--search-seed", min=0, max=MAX_INTEGER, help="The seed of the search.")
+]
+SearchSeconds = Annotated[
+    float | None,
+    typer.Option(
+        "--search-seconds",
+        metavar="N",
+        help="About how long the search takes. Default: up to 30 s, and less for short steps.",
+    ),
 ]
 PlanPath = Annotated[
     Path | None, typer.Option("--plan", metavar="PLAN.json", help="Use a plan that `plan` wrote.")
@@ -153,13 +161,20 @@ CaFile = Annotated[
 
 
 def build_planning(
-    strategy: StrategyName | None, search_seed: int, plan_path: Path | None
+    strategy: StrategyName | None,
+    search_seed: int,
+    plan_path: Path | None,
+    search_seconds: float | None = None,
 ) -> Planning:
-    """Return the planning options of `--strategy`, `--search-seed` and `--plan`."""
+    """Return the planning options of the flags with these names."""
+    if search_seconds is not None and not 0 <= search_seconds <= MAX_SEARCH_SECONDS:
+        raise InputError(f"--search-seconds {search_seconds:g}: expected 0 to {MAX_SEARCH_SECONDS}")
+    if search_seconds is not None and (plan_path or strategy not in (None, "search")):
+        warn_user(f"--search-seconds {search_seconds:g} affects only --strategy search")
     if search_seed and (plan_path or strategy not in (None, "search", "random")):
         warn_user(f"--search-seed {search_seed} affects only --strategy search and random")
     if plan_path is None:
-        return Planning(strategy or "search", search_seed)
+        return Planning(strategy or "search", search_seed, search_seconds=search_seconds)
     if strategy is not None:
         raise InputError(f"--plan {plan_path} and --strategy {strategy} exclude each other")
     try:
@@ -168,7 +183,7 @@ def build_planning(
         raise InputError(f"--plan {error}") from None
     except (ValueError, RecursionError) as error:
         raise InputError(f"--plan {plan_path}: {error}") from None
-    return Planning(search_seed=search_seed, plan=plan)
+    return Planning(search_seed=search_seed, plan=plan, search_seconds=search_seconds)
 
 
 def format_json(value: object) -> str:

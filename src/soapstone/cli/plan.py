@@ -47,6 +47,7 @@ def run_plan(
     overrides: options.Overrides = None,
     strategy: options.Strategy = None,
     search_seed: options.SearchSeed = 0,
+    search_seconds: options.SearchSeconds = None,
     plan_path: options.PlanPath = None,
     as_json: options.AsJson = False,
     address: options.Address = None,
@@ -61,7 +62,13 @@ def run_plan(
     from soapstone.local.machine import divide_machine
     from soapstone.outputs.protection import check_text_outputs
     from soapstone.planner.node_sets import try_node_sets
-    from soapstone.planner.planning import SimulatedPlan, adapt_plan, find_plan, simulate_plan
+    from soapstone.planner.planning import (
+        SimulatedPlan,
+        adapt_plan,
+        find_plan,
+        search_nodes,
+        simulate_plan,
+    )
     from soapstone.planner.report.explain import explain_plan
     from soapstone.planner.report.rendering import render_explanation
     from soapstone.planner.report.time_limit import list_token_allowances
@@ -75,7 +82,7 @@ def run_plan(
         raise InputError(
             f"{flags[0]} excludes {flags[1]}, which describes other hardware; {_NODE_LIMIT_HINT}"
         )
-    planning = options.build_planning(strategy, search_seed, plan_path)
+    planning = options.build_planning(strategy, search_seed, plan_path, search_seconds)
     settings = [*(overrides or ()), "data.full_hash=false"]  # A plan needs only the sizes.
     job = resolve_job(job_path, settings, reads_data=not without_data, reads_tokenizer=False)
     check_text_outputs(
@@ -104,6 +111,8 @@ def run_plan(
 
     def plan_job(job: Job) -> SimulatedPlan:
         with prefix_errors(job_path):
+            if planning.is_searching:
+                return search_nodes(job, cluster, search_seed, search_seconds)
             return try_node_sets(job, cluster, partial(plan_on_nodes, job))
 
     simulated = plan_job(job)

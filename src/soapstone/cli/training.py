@@ -312,6 +312,7 @@ class Training:
             idempotency_key=stored_job.record_submission_key(self.directory),
             strategy=planning.strategy,
             search_seed=planning.search_seed,
+            search_seconds=planning.search_seconds,
             plan=planning.plan,
         )
         stored_job.record_job_id(self.directory, job_id)  # A later timeline changes the id.

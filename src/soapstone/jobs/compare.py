@@ -58,7 +58,7 @@ def list_resume_changes(origin: Job, job: Job) -> list[Change]:
     def get_values(item: Job) -> dict[str, object]:
         item = replace(item, start_step=job.start_step)
         values = _get_training_values(item) | _get_model_values(item) | _get_source_values(item)
-        for table in ("checkpoint", "resources"):
+        for table in ("checkpoint", "resources", "plan"):
             settings = msgspec.structs.asdict(getattr(item, table))
             values |= {f"{table}.{name}": value for name, value in settings.items()}
         return values | {

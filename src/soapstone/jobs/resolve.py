@@ -194,6 +194,7 @@ def _build_job(
         optimizer=file.optimizer,
         checkpoint=replace(file.checkpoint, backup_url=backup_url),
         resources=file.resources.build_resources(),
+        plan=file.plan,
     )
 
 

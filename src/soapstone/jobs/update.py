@@ -10,7 +10,7 @@ from soapstone.data.locations import locate_file
 from soapstone.jobs.invocation import add_overrides
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Checkpoint, Job
+from soapstone.spec.job import Checkpoint, Job, PlanConstraints
 from soapstone.spec.job_file import (
     JobFile,
     JobName,
@@ -30,9 +30,10 @@ class _Settings(msgspec.Struct, frozen=True):
     training: _TrainingSettings
     checkpoint: Checkpoint
     resources: ResourcesTable
+    plan: PlanConstraints
 
 
-_FIXED_KEYS = set(JobFile.__struct_fields__) - {"name", "checkpoint", "resources"}
+_FIXED_KEYS = set(JobFile.__struct_fields__) - {"name", "checkpoint", "resources", "plan"}
 
 
 def update_settings(job: Job, overrides: Sequence[str]) -> Job:
@@ -41,8 +42,8 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
         key = get_override_key(override)
         if key.partition(".")[0] in _FIXED_KEYS and key != "training.skip_steps":
             raise InputError(
-                f"--set {override}: only name, resources.* and checkpoint.* can change, and "
-                "training.skip_steps; `submit --resume-from` starts a new job with other settings"
+                f"--set {override}: only name, resources.*, plan.* and checkpoint.* can change, "
+                "and training.skip_steps; `submit --resume-from` starts a job with other settings"
             )
     resources = asdict(job.resources)
     if (seconds := resources.pop("time_limit_seconds")) is not None:
@@ -56,6 +57,7 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
         "training": training,
         "checkpoint": checkpoint,
         "resources": resources,
+        "plan": msgspec.to_builtins(job.plan),
     }
     settings = convert_settings("update", table, _Settings, overrides)
     check_scheduling_keys("update", settings.checkpoint, settings.resources)
@@ -67,6 +69,7 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
         skip_steps=normalize_skip_steps(settings.training.skip_steps),
         checkpoint=replace(settings.checkpoint, backup_url=backup_url),
         resources=settings.resources.build_resources(),
+        plan=settings.plan,
     )
     if backup_url != job.checkpoint.backup_url:  # In a resume, paths are relative to the job file.
         overrides = [*overrides, f"checkpoint.backup_url={backup_url or ''}"]

@@ -9,20 +9,23 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from soapstone.planner.cost.stage_profile import PhaseProfile
-from soapstone.planner.cost.task_times import list_stage_timings
 from soapstone.planner.memory.batches import estimate_token_bytes
 from soapstone.planner.memory.budget import MemoryBudget
 from soapstone.planner.memory.fit import DoesNotFitError, check_activations, find_excess
+from soapstone.planner.memory.slots import (
+    SLICED_PER_NODE,
+    SlotCounts,
+    SlotDemand,
+    choose_lane_count,
+)
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count, get_step_tokens
 from soapstone.program.lowering import Lowering, lower_strategy
-from soapstone.program.schedule import assign_routes
-from soapstone.program.slots import TaskLayout, count_lanes
+from soapstone.program.slots import TaskLayout, count_lanes, get_slot_bytes
 from soapstone.spec.plan import Phase, Schedule, Strategy
 
-_LANE_COUNT = 2
-_SLICED_PER_NODE = 0.5
-"""So many micro-batches enter a pipeline before all its nodes have a backlog."""
+_SPARE_FRACTIONS = (1.0, 0.7, 0.0)
+"""The parts of the spare memory that successive attempts give to slots."""
 
 
 @dataclass(frozen=True)
@@ -59,31 +62,31 @@ class Assembler:
             for stage, templates in enumerate(self._lowerings[0].templates)
         ]
         self._memory = MemoryBudget(problem, self._lowerings)
-        self._timings = list_stage_timings(problem.hardware, strategy.stages, self._profiles)
+        self._count = get_micro_batch_count(job, strategy.micro_batch_tokens)
+        self._demands = [self._build_demand(stage) for stage in range(len(strategy.stages))]
         self._micro_batch_seconds = tuple(
-            tuple(float(f"{sum(phases):.4g}") for phases in timing.task_seconds)
-            for timing in self._timings
+            tuple(float(f"{seconds:.4g}") for seconds in demand.task_seconds)
+            for demand in self._demands
         )
 
     def assemble(self, previous_owners: Mapping[int, int]) -> Assembly:
         """Choose a schedule and owners. Raise DoesNotFitError if even the smallest do not fit."""
         stages = self._strategy.stages
-        count = get_micro_batch_count(self._problem.job, self._strategy.micro_batch_tokens)
-        routes = assign_routes(stages, self._timings, count)
         least_slots = tuple((1,) * len(stage.replicas) for stage in stages)
-        may_overlap = count > 1 and max(count_lanes(stages, _LANE_COUNT).values()) > 1
         node_count = sum(map(bool, self._lowerings[0].roles.values()))
-        sliced_count = min(count, ceil(_SLICED_PER_NODE * node_count))
+        sliced_count = min(self._count, ceil(SLICED_PER_NODE * node_count))
         sliced_count *= bool(self._lowerings[0].sliced_templates)
+        max_lane_count = choose_lane_count(self._count, list({stage.replicas for stage in stages}))
         errors = []
-        for lane_count in (_LANE_COUNT, 1) if may_overlap else (1,):
+        for lane_count in range(max(count_lanes(stages, max_lane_count).values()), 0, -1):
             least = Schedule(
-                count, least_slots, self._micro_batch_seconds, lane_count, sliced_count
+                self._count, least_slots, self._micro_batch_seconds, lane_count, sliced_count
             )
-            least_bytes = self._measure_tasks(least)
-            for slots in self._memory.list_limits(
-                self._timings, routes, least_bytes, previous_owners, lane_count
-            ):
+            counts = SlotCounts(self._demands, len(self._problem.hardware), lane_count)
+            spare = self._memory.measure_spare_bytes(
+                counts, self._measure_tasks(least), previous_owners
+            )
+            for slots in dict.fromkeys(counts.list_counts(spare * f) for f in _SPARE_FRACTIONS):
                 task_bytes = self._measure_tasks(schedule := replace(least, slots=slots))
                 owners = self._memory.choose_owners(task_bytes, previous_owners)
                 assembly = self._build_assembly(schedule, task_bytes, owners)
@@ -108,6 +111,38 @@ class Assembler:
         """Return the needs of a given schedule and owners, and the speeds of these nodes."""
         schedule = replace(schedule, micro_batch_seconds=self._micro_batch_seconds)
         return self._build_assembly(schedule, self._measure_tasks(schedule), owners)
+
+    def _build_demand(self, stage: int) -> SlotDemand:
+        """Return the stage's task times, with the CPU time of its transfers to other stages."""
+        hardware, options, profiles = (
+            self._problem.hardware,
+            self._strategy.stages[stage],
+            self._profiles[stage],
+        )
+        sent_bytes = sum(
+            size for p in profiles for t in p.outbound.values() for size, _ in t.values()
+        )
+        seconds = np.array(
+            [[sum(p.get_seconds(hardware, nodes)) for p in profiles] for nodes in options.replicas]
+        )
+        leaders = [hardware.nodes[nodes[0]] for nodes in options.replicas]
+        byte_seconds = np.array(
+            [node.network_cpu_seconds_per_gb / node.cores / 1e9 for node in leaders]
+        )
+        task_seconds = seconds.sum(axis=1) + 2 * sent_bytes / options.width * byte_seconds
+        shares = self._count / task_seconds / (1 / task_seconds).sum()
+        transfer_seconds = (
+            sent_bytes / options.width * hardware.nic_byte_seconds[options.replicas[0][0]]
+        )
+        path_seconds = seconds[:, :2].sum(axis=1) @ shares / self._count
+        ranks = (self._lowerings[0].list_variants(stage, rank) for rank in range(options.width))
+        return SlotDemand(
+            np.array(options.replicas),
+            np.array([max(map(get_slot_bytes, variants)) for variants in ranks]),
+            shares,
+            task_seconds,
+            path_seconds + transfer_seconds + 2 * hardware.round_trip_seconds,
+        )
 
     def _find_excess(self, assembly: Assembly) -> DoesNotFitError | None:
         return find_excess(self._problem.hardware, assembly.memory_bytes, assembly.disk_bytes)

@@ -3,36 +3,31 @@
 import gc
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
+from math import inf
 from random import Random
 from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from soapstone.planner.assembly import Assembler, Assembly
+from soapstone.planner.constraints import check_constraints
+from soapstone.planner.cost.bound import compute_lower_bound
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error, check_totals
+from soapstone.planner.node_sets import list_worker_sets, try_node_sets
 from soapstone.planner.problem import Problem
-from soapstone.planner.replan.repair import (
-    compute_estimate_scale,
-    list_remaining_owners,
-    repair_plan,
-)
-from soapstone.planner.search.enumeration import Enumerator
-from soapstone.planner.search.finalists import (
-    Finalist,
-    select_baseline,
-    select_finalist,
-    simulate_strategy,
-)
+from soapstone.planner.replan.repair import list_remaining_owners, repair_plan
+from soapstone.planner.search.candidates import estimate_best
+from soapstone.planner.search.finalists import Finalist, search_strategy, simulate_strategy
 from soapstone.planner.search.random_strategy import draw_strategy
-from soapstone.planner.search.tiers import search_strategy
 from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.planner.workload import get_step_tokens
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.ownership import encode_runs
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Job
+from soapstone.spec.job import Job, PlanConstraints
 from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
 from soapstone.spec.step_sizes import estimate_tokens
 
@@ -67,62 +62,85 @@ def plan_job(
     strategy_name: StrategyName = "search",
     search_seed: int = 0,
     previous: Plan | None = None,
+    search_seconds: float | None = None,
 ) -> Plan:
     """Return a plan on all nodes of `cluster`, or raise InputError if nothing fits.
 
-    With `previous`, chunks stay with the owners that remain, and `search` only repairs that plan.
+    With `previous`, chunks stay with the owners that remain, and `search` starts from that plan.
     The predicted step time is then the estimator's, because a job is waiting for the plan.
     """
     if previous is None:
-        return find_plan(job, cluster, strategy_name, search_seed).plan
+        return find_plan(job, cluster, strategy_name, search_seed, search_seconds).plan
     start_time, problem = time.perf_counter(), Problem(job, cluster)
     check_totals(problem)
     if strategy_name == "random":
         owners = list_remaining_owners(problem, previous)
         finalist = _draw_finalist(problem, Random(search_seed), owners)
         return _build_result(problem, finalist, time.perf_counter() - start_time).plan
-    assembly, step_seconds, scale = repair_plan(problem, previous, strategy_name)
-    plan = _build_plan(problem, assembly, step_seconds, time.perf_counter() - start_time)
-    return msgspec.structs.replace(plan, estimate_scale=scale)
+    return _build_plan(
+        problem, *repair_plan(problem, previous, strategy_name), time.perf_counter() - start_time
+    )
 
 
 @pause_collector()
 def find_plan(
-    job: Job, cluster: Cluster, strategy_name: StrategyName = "search", search_seed: int = 0
+    job: Job,
+    cluster: Cluster,
+    strategy_name: StrategyName = "search",
+    search_seed: int = 0,
+    search_seconds: float | None = None,
 ) -> SimulatedPlan:
-    """Return a job's first plan with its simulation."""
+    """Return a job's first plan on all nodes of `cluster`, with its simulation."""
     start_time, problem = time.perf_counter(), Problem(job, cluster)
     check_totals(problem)
     if strategy_name == "random":
         finalist = _draw_finalist(problem, Random(search_seed), {})
-    elif strategy_name != "search":
-        finalist = select_baseline(problem, Enumerator(problem).list_baseline(strategy_name))
     else:
-        finalist = search_strategy(problem, Random(search_seed))
-    scale = compute_estimate_scale(problem, finalist) if strategy_name == "search" else 1.0
-    result = _build_result(problem, finalist, time.perf_counter() - start_time)
-    return result._replace(plan=msgspec.structs.replace(result.plan, estimate_scale=scale))
+        finalist = search_strategy(problem, strategy_name, search_seed, search_seconds)
+    return _build_result(problem, finalist, time.perf_counter() - start_time)
+
+
+def search_nodes(
+    job: Job, cluster: Cluster, search_seed: int = 0, search_seconds: float | None = None
+) -> SimulatedPlan:
+    """Return the fastest plan on any of the promising sets of nodes, or on one that the job fits.
+
+    Each set is searched as if it were the cluster, so that weak nodes cannot slow the plan.
+    """
+    start_time, results = time.perf_counter(), list[SimulatedPlan]()
+    search = partial(find_plan, job, search_seed=search_seed, search_seconds=search_seconds)
+    for nodes in list_worker_sets(job, cluster):
+        best_seconds = min((result.plan.predicted.step_seconds for result in results), default=inf)
+        if not results or compute_lower_bound(Problem(job, nodes)).seconds < best_seconds:
+            with suppress(InputError):
+                results.append(search(nodes))
+    best = min(
+        results or [try_node_sets(job, cluster, search)],
+        key=lambda r: r.plan.predicted.step_seconds,
+    )
+    return best._replace(plan=replace(best.plan, search_seconds=time.perf_counter() - start_time))
 
 
 @pause_collector()
 def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search") -> None:
-    """Raise the InputError that `plan_job` would raise. Search only if no simple plan fits."""
+    """Raise the InputError that `plan_job` would raise. The search ends with its first plan."""
     problem = Problem(job, cluster)
     check_totals(problem)
     if strategy_name == "random":
         return
-    enumerator = Enumerator(problem)
-    if strategy_name != "search":
-        candidates = enumerator.list_baseline(strategy_name)
-    elif (candidates := enumerator.list_baseline("fsdp"))[0].estimate.memory_ratio > 0.7:
-        candidates = enumerator.list_regular()
-    try:
-        select_finalist(problem, candidates, 0.0, {})
-    except InputError:
-        if strategy_name == "search":
-            search_strategy(problem, Random(0))
-        else:
-            select_baseline(problem, candidates)
+    if strategy_name == "search" and job.plan == PlanConstraints():
+        with suppress(InputError):
+            return _check_plain_fit(problem)
+    check_constraints(
+        job, problem.graph, search_strategy(problem, strategy_name, 0, 0).assembly.strategy
+    )
+
+
+def _check_plain_fit(problem: Problem) -> None:
+    """Raise InputError unless the best of a few regular layouts fits, which is quickly known."""
+    if not (candidate := estimate_best(problem, "search")) or candidate.estimate.memory_ratio > 1:
+        raise InputError("no regular layout fits")
+    Assembler(problem, candidate.layout.build_strategy(problem.hardware)).assemble({})
 
 
 @pause_collector()
@@ -190,7 +208,7 @@ def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
     by_name, planned = {node.name: node for node in cluster.nodes}, set(plan.nodes)
     others = (node for node in cluster.nodes if node.name not in planned)
     nodes = tuple(by_name.get(name) or next(others) for name in plan.nodes)
-    return msgspec.structs.replace(cluster, nodes=nodes)
+    return replace(cluster, nodes=nodes)
 
 
 def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> Finalist:
@@ -205,13 +223,19 @@ def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> 
 
 
 def _build_result(problem: Problem, finalist: Finalist, search_seconds: float) -> SimulatedPlan:
-    plan = _build_plan(problem, finalist.assembly, finalist.simulation.step_seconds, search_seconds)
-    return SimulatedPlan(plan, problem, *finalist)
+    assembly, simulation, scale = finalist
+    plan = _build_plan(problem, assembly, simulation.step_seconds, scale, search_seconds)
+    return SimulatedPlan(plan, problem, assembly, simulation)
 
 
 def _build_plan(
-    problem: Problem, assembly: Assembly, step_seconds: float, search_seconds: float
+    problem: Problem,
+    assembly: Assembly,
+    step_seconds: float,
+    estimate_scale: float,
+    search_seconds: float,
 ) -> Plan:
+    check_constraints(problem.job, problem.graph, assembly.strategy)
     job = problem.job
     step_count = float(job.last_step - job.start_step)
     run_count = step_count // job.validate_every + 1 if job.validate_every else 1
@@ -227,8 +251,14 @@ def _build_plan(
         strategy=assembly.strategy,
         schedule=assembly.schedule,
         owners=encode_runs(assembly.owners),
-        predicted=Prediction(step_seconds, max(assembly.memory_bytes), step_seconds * step_count),
+        predicted=Prediction(
+            step_seconds,
+            max(assembly.memory_bytes),
+            step_seconds * step_count,
+            compute_lower_bound(problem).seconds,
+        ),
         search_seconds=search_seconds,
         snapshot_interval=problem.snapshot_interval,
+        estimate_scale=estimate_scale,
         has_limited_uplinks=bool(problem.hardware.uplink_byte_seconds),
     )

@@ -1,15 +1,21 @@
 """A job and a cluster, with everything that all candidate strategies share."""
 
-from functools import cached_property
+from collections.abc import Callable
+from functools import cached_property, reduce
+from itertools import chain
+from operator import attrgetter
+from statistics import fmean
 
 from msgspec.structs import replace
 
 from soapstone.data.reader import estimate_reader_bytes
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.operators.rotary import list_rotary_tables
+from soapstone.graph.tensor import Parameter
 from soapstone.models.build import build_graph
-from soapstone.planner.cost import durability
+from soapstone.planner.constraints import list_required_degrees
+from soapstone.planner.cost import durability, rates
 from soapstone.planner.cost.hardware import Hardware
-from soapstone.planner.cost.operator_costs import OperatorCosts
 from soapstone.planner.cost.structure import GraphStructure
 from soapstone.planner.memory.batches import estimate_phase_bytes, estimate_step_bytes
 from soapstone.planner.workload import check_sample_length
@@ -28,6 +34,7 @@ class Problem:
         # A micro-batch must hold any validation sample too.
         self.job = replace(job, data=replace(job.data, max_sample_tokens=job.max_sample_tokens))
         self.graph = build_graph(job)
+        self.required_degrees = list_required_degrees(self.job, self.graph)
         self.hardware = Hardware(cluster, job.precision)
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
         self.snapshot_interval = (
@@ -64,7 +71,39 @@ class Problem:
         return GraphStructure(self.graph, self.job.data.max_sample_tokens)
 
     @cached_property
-    def costs(self) -> OperatorCosts:
-        """Cached operator costs on a node of median speed."""
-        nodes = sorted(self.hardware.nodes, key=lambda node: node.cores * node.gflops_per_core)
-        return OperatorCosts(self.job, self.structure, nodes[len(nodes) // 2])
+    def sample_work(self) -> rates.Work:
+        """The kernels of all passes on the longest sample, without the time of calling them."""
+        return reduce(rates.Work.add, chain(*self.structure.works))
+
+    @cached_property
+    def sent_weight_bytes(self) -> float:
+        """The mean size of a weight on the network."""
+        return self._get_mean_bytes(self.graph.get_sent_encoding)
+
+    @cached_property
+    def resident_bytes(self) -> tuple[float, ...]:
+        """The mean sizes of a resident weight and of its accumulator."""
+        names = ("encoding", "accumulator_encoding")
+        return tuple(self._get_mean_bytes(attrgetter(name)) for name in names)
+
+    @cached_property
+    def mean_arena_bytes(self) -> float:
+        """The memory that the mean node has for parameters and micro-batches."""
+        limits = map(self.hardware.get_arena_limit, range(len(self.hardware)))
+        return max(1.0, fmean(limits) - self.worker_job_bytes)
+
+    @cached_property
+    def reference_node(self) -> int:
+        """The node of median speed, for which the search computes the operators' costs."""
+        nodes = range(len(self.hardware))
+        return sorted(nodes, key=self.hardware.get_gflops)[len(nodes) // 2]
+
+    @cached_property
+    def node_speeds(self) -> list[float]:
+        """Each node's speed for this job, over that of `reference_node`."""
+        seconds = [self.sample_work.get_seconds(n, self.job.precision) for n in self.hardware.nodes]
+        return [seconds[self.reference_node] / value for value in seconds]
+
+    def _get_mean_bytes(self, get_encoding: Callable[[Parameter], Encoding]) -> float:
+        sizes = (p.region.get_size_bytes(get_encoding(p)) for p in self.graph.parameters)
+        return sum(sizes) / self.graph.parameter_count

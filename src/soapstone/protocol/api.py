@@ -1,5 +1,7 @@
 """The bodies of the HTTP API's requests and responses."""
 
+from typing import Annotated
+
 import msgspec
 
 from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateLocation
@@ -33,12 +35,20 @@ MAX_ENDED_JOBS = 1000
 """The default and the largest number of ended jobs in one listing."""
 
 
+MAX_SEARCH_SECONDS = 600
+"""A planner that has not answered after 900 s is killed."""
+
+
 class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """How a job is planned. A given `plan` is used for as long as enough nodes are available."""
+    """How a job is planned. A given `plan` is used for as long as enough nodes are available.
+
+    Without `search_seconds`, the length of a search depends on those of the step and the job.
+    """
 
     strategy: StrategyName = "search"
     search_seed: int = 0
     plan: Plan | None = None
+    search_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_SEARCH_SECONDS)] | None = None
 
     @property
     def is_searching(self) -> bool:

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from soapstone.protocol.api import Planning, Specification
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Checkpoint, Job, Resources
+from soapstone.spec.job import Checkpoint, Job, PlanConstraints, Resources
 
-_TABLE_TYPES = (Specification, Planning, Job, Checkpoint, Resources)
+_TABLE_TYPES = (Specification, Planning, Job, Checkpoint, Resources, PlanConstraints)
 """Each field of these is a key of its own."""
 
 _CONTROLLER_FIELDS = ("irregular_kept_count",)

@@ -27,6 +27,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "origin_digest",
         "checkpoint",
         "resources",
+        "plan",
         "skip_steps",
         "invocation",
         "irregular_kept_count",

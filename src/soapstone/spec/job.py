@@ -409,6 +409,17 @@ class Resources(msgspec.Struct, frozen=True):
     time_limit_seconds: float | None = None
 
 
+class PlanConstraints(msgspec.Struct, frozen=True):
+    """What every plan of the job must have. The search chooses the rest.
+
+    `splits` maps patterns of operator names to the degrees of dimensions, one of which is "tokens".
+    """
+
+    width: PositiveInt | None = None
+    stages: PositiveInt | None = None
+    splits: dict[str, dict[str, PositiveInt]] = {}
+
+
 class Invocation(msgspec.Struct, frozen=True):
     """What a resume needs to know about the command and the job file that a job came from."""
 
@@ -464,6 +475,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     # The kept steps of an earlier `keep_every`. The controller counts them at each change of it.
     irregular_kept_count: NonNegativeInt = 0
     resources: Resources = Resources()
+    plan: PlanConstraints = msgspec.field(default_factory=PlanConstraints)
     invocation: Invocation = Invocation()
 
     @property

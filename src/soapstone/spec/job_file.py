@@ -8,7 +8,15 @@ import msgspec
 
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import BatchSize, Checkpoint, LossWeight, Optimizer, Packing, Resources
+from soapstone.spec.job import (
+    BatchSize,
+    Checkpoint,
+    LossWeight,
+    Optimizer,
+    Packing,
+    PlanConstraints,
+    Resources,
+)
 from soapstone.spec.precision import Precision
 from soapstone.spec.settings import (
     Duration,
@@ -135,6 +143,7 @@ class JobFile(msgspec.Struct, frozen=True, kw_only=True):
     optimizer: Optimizer = Optimizer()
     checkpoint: Checkpoint = Checkpoint()
     resources: ResourcesTable = ResourcesTable()
+    plan: PlanConstraints = msgspec.field(default_factory=PlanConstraints)
     phases: list[PhaseTable] = []
 
     def list_phases(self) -> list[PhaseSettings]:

@@ -116,11 +116,15 @@ class Schedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Prediction(msgspec.Struct, frozen=True):
-    """Simulated figures. `peak_memory_bytes` is that of the largest node."""
+    """Simulated figures. `peak_memory_bytes` is that of the largest node.
+
+    No plan on the same nodes has a step below `lower_bound_seconds`.
+    """
 
     step_seconds: float
     peak_memory_bytes: int
     job_seconds: float
+    lower_bound_seconds: float = 0.0
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -21,9 +21,8 @@ from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.node_sets import try_node_sets
-from soapstone.planner.planning import adapt_plan, plan_job, predict_running_step
+from soapstone.planner.planning import adapt_plan, plan_job, predict_running_step, search_nodes
 from soapstone.planner.problem import Problem
-from soapstone.planner.replan.eviction import search_with_eviction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import (
     compress_broadcast,
@@ -53,12 +52,14 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
             if previous is None:
                 raise
 
+    seconds = planning.search_seconds if previous is None else None
+
     def plan_on_nodes(nodes: Cluster) -> Plan:
         limited = _limit_redo_log(job, nodes, planning.plan) if planning.plan else job
         if previous is not None:
             with suppress(InputError):  # A repair tries only a few shapes.
                 return plan_job(limited, nodes, planning.strategy, planning.search_seed, previous)
-        return plan_job(limited, nodes, planning.strategy, planning.search_seed)
+        return plan_job(limited, nodes, planning.strategy, planning.search_seed, None, seconds)
 
     return try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
 
@@ -97,8 +98,8 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
 
 def find_replacement(specification: Specification, cluster: Cluster, running: Plan) -> PlanOutline:
     """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
-    job, seed = specification.job, specification.planning.search_seed
-    plan = try_node_sets(job, cluster, partial(search_with_eviction, job, search_seed=seed))
+    job, planning = specification.job, specification.planning
+    plan = search_nodes(job, cluster, planning.search_seed, planning.search_seconds).plan
     outline = outline_plan(job, plan)
     if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline

@@ -16,7 +16,7 @@ from soapstone.planner.memory.fit import check_totals
 from soapstone.planner.node_sets import try_node_sets
 from soapstone.planner.planning import adapt_plan, check_fit, pause_collector
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.enumeration import Candidate, Enumerator
+from soapstone.planner.search.candidates import estimate_best
 from soapstone.protocol.api import Specification
 from soapstone.protocol.record import Sizing
 from soapstone.spec.cluster import Cluster
@@ -85,12 +85,7 @@ def _find_node_range(
             check_totals(problem)
         except InputError:
             return None
-        enumerator = Enumerator(problem)
-        if strategy != "search" and strategy != "random":
-            return _find_best_seconds(enumerator.list_baseline(strategy))
-        # Uniform plans are estimated four times as fast, and a user waits for this answer.
-        uniform_seconds = _find_best_seconds(enumerator.list_baseline("3d"))
-        return uniform_seconds or _find_best_seconds(enumerator.list_regular())
+        return _find_best_seconds(problem, strategy)
 
     def is_fitting(count: int) -> bool:
         """An estimate can be far below the memory of the assembled plan, as for deep models."""
@@ -119,6 +114,6 @@ def _find_node_range(
     return min_nodes, None, seconds * count
 
 
-def _find_best_seconds(candidates: list[Candidate]) -> float | None:
-    estimates = (item.estimate for item in candidates if item.estimate.memory_ratio <= 1)
-    return min((estimate.step_seconds for estimate in estimates), default=None)
+def _find_best_seconds(problem: Problem, strategy: StrategyName) -> float | None:
+    best = estimate_best(problem, "search" if strategy == "random" else strategy)
+    return best.estimate.step_seconds if best and best.estimate.memory_ratio <= 1 else None

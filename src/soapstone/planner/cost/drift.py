@@ -46,22 +46,6 @@ def _get_expected_maximum(count: int, deviation: float) -> float:
     return 1 + compute_expected_rise(np.ones(count), deviation)
 
 
-def get_reassigned_seconds(
-    task_seconds: Sequence[float],
-    micro_batch_count: int,
-    traffic_seconds: NDArray[np.float64] | float = 0.0,
-) -> float:
-    """Return the largest busy time of replicas that take each other's work, at varying speeds.
-
-    They end about half a micro-batch after perfectly divisible work would (journal/stragglers.md).
-    Half of a replica's `traffic_seconds` is its flush, which follows its last claim. The longest
-    flush hides that half micro-batch (journal/search.md).
-    """
-    rates, flush_seconds = 1 / np.array(task_seconds), traffic_seconds / 2
-    divisible_seconds = (micro_batch_count + (rates * flush_seconds).sum()) / rates.sum()
-    return float(divisible_seconds + max(1 / rates.mean() / 2, np.max(flush_seconds)))
-
-
 def compute_expected_rise(busy_seconds: NDArray[np.float64], deviation: float) -> float:
     """Return the expected rise of the largest of `busy_seconds`.
 

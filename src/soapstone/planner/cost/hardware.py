@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.planner.cost.rates import MESSAGE_BYTES, MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
+from soapstone.planner.cost.structure import number_values
 from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
 from soapstone.spec.precision import Precision
 
@@ -60,8 +61,7 @@ def create_usage() -> Usage:
 
 
 def _number_names(names: Sequence[str | None]) -> tuple[int, ...]:
-    numbers: dict[str | None, int] = {}
-    return tuple(numbers.setdefault(name, len(numbers)) for name in names)
+    return tuple(number_values(names))
 
 
 class Hardware:

@@ -8,25 +8,22 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.drift import compute_expected_rise
-from soapstone.planner.cost.hardware import Hardware
+from soapstone.planner.cost.operator_costs import Array
+from soapstone.planner.problem import Problem
 from soapstone.spec.plan import ExchangeName
 
 Replicas = tuple[tuple[int, ...], ...]
 
 
-class ByteSeconds(NamedTuple):
-    """Seconds for each node to send and receive one byte, while all others do the same."""
+class ByteCost(NamedTuple):
+    """The seconds for each node of a group to send one byte and receive one, all at once.
 
-    between_ranks: float
-    between_groups: float
-
-
-class AllToAll(NamedTuple):
-    """Seconds of the bottleneck and of the mean I/O thread, for one byte from and to each node."""
+    Its cores lose `core_seconds`, and the uplink of each rack is busy for `uplink_seconds[rack]`.
+    """
 
     seconds: float
-    thread_seconds: float
+    core_seconds: float
+    uplink_seconds: Array
 
 
 def get_makespan(speeds: Sequence[float], task_count: int) -> float:
@@ -42,64 +39,45 @@ def get_makespan(speeds: Sequence[float], task_count: int) -> float:
     return ends[remainder - 1] if remainder > 0 else ideal
 
 
-class NodeGroups:
-    """Builds and caches a NodeGroup for each set of replicas."""
+class NodeGroups(dict[Replicas, "NodeGroup"]):
+    """The one NodeGroup of each set of replicas, built on first use."""
 
-    def __init__(self, hardware: Hardware, reference_gflops: float, job_bytes: int) -> None:
-        self.job_bytes = job_bytes
-        self.hardware, self.reference_gflops = hardware, reference_gflops
-        self.nodes_per_host = Counter(node.host for node in hardware.nodes)
-        self.nodes_per_rack = Counter(node.rack for node in hardware.nodes)
-        uplink_seconds = hardware.uplink_byte_seconds * (len(self.nodes_per_rack) > 1)
-        self.remote_byte_seconds = [
-            max(
-                self.nodes_per_host[node.host] * nic,
-                self.nodes_per_rack[node.rack] * uplink_seconds,
-            )
-            for node, nic in zip(hardware.nodes, hardware.nic_byte_seconds, strict=True)
-        ]
-        self._groups: dict[Replicas, NodeGroup] = {}
-        self._rises = {1: 0.0}
+    def __init__(self, problem: Problem) -> None:
+        self.problem = problem
+        self.host_sizes = Counter(problem.hardware.host_numbers)
+        self.rack_count = max(problem.hardware.rack_numbers) + 1
 
-    def get_expected_rise(self, node_count: int) -> float:
-        """Return how much longer than estimated the slowest of `node_count` nodes takes."""
-        if node_count not in self._rises:
-            deviation = self.hardware.speed_deviation
-            self._rises[node_count] = compute_expected_rise(np.ones(node_count), deviation)
-        return self._rises[node_count]
-
-    def get_group(self, replicas: Replicas) -> "NodeGroup":
-        """Return the group of `replicas`."""
-        if (group := self._groups.get(replicas)) is None:
-            group = self._groups[replicas] = NodeGroup(self, replicas)
-        return group
+    def __missing__(self, replicas: Replicas) -> "NodeGroup":
+        return self.setdefault(replicas, NodeGroup(self, replicas))
 
 
 class NodeGroup:
-    """Replicas that run the same stages. Speeds are relative to the reference node."""
+    """Replicas that run the same stages. Speeds are relative to the reference node.
+
+    `transfer_seconds` is the cost between its ranks of a byte, of a message and of a round.
+    """
 
     def __init__(self, groups: NodeGroups, replicas: Replicas) -> None:
-        hardware, self._groups, self.replicas = groups.hardware, groups, replicas
+        problem, hardware = groups.problem, groups.problem.hardware
+        self._groups, self.replicas, self.width = groups, replicas, len(replicas[0])
         self.nodes = nodes = [node for replica in replicas for node in replica]
-        self.speeds = [min(map(hardware.get_gflops, r)) / groups.reference_gflops for r in replicas]
-        self.mean_speed = sum(self.speeds) / len(replicas)
-        self.arena_bytes = min(map(hardware.get_arena_limit, nodes)) - groups.job_bytes
-        specs = [hardware.nodes[node] for node in nodes]
-        self.core_share = sum(1 / node.cores for node in specs) / len(nodes)
+        self.speeds = [min(problem.node_speeds[node] for node in replica) for replica in replicas]
+        self.mean_speed = fmean(self.speeds)
+        self.arena_bytes = min(map(hardware.get_arena_limit, nodes)) - problem.worker_job_bytes
+        self.core_share = fmean(1 / hardware.nodes[node].cores for node in nodes)
         self.thread_scale = fmean(hardware.scale_seconds(node, 1.0) for node in nodes)
-        self.io_byte_seconds = fmean(node.network_cpu_seconds_per_gb for node in specs) * 1e-9
+        self.message_seconds = 2 * rates.MESSAGE_SECONDS * self.thread_scale
         self.disk_byte_seconds = max(
             hardware.nodes_per_disk[node] * hardware.disk_byte_seconds[node] for node in nodes
         )
-        self.byte_seconds = ByteSeconds(
-            fmean(self._measure_all_to_all(r, "direct").seconds for r in replicas)
-            if len(replicas[0]) > 1
-            else 0.0,
-            max(2 * self.io_byte_seconds, *(groups.remote_byte_seconds[node] for node in nodes)),
-        )
-        self.message_seconds = 2 * rates.MESSAGE_SECONDS * self.thread_scale
+        racks = [hardware.rack_numbers[node] for node in nodes]
+        self.rack_shares = np.bincount(racks, minlength=groups.rack_count) / len(nodes)
+        self.remote_cost = self._measure_all_to_all([nodes], is_remote=True)
+        self.rank_cost = self._measure_all_to_all(replicas)
+        round_trip = fmean(map(hardware.get_round_trip_seconds, replicas))
+        self.transfer_seconds = (self.rank_cost.seconds, self.message_seconds, round_trip)
         self._makespans: dict[int, float] = {}
-        self._exchanges: dict[ExchangeName, AllToAll] = {}
+        self._exchanges: dict[ExchangeName, ByteCost] = {}
 
     def get_makespan(self, task_count: int) -> float:
         """Return the time for `task_count` equal tasks, in units of one on the reference node."""
@@ -107,29 +85,41 @@ class NodeGroup:
             self._makespans[task_count] = get_makespan(self.speeds, task_count)
         return self._makespans[task_count]
 
-    def get_exchange(self, name: ExchangeName) -> AllToAll:
+    def get_exchange_cost(self, name: ExchangeName) -> ByteCost:
         """Return the cost of exchanging parameters among the replicas over the topology `name`."""
         if name not in self._exchanges:
-            first_ranks = [replica[0] for replica in self.replicas]
-            self._exchanges[name] = self._measure_all_to_all(first_ranks, name)
+            peers = list(zip(*self.replicas, strict=True)) if self.replicas[1:] else self.replicas
+            self._exchanges[name] = self._measure_all_to_all(peers, name)
         return self._exchanges[name]
 
-    def _measure_all_to_all(self, peers: Sequence[int], name: ExchangeName) -> AllToAll:
-        hardware = self._groups.hardware
-        specs, other_count = [hardware.nodes[node] for node in peers], max(1, len(peers) - 1)
-        hosts, racks = Counter(s.host for s in specs), Counter(s.rack for s in specs)
-        seconds, thread_seconds = 0.0, []
-        for node, spec in zip(peers, specs, strict=True):
-            remote = 1 - (hosts[spec.host] - 1) / other_count
-            remote /= hosts[spec.host] if name in ("host", "rack") else 1
-            nic_load = remote * self._groups.nodes_per_host[spec.host]
-            seconds = max(seconds, nic_load * hardware.nic_byte_seconds[node])
-            local_seconds = (1 - remote) * hardware.get_cpu_byte_seconds(node, is_local=True)
-            remote_seconds = remote * hardware.get_cpu_byte_seconds(node, is_local=False)
-            thread_seconds.append(2 * (remote_seconds + local_seconds))
-        for rack, count in racks.items() if len(self._groups.nodes_per_rack) > 1 else ():
-            uplink_load = (1 - (count - 1) / other_count) * self._groups.nodes_per_rack[rack]
-            if name in ("host", "rack"):
-                uplink_load /= count if name == "rack" else len(peers) / len(hosts)
-            seconds = max(seconds, uplink_load * hardware.uplink_byte_seconds)
-        return AllToAll(max(seconds, *thread_seconds), fmean(thread_seconds))
+    def _measure_all_to_all(
+        self, sets: Sequence[Sequence[int]], name: ExchangeName = "direct", is_remote: bool = False
+    ) -> ByteCost:
+        """Return the cost within each of `sets`, or with `is_remote` that to other hosts."""
+        hardware = self._groups.problem.hardware
+        seconds = core_seconds = 0.0
+        uplink_bytes = np.zeros(self._groups.rack_count)
+        for peers in sets:
+            hosts = Counter(hardware.host_numbers[node] for node in peers)
+            racks = Counter(hardware.rack_numbers[node] for node in peers)
+            other_count = max(1, len(peers) - 1)
+            for node in peers:
+                host = hardware.host_numbers[node]
+                remote = 1.0 if is_remote else (len(peers) - hosts[host]) / other_count
+                remote /= hosts[host] if name in ("host", "rack") else 1
+                local, far = (
+                    2 * hardware.get_cpu_byte_seconds(node, flag) for flag in (True, False)
+                )
+                cpu_seconds = (local + remote * (far - local)) / hardware.nodes[node].cores
+                nic_seconds = (
+                    remote * self._groups.host_sizes[host] * hardware.nic_byte_seconds[node]
+                )
+                seconds = max(seconds, nic_seconds, local, cpu_seconds)
+                core_seconds += cpu_seconds / len(self.nodes)
+            for rack, count in () if is_remote else racks.items():
+                sender_count = {"rack": 1.0, "host": count * len(hosts) / len(peers)}.get(
+                    name, count
+                )
+                uplink_bytes[rack] += sender_count * (len(peers) - count) / other_count
+        uplink_seconds = uplink_bytes * hardware.uplink_byte_seconds
+        return ByteCost(max(seconds, uplink_seconds.max()), core_seconds, uplink_seconds)

@@ -1,32 +1,36 @@
-"""Approximate costs of stages, summed from cached costs of operators and their outputs."""
+"""The costs of all ways to split each operator, and of the changes of layout between them."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Hashable, Iterable, Sequence
-from dataclasses import dataclass, field
-from operator import attrgetter
+from collections import defaultdict
+from collections.abc import Hashable, Iterator, Sequence
+from enum import IntEnum
+from itertools import chain, product
 from typing import NamedTuple
 
-from soapstone.graph.encoding import FLOAT32, Encoding
-from soapstone.graph.operator import Access, Operator, ParameterShard, Pass
-from soapstone.graph.tensor import Region, Tensor
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.encoding import Encoding
+from soapstone.graph.operator import Operator, Pass, Shard
+from soapstone.graph.tensor import Tensor
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.structure import GraphStructure
+from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill
-from soapstone.program.shards import TokenBudget, list_tiles
-from soapstone.spec.cluster import Node
-from soapstone.spec.job import Job
+from soapstone.program.shards import TokenBudget
 from soapstone.spec.plan import Phase, Split
 
-_Pieces = list[tuple[int, Region]]
-"""Regions of one tensor, each with the rank that reads or writes it."""
+Array = NDArray[np.float64]
+
+_SCRATCH_TENSOR_COUNT = 4
+"""A task holds about this many temporary tensors of the size of its largest one."""
 
 
 class StageCost(NamedTuple):
     """One micro-batch on the busiest rank of a replica of reference nodes.
 
-    Deferred weight gradients keep `deferred_bytes` of gradients, and do not need `released_bytes`
-    of the saved ones. Transfers are those between the ranks. The last two fields are maxima, the
-    others sums.
+    Transfers are those between the ranks. A slot holds `saved_bytes` until the input gradient, and
+    `kept_bytes` from then until a deferred weight gradient. `exchanged_elements` omits embedding
+    tables, of which only the used rows travel. A rank of a single replica has `owned_elements`.
+    `scratch_bytes` is a maximum over the operators, and the rest are sums.
     """
 
     forward_seconds: float
@@ -36,242 +40,276 @@ class StageCost(NamedTuple):
     transfer_count: float
     transfer_rounds: float
     saved_bytes: float
-    deferred_bytes: float
-    released_bytes: float
+    kept_bytes: float
     weight_elements: float
+    exchanged_elements: float
+    owned_elements: float
     weight_count: float
-    gathered_elements: float
     scratch_bytes: float
-    largest_weight_elements: float
 
 
-@dataclass
-class _Accesses:
-    """The passes of one split operator, by tensor.
+class Column(IntEnum):
+    """The index of some fields of `StageCost` in the last axis of an array of costs."""
 
-    The bytes of `cost` are those of its private tensors. Others are keyed by their index in
-    (*inputs, output), and gradients by its complement ~index.
+    TRANSFER_BYTES = 3
+    TRANSFER_COUNT = 4
+    TRANSFER_ROUNDS = 5
+    SAVED_BYTES = 6
+    KEPT_BYTES = 7
+    WEIGHT_ELEMENTS = 8
+    EXCHANGED_ELEMENTS = 9
+    SCRATCH_BYTES = 12
+
+
+class Factor(NamedTuple):
+    """`costs[split of variables[0], split of variables[1], ...]` of an operator and its output."""
+
+    variables: tuple[int, ...]
+    costs: Array
+
+
+class _Options(NamedTuple):
+    """The splits of one operator, with `costs[split]` and the regions `[split, rank]` of accesses.
+
+    A tensor's key is its index in (*inputs, output), and its gradient's is the complement ~index.
     """
 
-    cost: StageCost = field(init=False)
-    reads: dict[tuple[int, Phase], _Pieces] = field(default_factory=lambda: defaultdict(list))
-    writes: dict[int, _Pieces] = field(default_factory=lambda: defaultdict(list))
+    costs: Array
+    reads: dict[tuple[int, Phase], Array]
+    writes: dict[int, Array]
 
-    def get_reads(self, key: int, phases: Iterable[Phase]) -> _Pieces:
-        return [piece for phase in phases for piece in self.reads.get((key, phase), ())]
+
+class _Access(NamedTuple):
+    """The regions `[split, rank]` that the operators of `variable` read or write."""
+
+    variable: int
+    regions: Array
 
 
 class OperatorCosts:
-    """Costs on replicas of the node `reference`. Like operators share their cache entries."""
+    """Costs for micro-batches of `tokens` on `width` ranks.
 
-    def __init__(self, job: Job, structure: GraphStructure, reference: Node) -> None:
-        self._job, self._structure, self.reference = job, structure, reference
-        self._accesses: dict[Hashable, _Accesses] = {}
-        self._rows: dict[Hashable, StageCost] = {}
-        self._stages: dict[Hashable, StageCost] = {}
+    Operator i takes one of `splits[variables[i]]`. The same operator of each layer has the same
+    variable, so that 60 layers cost as much as one.
+    """
 
-    def get_seconds(self, work: rates.Work) -> float:
-        """Return the time of `work` on the reference node."""
-        return work.get_seconds(self.reference, self._job.precision)
+    def __init__(
+        self,
+        problem: Problem,
+        width: int,
+        tokens: int,
+        variables: Sequence[int],
+        splits: Sequence[Sequence[Split]],
+    ) -> None:
+        self._problem, self._width, self._variables = problem, width, variables
+        self._budget = TokenBudget(problem.job, tokens)
+        self._fill = get_fill(problem.job, tokens)
+        self._options: list[_Options] = []
+        self._transfers: dict[Hashable, Array] = {}
+        self._factors: dict[Hashable, Factor] = {}
+        by_kind: dict[Hashable, _Options] = {}
+        for variable, choices in enumerate(splits):
+            index = variables.index(variable)
+            if (key := (problem.structure.kinds[index], *choices)) not in by_kind:
+                by_kind[key] = self._measure_options(problem.graph.operators[index], choices)
+            self._options.append(by_kind[key])
 
-    def get_stage_cost(self, start: int, splits: tuple[Split, ...], tokens: int) -> StageCost:
-        """Return the cost of the operators from number `start` on, without stage boundaries."""
-        key = (start, splits, tokens)
-        if (cost := self._stages.get(key)) is None:
-            columns = list(zip(*self.list_operator_costs(start, splits, tokens), strict=True))
-            cost = StageCost(*map(sum, columns[:-2]), *map(max, columns[-2:]))
-            self._stages[key] = cost
-        return cost
+    def list_factors(self, recomputed: Sequence[bool]) -> list[Factor]:
+        """Return each operator's factor if those marked in `recomputed` run forward twice."""
+        factors = []
+        for index, consumers in enumerate(self._problem.structure.consumers):
+            key = tuple((self._variables[i], recomputed[i]) for i in (index, *consumers))
+            if key not in self._factors:
+                self._factors[key] = self._build_factor(index, recomputed)
+            factors.append(self._factors[key])
+        return factors
 
-    def list_operator_costs(
-        self, start: int, splits: Sequence[Split], tokens: int
-    ) -> list[StageCost]:
-        """Return each operator's cost, with that of moving its output within the stage."""
-        structure, stop, rows = self._structure, start + len(splits), []
-        for index, split in enumerate(splits, start):
-            consumers = [splits[c - start] for c in structure.consumers[index] if c < stop]
-            key = (structure.roles[index], tokens, split, *consumers)
-            if (row := self._rows.get(key)) is None:
-                row = self._rows[key] = self._build_row(index, split, consumers, tokens)
-            rows.append(row)
-        return rows
+    def _build_factor(self, index: int, recomputed: Sequence[bool]) -> Factor:
+        structure, variable = self._problem.structure, self._variables[index]
+        operator, consumers = structure.operators[index], structure.consumers[index]
+        names = tuple(dict.fromkeys(self._variables[i] for i in (index, *consumers)))
+        sizes = [len(self._options[name].costs) for name in names]
+        grids = dict(zip(names, np.ix_(*map(np.arange, sizes)), strict=True))
+        options, own = self._options[variable], len(operator.inputs)
+        costs = np.broadcast_to(
+            options.costs[grids[variable]], (*sizes, len(StageCost._fields))
+        ).copy()
+        if recomputed[index]:
+            costs[..., Phase.INPUT_GRADIENT] += costs[..., Phase.FORWARD]
+            costs[..., Column.SAVED_BYTES] = 0
+        if (output := operator.output) is None:
+            return Factor(names, costs)
+        users = [(i, structure.operators[i].inputs.index(output)) for i in consumers]
+        forward, backward, deferred = (self._list_reads([(index, own), *users], p) for p in Phase)
+        backward += self._list_reads([user for user in users if recomputed[user[0]]], Phase.FORWARD)
+        backward += deferred
+        gradient_reads = [self._list_reads([(index, ~own)], phase) for phase in Phase]
+        value_encoding, gradient_encoding = structure.sent_encodings[index]
 
-    def _build_row(
-        self, index: int, split: Split, consumer_splits: list[Split], tokens: int
-    ) -> StageCost:
-        structure, producer = self._structure, self._get_accesses(index, split, tokens)
-        output, own = structure.operators[index].output, len(structure.operators[index].inputs)
-        backward = [Phase.INPUT_GRADIENT, Phase.WEIGHT_GRADIENT]
-        reads, saved = producer.get_reads(own, backward), producer.get_reads(own, backward)
-        gradient_writes: _Pieces = []
-        kept = producer.get_reads(own, backward[1:])
-        for number, other in zip(structure.consumers[index], consumer_splits, strict=False):
-            consumer = self._get_accesses(number, other, tokens)
-            key = structure.operators[number].inputs.index(output)
-            reads += consumer.get_reads(key, Phase)
-            saved += consumer.get_reads(key, Phase if other.recompute else backward)
-            kept += consumer.get_reads(key, Phase if other.recompute else backward[1:])
-            gradient_writes += consumer.writes[~key]
-        encodings = structure.sent_encodings[index]
-        moves = [_measure_transfers(producer.writes[own], reads, encodings[0])] * (
-            1 + split.recompute
+        def add_transfers(write: _Access, reads: list[_Access], encoding: Encoding) -> None:
+            for read, is_needed in _iterate_distinct(reads, grids) if self._width > 1 else ():
+                table = self._get_transfers(write.regions, read.regions, encoding)
+                costs[...] += (
+                    table[grids[write.variable], grids[read.variable]] * is_needed[..., None]
+                )
+
+        def sum_bytes(reads: list[_Access], tensor: Tensor) -> Array | float:
+            return _get_element_bytes(tensor.encoding) * sum(
+                _get_areas(read.regions).max(axis=1)[grids[read.variable]] * is_needed
+                for read, is_needed in _iterate_distinct(reads, grids)
+            )
+
+        for reads in [forward, backward] if recomputed[index] else [forward + backward]:
+            add_transfers(_Access(variable, options.writes[own]), reads, value_encoding)
+        for consumer, key in users:
+            name = self._variables[consumer]
+            if (regions := self._options[name].writes.get(~key)) is not None:
+                add_transfers(_Access(name, regions), [*chain(*gradient_reads)], gradient_encoding)
+        costs[..., Column.SAVED_BYTES] += 0 if recomputed[index] else sum_bytes(backward, output)
+        costs[..., Column.KEPT_BYTES] += sum_bytes(deferred, output)
+        costs[..., Column.KEPT_BYTES] += sum_bytes(gradient_reads[-1], output.gradient)
+        costs[..., Column.SCRATCH_BYTES] += _SCRATCH_TENSOR_COUNT * sum_bytes(forward, output)
+        return Factor(names, costs)
+
+    def _list_reads(self, users: list[tuple[int, int]], phase: Phase) -> list[_Access]:
+        """Return the reads in `phase` of each (operator index, tensor key) of `users`."""
+        return [
+            _Access(self._variables[index], regions)
+            for index, key in users
+            if (regions := self._options[self._variables[index]].reads.get((key, phase)))
+            is not None
+        ]
+
+    def _get_transfers(self, writes: Array, reads: Array, encoding: Encoding) -> Array:
+        """Return the costs `[writer's split, reader's split]` of bringing `writes` to `reads`."""
+        if (key := (id(writes), id(reads), encoding)) in self._transfers:
+            return self._transfers[key]
+        source, target = writes[:, None, :, None], reads[None, :, None, :]
+        rows, columns = (
+            np.minimum(source[..., i + 1], target[..., i + 1])
+            - np.maximum(source[..., i], target[..., i])
+            for i in (0, 2)
         )
-        moves.append(
-            _measure_transfers(gradient_writes, producer.get_reads(~own, Phase), encodings[1])
+        common = rows.clip(0) * columns.clip(0)  # By the splits, the writer and the reader.
+        received, areas = common.sum(axis=2), _get_areas(reads)
+        is_partial = (received > areas).any(axis=2)
+        combined = ((received + areas) * ((common > 0).sum(axis=2) > 1)).max(axis=2)
+        common *= 1 - np.eye(self._width)
+        elements, count = (
+            np.maximum(values.sum(axis=2), values.sum(axis=3)).max(axis=2)
+            for values in (common, common > 0)
         )
-        fill = get_fill(self._job, tokens)
-        byte_count, count, combined_bytes, combine_count = map(sum, zip(*moves, strict=True))
-        combine_work = rates.get_memory_work(fill * combined_bytes, combine_count)
-        extra_seconds = self.get_seconds(
-            combine_work.add(rates.Work(0.0, 4 * count * rates.INSTRUCTION_SECONDS))
-        )
-        cost, held_bytes = producer.cost, _get_largest_rank_bytes(saved)
-        deferred_bytes = _get_largest_rank_bytes(producer.get_reads(~own, backward[1:]))
-        released_bytes = held_bytes - _get_largest_rank_bytes(kept)
-        return cost._replace(
-            forward_seconds=cost.forward_seconds + extra_seconds / 2,
-            input_gradient_seconds=cost.input_gradient_seconds + extra_seconds / 2,
-            transfer_bytes=fill * byte_count,
-            transfer_count=cost.transfer_count + count,
-            transfer_rounds=cost.transfer_rounds + sum(bool(move[1]) for move in moves),
-            saved_bytes=0 if split.recompute else cost.saved_bytes + held_bytes,
-            deferred_bytes=cost.deferred_bytes + deferred_bytes,
-            released_bytes=0 if split.recompute else cost.released_bytes + released_bytes,
-            scratch_bytes=cost.scratch_bytes + 5 * _get_largest_rank_bytes(reads),
-        )
+        seconds = self._get_seconds(rates.get_memory_work(4e9 * self._fill, 0)) * combined / 1e9
+        seconds += self._get_seconds(rates.Work(0.0, 2 * rates.POST_SECONDS)) * count
+        table = self._transfers[key] = np.zeros((*count.shape, len(StageCost._fields)))
+        table[..., :2] = seconds[..., None] / 2
+        element_bytes = np.where(is_partial, 4, _get_element_bytes(encoding))
+        table[..., Column.TRANSFER_BYTES] = self._fill * elements * element_bytes
+        table[..., Column.TRANSFER_COUNT] = count
+        table[..., Column.TRANSFER_ROUNDS] = count > 0
+        return table
 
-    def _get_accesses(self, index: int, split: Split, tokens: int) -> _Accesses:
-        key = (self._structure.kinds[index], split, tokens)
-        if key not in self._accesses:
-            operator = self._structure.operators[index]
-            tiles = list_tiles(operator, split, TokenBudget(self._job, tokens))
-            passes = [
-                (tile_index, rank, work)
-                for tile_index, tile in enumerate(tiles)
-                for shard, rank in tile
-                for work in operator.list_passes(shard)
-            ]
-            self._accesses[key] = self._build_accesses(operator, split, passes, tokens)
-        return self._accesses[key]
+    def _get_seconds(self, work: rates.Work) -> float:
+        return self._problem.hardware.get_seconds(self._problem.reference_node, work)
 
-    def _build_accesses(
-        self, operator: Operator, split: Split, passes: list[tuple[int, int, Pass]], tokens: int
-    ) -> _Accesses:
+    def _measure_options(self, operator: Operator, splits: Sequence[Split]) -> _Options:
         keys: dict[Tensor, int] = {}
         for key, tensor in enumerate((*operator.inputs, operator.output)):
             keys |= {tensor: key, tensor.gradient: ~key} if tensor else {}
-        accesses, fill = _Accesses(), get_fill(self._job, tokens)
-        seconds: list[dict[int, float]] = [defaultdict(float) for _ in Phase]
-        private_bytes, partial_counts = Counter[tuple[int, int]](), Counter[int]()
-        weights: set[tuple[int, Phase, ParameterShard]] = set()
-        for tile, rank, work in passes:
-            pass_seconds = self.get_seconds(rates.get_kernel_work(work.cost, fill))
-            seconds[work.phase][rank] += pass_seconds
-            if split.recompute and work.phase == Phase.FORWARD:
-                seconds[Phase.INPUT_GRADIENT][rank] += pass_seconds
-            weights.update((rank, work.phase, shard) for shard in work.weights)
-            for tensor, region, _ in work.reads:
-                if tensor in keys:
-                    accesses.reads[keys[tensor], work.phase].append((rank, region))
+        shape = (len(splits), self._width, 4)
+        reads: dict[tuple[int, Phase], Array] = defaultdict(lambda: np.zeros(shape))
+        writes: dict[int, Array] = defaultdict(lambda: np.zeros(shape))
+        rows = []
+        for number, split in enumerate(splits):
+            shard_costs = []
+            for shard, rank in zip(self._list_shards(operator, split), split.ranks, strict=True):
+                passes = operator.list_passes(shard)
+                for work in passes:
+                    # A later read of a tensor in the same phase contains an earlier one.
+                    for tensor, region, _ in work.reads:
+                        if tensor in keys:
+                            reads[keys[tensor], work.phase][number, rank] = region
+                    for tensor, region, _ in work.writes:
+                        if tensor in keys:
+                            writes[keys[tensor]][number, rank] = region
+                shard_costs.append(self._measure_shard(operator, split, shard, passes, keys))
+            rows.append(tuple(map(max, zip(*shard_costs, strict=True))))
+        return _Options(np.array(rows), dict(reads), dict(writes))
+
+    def _list_shards(self, operator: Operator, split: Split) -> list[Shard]:
+        degrees = split.feature_degrees or (1,) * len(operator.dimensions)
+        cuts = [d.cut(degree) for d, degree in zip(operator.dimensions, degrees, strict=True)]
+        tokens = self._budget.tokens
+        ranges = self._budget.cut(range(tokens), split.token_degree)
+        return [Shard(rows, tokens, features) for rows in ranges for features in product(*cuts)]
+
+    def _measure_shard(
+        self,
+        operator: Operator,
+        split: Split,
+        shard: Shard,
+        passes: list[Pass],
+        edges: dict[Tensor, int],
+    ) -> StageCost:
+        """Return the cost of `passes`, with the memory of only the tensors outside `edges`."""
+        seconds, round_count = [0.0] * len(Phase), 0
+        written: dict[Tensor, tuple[Phase, int]] = {}
+        last_reads = {read.tensor: work.phase for work in passes for read in work.reads}
+        for work in passes:
+            if not work.is_identity:
+                seconds[work.phase] += self._get_seconds(
+                    rates.get_kernel_work(work.cost, self._fill)
+                )
             for tensor, region, path in work.writes:
-                if tensor in keys:
-                    accesses.writes[keys[tensor]].append((rank, region))
-                else:
-                    private_bytes[tile, rank] += region.get_size_bytes(tensor.encoding)
-                    partial_counts[rank] += bool(path)
-        elements, gathered = Counter[int](), Counter[int]()
-        for rank, phase, shard in weights:
-            elements[rank] += shard.region.element_count * (phase == Phase.FORWARD)
-            gathered[rank] += shard.region.element_count
-        weight_elements, peer_count = max(elements.values(), default=0), len(set(split.ranks)) - 1
-        rounds = max(partial_counts.values(), default=0) if peer_count else 0
-        forward, input_gradient, weight_gradient = (max(s.values(), default=0.0) for s in seconds)
-        written = _collect_private(keys, passes, Phase.FORWARD, attrgetter("writes"))
-        needed, deferred = (
-            _collect_private(keys, passes, phase, attrgetter("reads"))
+                if tensor not in edges:
+                    written[tensor] = (work.phase, region.get_size_bytes(tensor.encoding))
+                    round_count += bool(path)
+        tile_count = -(-len(shard.tokens) // (operator.tile_tokens or len(shard.tokens)))
+        saved_bytes, kept_bytes = (
+            sum(
+                size
+                for t, (first, size) in written.items()
+                if first < phase <= last_reads.get(t, 0)
+            )
             for phase in (Phase.INPUT_GRADIENT, Phase.WEIGHT_GRADIENT)
         )
-        accesses.cost = StageCost(
-            forward,
-            input_gradient,
-            weight_gradient,
+        weights = {weight for work in passes for weight in work.weights}
+        element_count = sum(weight.region.element_count for weight in weights)
+        return StageCost(
+            seconds[0],
+            seconds[1],
+            seconds[2],
             transfer_bytes=0.0,
-            transfer_count=rounds * peer_count,
-            transfer_rounds=rounds,
-            saved_bytes=_get_private_bytes(written & (needed | deferred)),
-            deferred_bytes=_get_private_bytes(deferred - written),
-            released_bytes=_get_private_bytes((written & needed) - deferred),
-            weight_elements=weight_elements,
-            weight_count=len(operator.parameters),
-            gathered_elements=max(gathered.values(), default=0) + split.recompute * weight_elements,
-            scratch_bytes=max(private_bytes.values(), default=0),
-            largest_weight_elements=weight_elements,
+            transfer_count=tile_count * round_count * (len(split.ranks) // split.token_degree - 1),
+            transfer_rounds=tile_count * round_count,
+            saved_bytes=saved_bytes,
+            kept_bytes=kept_bytes,
+            weight_elements=element_count,
+            exchanged_elements=element_count * bool(operator.inputs),
+            owned_elements=sum(p.region.element_count for p in operator.parameters) / self._width,
+            weight_count=len(weights),
+            scratch_bytes=sum(size for _, size in written.values()) / tile_count,
         )
-        return accesses
 
 
-def _collect_private(
-    edges: Container[Tensor],
-    passes: list[tuple[int, int, Pass]],
-    phase: Phase,
-    list_accesses: Callable[[Pass], Iterable[Access]],
-) -> set[tuple[int, Tensor, Region]]:
-    """Return the (rank, tensor, region) of each access in `phase` to a tensor outside `edges`."""
-    return {
-        (rank, tensor, region)
-        for _, rank, work in passes
-        if work.phase == phase
-        for tensor, region, _ in list_accesses(work)
-        if tensor not in edges
-    }
+def _get_element_bytes(encoding: Encoding) -> float:
+    return encoding.get_size_bytes(1024, 1024) / 1024**2
 
 
-def _get_private_bytes(accesses: Iterable[tuple[int, Tensor, Region]]) -> int:
-    """Return the bytes of `accesses` on the rank that has the most."""
-    byte_counts = Counter[int]()
-    for rank, tensor, region in accesses:
-        byte_counts[rank] += region.get_size_bytes(tensor.encoding)
-    return max(byte_counts.values(), default=0)
+def _get_areas(regions: Array) -> Array:
+    return (regions[..., 1] - regions[..., 0]) * (regions[..., 3] - regions[..., 2])
 
 
-def _list_distinct(pieces: _Pieces) -> _Pieces:
-    """Return `pieces` without those that lie inside another one on the same rank."""
-    regions: dict[int, list[Region]] = defaultdict(list)
-    for rank, region in sorted(set(pieces), key=lambda piece: -piece[1].element_count):
-        if not any(kept.contains(region) for kept in regions[rank]):
-            regions[rank].append(region)
-    return [(rank, region) for rank, kept in regions.items() for region in kept]
-
-
-def _get_largest_rank_bytes(pieces: _Pieces) -> int:
-    byte_counts = Counter[int]()
-    for rank, region in _list_distinct(pieces):
-        byte_counts[rank] += 4 * region.element_count
-    return max(byte_counts.values(), default=0)
-
-
-def _measure_transfers(
-    writes: _Pieces, reads: _Pieces, sent_encoding: Encoding
-) -> tuple[int, int, int, int]:
-    """Return the bytes and messages of the busiest direction of any rank, and its combines."""
-    byte_counts, message_counts = Counter[tuple[int, bool]](), Counter[tuple[int, bool]]()
-    combined_bytes, combine_counts = Counter[int](), Counter[int]()
-    for reader, region in _list_distinct(reads):
-        sources = [(rank, common) for rank, part in writes if (common := part.intersect(region))]
-        is_partial = sum(common.element_count for _, common in sources) > region.element_count
-        encoding = FLOAT32 if is_partial else sent_encoding
-        for writer, common in sources:
-            if writer != reader:
-                for end in ((writer, True), (reader, False)):
-                    byte_counts[end] += common.get_size_bytes(encoding)
-                    message_counts[end] += 1
-        if len(sources) > 1:
-            source_elements = sum(common.element_count for _, common in sources)
-            combined_bytes[reader] += 4 * (source_elements + region.element_count)
-            combine_counts[reader] += 1
-    return (
-        max(byte_counts.values(), default=0),
-        max(message_counts.values(), default=0),
-        max(combined_bytes.values(), default=0),
-        max(combine_counts.values(), default=0),
-    )
+def _iterate_distinct(
+    reads: list[_Access], grids: dict[int, NDArray[np.intp]]
+) -> Iterator[tuple[_Access, NDArray[np.bool_]]]:
+    """Yield each read, and for which splits no earlier read contains it on every rank."""
+    for index, read in enumerate(reads):
+        is_needed = np.ones((), bool)
+        for earlier in reads[:index]:
+            margins = (read.regions[:, None] - earlier.regions[None]) * (1, -1, 1, -1)
+            is_empty = read.regions[:, None, :, 1:2] == 0
+            is_outside = np.array(((margins < 0) & ~is_empty).any(axis=(2, 3)))
+            is_needed = is_needed & is_outside[grids[read.variable], grids[earlier.variable]]
+        if is_needed.any():
+            yield read, is_needed

@@ -6,6 +6,7 @@ from itertools import accumulate
 from soapstone.graph.encoding import FLOAT32
 from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Tensor
+from soapstone.planner.cost.rates import Work, get_kernel_work
 from soapstone.spec.plan import Phase
 
 
@@ -13,9 +14,9 @@ class GraphStructure:
     """Edges, repeated operators and the tensors that the backward pass reads.
 
     Operators of one `kind` have the same costs. Those of one `role` also have the same consumers.
-    `live_features[i]` counts the features that cross a cut before operator i, and
-    `live_model_features[i]` those that validation computes too. `sent_encodings[i]` has the
-    encodings in which its output and that output's gradient are sent.
+    Each token sends `live_bytes[i]` across a cut before operator i, and `live_model_features[i]` of
+    those features in validation. `sent_encodings[i]` has the encodings in which its output and that
+    output's gradient are sent. `works[i][phase]` is its kernels on `tokens`, without their calls.
     """
 
     def __init__(self, graph: Graph, tokens: int) -> None:
@@ -24,6 +25,8 @@ class GraphStructure:
         self.consumers: list[list[int]] = [[] for _ in operators]
         self.backward_reads: list[set[Tensor]] = []
         self.is_rowwise: list[bool] = []
+        self.is_attention: list[bool] = []
+        self.works: list[list[Work]] = []
         self.reads_own_results: list[bool] = []
         auxiliary_outputs = set()
         kinds: list[Hashable] = []
@@ -34,6 +37,11 @@ class GraphStructure:
             backward = [work for work in passes if work.phase != Phase.FORWARD]
             self.backward_reads.append({read.tensor for work in backward for read in work.reads})
             self.is_rowwise.append(all(work.cost.kind == "rowwise" for work in passes))
+            self.is_attention.append(any(work.cost.kind == "attention" for work in passes))
+            self.works.append([Work() for _ in Phase])
+            for work in (work for work in passes if not work.is_identity):
+                kernel = get_kernel_work(work.cost)._replace(serial_seconds=0.0, kernel_count=0)
+                self.works[-1][work.phase] = self.works[-1][work.phase].add(kernel)
             forward = (work for work in passes if work.phase == Phase.FORWARD)
             results = {write.tensor for work in forward for write in work.writes}
             self.reads_own_results.append(not results.isdisjoint(self.backward_reads[-1]))
@@ -47,19 +55,21 @@ class GraphStructure:
             else (FLOAT32, FLOAT32)
             for op in operators
         ]
-        self.kinds = _number_values(kinds)
-        self.roles = _number_values([self._describe_role(i) for i in range(len(operators))])
-        self.live_features = self._count_live_features(self.producers)
-        self.live_model_features = self._count_live_features(
-            self.producers.keys() - auxiliary_outputs
+        self.kinds = number_values(kinds)
+        self.roles = number_values([self._describe_role(i) for i in range(len(operators))])
+        self.live_bytes = self._sum_live(
+            {t: graph.get_sent_encoding(t).get_row_bytes(t.features.size) for t in self.producers}
+        )
+        self.live_model_features = self._sum_live(
+            {t: t.features.size for t in self.producers if t not in auxiliary_outputs}
         )
 
-    def _count_live_features(self, tensors: Iterable[Tensor]) -> list[int]:
+    def _sum_live(self, sizes: dict[Tensor, int]) -> list[int]:
         changes = [0] * (len(self.operators) + 1)
-        for tensor in tensors:
+        for tensor, size in sizes.items():
             index = self.producers[tensor]
-            changes[index + 1] += tensor.features.size
-            changes[max(self.consumers[index], default=index) + 1] -= tensor.features.size
+            changes[index + 1] += size
+            changes[max(self.consumers[index], default=index) + 1] -= size
         return list(accumulate(changes))
 
     def _describe_role(self, index: int) -> Hashable:
@@ -70,6 +80,7 @@ class GraphStructure:
         )
 
 
-def _number_values(values: list[Hashable]) -> list[int]:
+def number_values(values: Iterable[Hashable]) -> list[int]:
+    """Return a number for each of `values`, counting the distinct ones from 0."""
     numbers: dict[Hashable, int] = {}
     return [numbers.setdefault(value, len(numbers)) for value in values]

@@ -9,20 +9,12 @@ from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
-from soapstone.planner.memory.in_flight import (
-    PROTECTED_FRACTIONS,
-    RESERVED_FRACTIONS,
-    InFlightLimits,
-    Limits,
-    get_frame_fractions,
-)
+from soapstone.planner.memory.slots import RESERVED_FRACTION, SlotCounts
 from soapstone.planner.problem import Problem
 from soapstone.program.arena_layout import measure_worker_bytes
 from soapstone.program.instructions import Compute, Template
 from soapstone.program.lowering import Lowering
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
-from soapstone.program.schedule import Routes, StageTiming
-from soapstone.program.slots import get_slot_bytes
 from soapstone.spec.checkpoint_steps import count_possible_checkpoints
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES
 
@@ -36,8 +28,9 @@ _OWNED_CHUNK_BYTES = 4096
 _REPLAYER_BYTES = 12 << 20
 """The private memory of a store's replayer, besides the state of one chunk."""
 
-_ATTEMPT_FRACTIONS = (1.0, 0.75, 0.45, 0.0)
-"""The parts of the spare memory that successive attempts give to in-flight micro-batches."""
+_PROTECTED_FRACTIONS = (1 / 6, 0.0)
+"""Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
+slots that is possible. With less than a sixth, nodes idle."""
 
 
 class MemoryBudget:
@@ -61,44 +54,27 @@ class MemoryBudget:
         has_deltas = lowerings[0].strategy.has_weight_deltas
         self._measure_worker = partial(measure_worker_bytes, problem.graph, has_deltas=has_deltas)
         sizes = {key: self._measure_worker(key, 0, []) for key in set(keys)}
-        self._total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
-        self._reserves = (self._total_bytes * RESERVED_FRACTIONS[0]).astype(int)
-        self._frame_bytes = [
-            [max(map(get_slot_bytes, lowerings[0].list_variants(index, r))) for r in range(s.width)]
-            for index, s in enumerate(self._stages)
-        ]
-        self._free_bytes = self._total_bytes - self._fixed_bytes - [sizes[key] for key in keys]
+        total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
+        self._free_bytes = (total_bytes * (1 - RESERVED_FRACTION)).astype(int) - self._fixed_bytes
+        self._free_bytes -= [sizes[key] for key in keys]
         mean_chunk_count = len(problem.chunk_sizes) // len(nodes)
         self._free_bytes -= self._estimate_chunk_bytes(mean_chunk_count, mean_chunk_count)
 
-    def list_limits(
-        self,
-        timings: Sequence[StageTiming],
-        routes: Routes,
-        least_bytes: NDArray[np.int64],
-        previous_owners: Mapping[int, int],
-        lane_count: int,
-    ) -> list[Limits]:
-        """Return slots to try in order, from those that should just fit down to 1.
-
-        `least_bytes` is each node's task memory with one slot in each stage.
-        """
-        in_flight = InFlightLimits(
-            self._stages, timings, routes, self._frame_bytes, len(least_bytes), lane_count
-        )
-        extra_bytes = in_flight.extra_bytes
-        for fraction in PROTECTED_FRACTIONS:
+    def measure_spare_bytes(
+        self, slots: SlotCounts, least_bytes: NDArray[np.int64], previous_owners: Mapping[int, int]
+    ) -> NDArray[np.int64]:
+        """Return the memory that owned chunks and one slot in each stage, `least_bytes`, leave."""
+        for fraction in _PROTECTED_FRACTIONS:
             spare_bytes = self._free_bytes - least_bytes
-            protected = np.clip(spare_bytes - self._reserves, 0, fraction * extra_bytes)
-            owners = self.choose_owners(least_bytes + protected.astype(int), previous_owners)
+            protected = np.clip(spare_bytes, 0, fraction * slots.extra_bytes).astype(int)
+            owners = self.choose_owners(least_bytes + protected, previous_owners)
             for size, users, node in zip(
                 self._problem.chunk_sizes, self._users, owners, strict=True
             ):
                 spare_bytes[node] -= size * users.element_bytes[node]
-            if all(spare_bytes + 1 >= protected + self._reserves):
+            if all(spare_bytes + 1 >= protected):
                 break
-        scales = get_frame_fractions(spare_bytes, extra_bytes, self._total_bytes)
-        return list(dict.fromkeys(in_flight.get_limits(scales * f) for f in _ATTEMPT_FRACTIONS))
+        return spare_bytes
 
     def choose_owners(
         self, task_bytes: NDArray[np.int64], previous_owners: Mapping[int, int]
@@ -110,7 +86,7 @@ class MemoryBudget:
         # Differences below a factor of 1.5 are within the noise of the nodes' measurements.
         speeds = np.minimum(1.0, 1.5 * (np.median(byte_seconds, axis=0) / byte_seconds).min(axis=1))
         disk_elements = disk_bytes // problem.disk_bytes_per_element
-        limits = OwnerLimits(self._free_bytes - self._reserves - task_bytes, disk_elements, speeds)
+        limits = OwnerLimits(self._free_bytes - task_bytes, disk_elements, speeds)
         return assign_owners(problem.chunk_sizes, self._users, limits, previous_owners)
 
     def measure_nodes(self, task_bytes: NDArray[np.int64], owners: Sequence[int]) -> list[int]:

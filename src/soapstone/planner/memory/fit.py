@@ -100,7 +100,11 @@ def find_excess(
 
 def build_fit_error(problem: Problem, errors: Iterable[DoesNotFitError]) -> InputError:
     """Return the error for the user, with the figures of the plan that came closest."""
-    closest = min(errors, key=lambda error: error.ratio)
+    if (closest := min(errors, key=lambda error: error.ratio, default=None)) is None:
+        return InputError(
+            f"{_describe_job(problem)} has no plan of this strategy on {len(problem.hardware)} "
+            "nodes that meets its [plan] table. Change that table, or use more nodes"
+        )
     return InputError(
         f"{_describe_job(problem)} does not fit on {len(problem.hardware)} nodes: "
         f"in the closest plan of this strategy, {closest}. {_ADVICE}"

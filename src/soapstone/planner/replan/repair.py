@@ -1,36 +1,25 @@
 """A quick change of the previous plan to the nodes that there are now."""
 
 from collections.abc import Iterator
-from itertools import accumulate, pairwise
+from itertools import accumulate, islice, pairwise
 from math import ceil
-from typing import Literal, NamedTuple
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from soapstone.planner.assembly import Assembler, Assembly
+from soapstone.planner.cost.node_groups import Replicas
+from soapstone.planner.layout import Layout, Placement, Recomputation, Residency
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
-from soapstone.planner.replan.regrouping import Groups, Regrouper
-from soapstone.planner.search.descent import Descent
-from soapstone.planner.search.enumeration import (
-    BaselineName,
-    Candidate,
-    Enumerator,
-    select_distinct_shapes,
-    sort_candidates,
-)
-from soapstone.planner.search.finalists import Finalist, iterate_fit_attempts
-from soapstone.planner.search.moves import SetExchange
-from soapstone.spec.plan import Plan, Strategy
+from soapstone.planner.search.candidates import Explorer, SearchName
+from soapstone.planner.search.cuts import Balance
+from soapstone.planner.search.finalists import MIN_SEARCH_SECONDS, iterate_attempts
+from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.spec.plan import Plan, Stage
 
-_TOLERATED_SLOWDOWN, _TOLERATED_LARGE_SLOWDOWN = 1.1, 1.5
-"""A repair within this factor of what the node count allows is not compared with other shapes.
-The comparison takes seconds beyond _LARGE_NODE_COUNT nodes."""
-
+_MAX_SEARCH_SECONDS = 3.0
 _LARGE_NODE_COUNT = 64
-_RANKED_SHAPE_COUNT = 4
 
-_RESHAPE_PENALTY = 1.05
+_RESHAPE_PENALTY = 1.15
 """A new shape either moves the state or sends more than its estimate assumes."""
 
 
@@ -42,14 +31,6 @@ class Repair(NamedTuple):
     estimate_scale: float
 
 
-def compute_estimate_scale(problem: Problem, finalist: Finalist) -> float:
-    """Return the simulated step time over the estimated one. It depends mostly on the shape."""
-    enumerator = Enumerator(problem)
-    candidate = enumerator.evaluate_strategy(finalist.assembly.strategy)
-    estimate = Descent(problem, enumerator).rank_candidate(candidate).estimate
-    return finalist.simulation.step_seconds / estimate.step_seconds
-
-
 def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
     """Return the new index of each chunk's previous owner, if that node remains."""
     indices = _map_nodes(problem, previous)
@@ -57,79 +38,43 @@ def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
     return {chunk: indices[owner] for chunk, owner in owners if owner in indices}
 
 
-def repair_plan(
-    problem: Problem, previous: Plan, strategy_name: BaselineName | Literal["search"]
-) -> Repair:
-    """Return the best estimated candidate that fits, or raise InputError.
+def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
+    """Return the best estimated layout that fits, or raise InputError.
 
-    Nothing is simulated: that would take two thirds of the time (journal/recovery.md).
+    Variants of `previous` compete with what a search finds in a quarter of a step. Nothing is
+    simulated: that would take two thirds of the time (journal/recovery.md).
     """
-    enumerator, owners = Enumerator(problem), list_remaining_owners(problem, previous)
-    reshapes: list[Candidate] = []
-    if strategy_name == "search":
-        candidates, reshapes = _list_candidates(problem, enumerator, previous)
-    else:
-        candidates = _list_baselines(problem, enumerator, strategy_name)
-    # In a large cluster, few owners would compute with their chunks, which can double the step.
-    unowned = {c.strategy for c in reshapes if len(problem.hardware) > _LARGE_NODE_COUNT}
-    errors: dict[Strategy, DoesNotFitError] = {}
-    for candidate in iterate_fit_attempts(sort_candidates([*reshapes, *candidates]), errors):
-        if candidate.strategy not in errors:
-            try:
-                kept_owners = {} if candidate.strategy in unowned else owners
-                assembly = Assembler(problem, candidate.strategy).assemble(kept_owners)
-                scale = 1.0 if candidate in reshapes else previous.estimate_scale
-                return Repair(assembly, scale * candidate.estimate.step_seconds, scale)
-            except DoesNotFitError as error:
-                errors[candidate.strategy] = error.with_traceback(None)
+    node_count, sample_count = len(problem.hardware), problem.job.global_batch_size
+    if name == "fsdp" and problem.job.data.packing == "concatenate":
+        # A replica that does not lower the busiest one's sample count only gathers weights.
+        node_count = ceil(sample_count / ceil(sample_count / node_count))
+    explorer = Explorer(problem, name, node_count=node_count)
+    explorer.has_walk = False
+    kept: set[Layout] = set()
+    for layout in _iterate_repairs(explorer.builder, previous) if name == "search" else ():
+        first, groups = layout.stages[0], layout.list_groups()
+        shape = Shape(first.style, len(groups), len(groups), len(layout.stages))
+        if candidate := explorer.add_layout(layout, shape, 1 / _RESHAPE_PENALTY):
+            kept.add(candidate.layout)
+    seconds = min((c.estimate.step_seconds for c in explorer.candidates.values()), default=0.0)
+    explorer.explore(
+        explorer.effort + min(_MAX_SEARCH_SECONDS, max(seconds / 4, MIN_SEARCH_SECONDS / 3))
+    )
+    owners = list_remaining_owners(problem, previous)
+    errors: dict[Layout, DoesNotFitError] = {}
+    for layout, _, estimate, *_ in iterate_attempts(explorer, errors):
+        is_reshaped = name == "search" and layout not in kept
+        # In a large cluster, few owners would compute with their chunks, which can double the step.
+        keeps_owners = not is_reshaped or len(problem.hardware) <= _LARGE_NODE_COUNT
+        try:
+            assembler = Assembler(problem, layout.build_strategy(problem.hardware))
+            assembly = assembler.assemble(owners if keeps_owners else {})
+        except DoesNotFitError as error:
+            errors[layout] = error.with_traceback(None)
+        else:
+            scale = 1.0 if is_reshaped else previous.estimate_scale
+            return Repair(assembly, scale * estimate.step_seconds, scale)
     raise build_fit_error(problem, errors.values())
-
-
-def _list_baselines(
-    problem: Problem, enumerator: Enumerator, name: BaselineName
-) -> list[Candidate]:
-    """Leave out fully sharded replicas that would not lower the busiest one's sample count.
-
-    The estimator cannot decide this, because it assumes that only replicas own chunks.
-    """
-    job = problem.job
-    if name != "fsdp" or job.data.packing != "concatenate":
-        return enumerator.list_baseline(name)
-    max_sample_count = ceil(job.global_batch_size / len(problem.hardware))
-    return enumerator.list_baseline(name, ceil(job.global_batch_size / max_sample_count))
-
-
-def _list_candidates(
-    problem: Problem, enumerator: Enumerator, previous: Plan
-) -> tuple[list[Candidate], list[Candidate]]:
-    """Return regrouped variants of `previous`, and the regular strategies that compete with them.
-
-    Those are listed only if every variant is much slower than the node count allows.
-    """
-    exchange = SetExchange(previous.strategy.gradient_exchange, problem.hardware)
-    regrouper = Regrouper(
-        enumerator, exchange.apply(previous.strategy), _map_nodes(problem, previous)
-    )
-    rank_candidate = Descent(problem, enumerator).rank_candidate
-    repairs = sort_candidates(
-        rank_candidate(enumerator.evaluate_strategy(strategy))
-        for groups in regrouper.list_groupings()
-        for strategy in _list_cuts(problem, enumerator, regrouper.strategy, groups)
-    )
-    node_count = len(problem.hardware)
-    intact_seconds = rank_candidate(regrouper.evaluate_intact()).estimate.step_seconds
-    expected_seconds = intact_seconds * previous.node_count / node_count
-    if repairs and not _needs_reshape(repairs[0], expected_seconds, node_count):
-        return repairs, []
-    regular = enumerator.list_regular()
-    ranked = map(rank_candidate, select_distinct_shapes(regular)[:_RANKED_SHAPE_COUNT])
-    return repairs, [c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in (*regular, *ranked)]
-
-
-def _needs_reshape(candidate: Candidate, expected_seconds: float, node_count: int) -> bool:
-    estimate = candidate.estimate
-    factor = _TOLERATED_SLOWDOWN if node_count <= _LARGE_NODE_COUNT else _TOLERATED_LARGE_SLOWDOWN
-    return estimate.step_seconds > factor * expected_seconds or estimate.memory_ratio > 0.95
 
 
 def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
@@ -137,21 +82,72 @@ def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
     return {old: indices[name] for old, name in enumerate(previous.nodes) if name in indices}
 
 
-def _list_cuts(
-    problem: Problem, enumerator: Enumerator, strategy: Strategy, groups: Groups
-) -> Iterator[Strategy]:
-    """Yield `strategy` on the new `groups` with its old cuts, and with cuts for their speeds."""
-    stages = [
-        replace(s, replicas=groups[s.replicas]) for s in strategy.stages if groups[s.replicas]
-    ]
-    if len(stages) == len(strategy.stages):
-        yield replace(strategy, stages=tuple(stages))
-    if stages and len({stage.width for stage in strategy.stages}) == 1:
-        tokens = strategy.micro_batch_tokens
-        splits = tuple(split for stage in strategy.stages for split in stage.splits)
-        costs = problem.costs.list_operator_costs(0, splits, tokens)
-        prefix = list(accumulate((sum(cost[:3]) for cost in costs), initial=0.0))
-        cuts = enumerator.builder.cut_stages([stage.replicas for stage in stages], prefix, tokens)
-        parts = zip(stages, pairwise(cuts), strict=True)
-        recut = tuple(replace(stage, splits=splits[start:stop]) for stage, (start, stop) in parts)
-        yield replace(strategy, stages=recut)
+def _iterate_repairs(builder: LayoutBuilder, previous: Plan) -> Iterator[Layout]:
+    """Yield the previous stages on new groups, with their old cuts and with new ones."""
+    strategy, tokens = previous.strategy, previous.strategy.micro_batch_tokens
+    cuts = tuple(accumulate((len(stage.splits) for stage in strategy.stages), initial=0))
+    for groups in _iterate_groups(builder, previous):
+        placements = (
+            _place_stage(builder, stage, groups[stage.replicas], start, tokens)
+            for stage, start in zip(strategy.stages, cuts, strict=False)
+        )
+        if not (stages := tuple(filter(None, placements))):
+            continue
+        layout = Layout(stages, cuts, strategy.gradient_exchange, strategy.pack_gradients)
+        if len(stages) == len(strategy.stages):
+            yield layout
+        sizes = [stop - start for start, stop in pairwise(cuts)]
+        lap = len(groups)
+        growth = (sum(sizes[-lap:]) / sum(sizes[:lap])) ** (1 / max(1, len(sizes) / lap - 1))
+        yield builder.recut_layout(layout, Balance(growth))
+
+
+def _place_stage(
+    builder: LayoutBuilder, stage: Stage, replicas: Replicas, start: int, tokens: int
+) -> Placement | None:
+    """Return `stage` on `replicas`, in the style that has most of its splits."""
+    if not replicas or builder.problem.job.plan.width not in (None, stage.width):
+        return None
+    is_recomputing = any(split.recompute for split in stage.splits)
+    levels = list(Recomputation)[1:] if is_recomputing else [Recomputation.NONE]
+    search = builder.get_styles(stage.width, tokens)
+    style = max(
+        (style for level in levels for style in search.get_frontier(level)),
+        key=lambda style: sum(
+            a == b for a, b in zip(style.splits[start:], stage.splits, strict=False)
+        ),
+        default=None,
+    )
+    residency = Residency(stage.resident_weights * (1 + stage.resident_accumulators))
+    group = builder.groups[replicas]
+    return Placement(group, style, residency, stage.defer_weight_gradients) if style else None
+
+
+def _iterate_groups(builder: LayoutBuilder, previous: Plan) -> Iterator[dict[Replicas, Replicas]]:
+    """Yield new replicas for each previous group: with all that survive, then with some moved.
+
+    A node that was in several groups, which the estimator does not model, stays in the first.
+    """
+    indices, used = _map_nodes(builder.problem, previous), set[int]()
+    survivors: dict[Replicas, Replicas] = {}
+    for old in dict.fromkeys(stage.replicas for stage in previous.strategy.stages):
+        whole = (tuple(map(indices.__getitem__, r)) for r in old if indices.keys() >= set(r))
+        survivors[old] = tuple(nodes for nodes in whole if used.isdisjoint(nodes))
+        used.update(node for nodes in survivors[old] for node in nodes)
+    for sizes in ({old: len(kept) for old, kept in survivors.items()}, dict.fromkeys(survivors, 0)):
+        free_count = len(builder.node_order) - sum(n * len(old[0]) for old, n in sizes.items())
+        # Each further replica goes to the group that has the smallest part of its previous ones.
+        while fitting := [old for old in sizes if len(old[0]) <= free_count]:
+            old = min(
+                fitting, key=lambda old: (sizes[old] / len(old), sizes[old] >= len(survivors[old]))
+            )
+            sizes[old] += 1
+            free_count -= len(old[0])
+        groups = {old: survivors[old][:size] for old, size in sizes.items()}
+        used = {node for replicas in groups.values() for nodes in replicas for node in nodes}
+        free = (node for node in builder.node_order if node not in used)
+        for old, size in sizes.items():
+            groups[old] += tuple(
+                tuple(islice(free, len(old[0]))) for _ in range(size - len(groups[old]))
+            )
+        yield groups

@@ -1,34 +1,40 @@
 """What a plan does and why it takes its time. All figures are simulated."""
 
-from collections import Counter
-from math import prod
+import re
+from collections import Counter, defaultdict
+from collections.abc import Container
+from itertools import accumulate
+from typing import get_args
 
 import msgspec
 
 from soapstone.graph.operator import Operator
 from soapstone.planner.assembly import Assembly
-from soapstone.planner.cost.hardware import LINK_KINDS
+from soapstone.planner.constraints import list_axis_names, list_degrees
+from soapstone.planner.cost.bound import BoundName, compute_lower_bound
+from soapstone.planner.cost.hardware import LINK_KINDS, ResourceKind
 from soapstone.planner.planning import SimulatedPlan, pause_collector
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.enumeration import (
-    BASELINE_NAMES,
-    BaselineName,
-    Enumerator,
-    count_nodes,
-)
-from soapstone.planner.search.finalists import get_effort, select_baseline
-from soapstone.planner.search.moves import list_starts
+from soapstone.planner.search.candidates import estimate_best
+from soapstone.planner.search.enumeration import BASELINE_NAMES, BaselineName
+from soapstone.planner.search.finalists import get_effort, search_strategy
 from soapstone.planner.simulator.step import Simulation
 from soapstone.planner.workload import get_step_tokens
 from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Split, Strategy
 
+_AXIS_WORDS = {
+    "groups": "key-value heads",
+    "hidden": "hidden features",
+    "intermediate": "intermediate features",
+}
+
 _MAX_BASELINE_EFFORT = 1.5
-"""A baseline that would take more seconds than this to simulate gets its closed-form estimate."""
+"""A baseline that would take more seconds than this to simulate gets its estimate."""
 
 
 class StageSummary(msgspec.Struct, frozen=True):
-    """One stage. `splits` counts its operators by the dimensions that they cut."""
+    """One stage. `splits` counts its operators by their cuts, and `split_operators` names them."""
 
     first_operator: str
     last_operator: str
@@ -37,6 +43,7 @@ class StageSummary(msgspec.Struct, frozen=True):
     replica_count: int
     width: int
     splits: dict[str, int]
+    split_operators: dict[str, list[str]]
     recomputed_operator_count: int
     resident_weights: bool
     resident_accumulators: bool
@@ -69,8 +76,8 @@ class NodeSummary(msgspec.Struct, frozen=True):
     disk_write_bytes_per_day: float
 
 
-class LinkSummary(msgspec.Struct, frozen=True):
-    """A network link, and the fraction of a step for which it is fully used."""
+class ResourceSummary(msgspec.Struct, frozen=True):
+    """A link or another resource, and the fraction of a step for which it is fully used."""
 
     name: str
     utilization: float
@@ -97,13 +104,16 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     gradient_exchange: str
     snapshot_interval: int
     step_seconds: float
+    lower_bound_seconds: float
+    lower_bound_cause: BoundName
     tokens_per_second: float
     job_seconds: float
     search_seconds: float
     stages: list[StageSummary]
     time_fractions: TimeFractions
     nodes: list[NodeSummary]
-    busiest_link: LinkSummary | None
+    busiest_link: ResourceSummary | None
+    busiest_resource: ResourceSummary | None
     baselines: list[Baseline]
 
 
@@ -111,7 +121,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
 def explain_plan(simulated: SimulatedPlan) -> Explanation:
     """Return the explanation of `simulated`, which compares it with the baselines."""
     plan, problem, assembly, simulation = simulated
-    job, enumerator = problem.job, Enumerator(problem)
+    job, bound = problem.job, compute_lower_bound(problem)
     return Explanation(
         job_name=job.name,
         parameter_count=problem.graph.parameter_count,
@@ -122,14 +132,17 @@ def explain_plan(simulated: SimulatedPlan) -> Explanation:
         gradient_exchange=plan.strategy.gradient_exchange,
         snapshot_interval=plan.snapshot_interval,
         step_seconds=simulation.step_seconds,
+        lower_bound_seconds=bound.seconds,
+        lower_bound_cause=bound.name,
         tokens_per_second=get_step_tokens(job) / simulation.step_seconds,
         job_seconds=plan.predicted.job_seconds,
         search_seconds=plan.search_seconds,
         stages=_summarize_stages(problem, plan.strategy),
         time_fractions=measure_time_fractions(problem, assembly, simulation),
         nodes=_summarize_nodes(problem, assembly, simulation.step_seconds),
-        busiest_link=_find_busiest_link(problem, simulation),
-        baselines=[_evaluate_baseline(problem, enumerator, name) for name in BASELINE_NAMES],
+        busiest_link=_find_busiest(problem, simulation, LINK_KINDS),
+        busiest_resource=_find_busiest(problem, simulation, get_args(ResourceKind)),
+        baselines=[_evaluate_baseline(problem, name) for name in BASELINE_NAMES],
     )
 
 
@@ -167,9 +180,15 @@ def measure_time_fractions(
 
 def _summarize_stages(problem: Problem, strategy: Strategy) -> list[StageSummary]:
     summaries = []
-    for stage, start in zip(strategy.stages, list_starts(strategy), strict=False):
+    starts = accumulate((len(stage.splits) for stage in strategy.stages), initial=0)
+    for stage, start in zip(strategy.stages, starts, strict=False):
         operators = problem.graph.operators[start : start + len(stage.splits)]
         parameters = {parameter for operator in operators for parameter in operator.parameters}
+        names: dict[str, dict[str, None]] = defaultdict(dict)
+        for operator, split in zip(operators, stage.splits, strict=True):
+            names[_describe_split(operator, split)][re.sub(r"^\w+\.\d+\.", "", operator.name)] = (
+                None
+            )
         summaries.append(
             StageSummary(
                 operators[0].name,
@@ -179,6 +198,7 @@ def _summarize_stages(problem: Problem, strategy: Strategy) -> list[StageSummary
                 len(stage.replicas),
                 stage.width,
                 dict(Counter(map(_describe_split, operators, stage.splits)).most_common()),
+                {cut: list(items) for cut, items in names.items()},
                 sum(split.recompute for split in stage.splits),
                 stage.resident_weights,
                 stage.resident_accumulators,
@@ -189,12 +209,12 @@ def _summarize_stages(problem: Problem, strategy: Strategy) -> list[StageSummary
 
 
 def _describe_split(operator: Operator, split: Split) -> str:
-    """Return the cut dimensions and their degrees, such as `tokens/2 x heads/4`."""
-    if prod(split.feature_degrees, start=split.token_degree) == 1:
-        return "whole"
-    names = ("tokens", *(dimension.name for dimension in operator.dimensions))
-    degrees = zip(names, (split.token_degree, *split.feature_degrees), strict=False)
-    return " x ".join(f"{name}/{degree}" for name, degree in degrees if degree > 1)
+    """Return the cut in words, such as `tokens in 2 parts and heads in 4 parts`."""
+    axes = zip(list_axis_names(operator), list_degrees(operator, split), strict=True)
+    cuts = [
+        f"{_AXIS_WORDS.get(name, name)} in {degree} parts" for name, degree in axes if degree > 1
+    ]
+    return " and ".join(cuts) or "not cut"
 
 
 def _summarize_nodes(
@@ -215,26 +235,30 @@ def _summarize_nodes(
     ]
 
 
-def _find_busiest_link(problem: Problem, simulation: Simulation) -> LinkSummary | None:
+def _find_busiest(
+    problem: Problem, simulation: Simulation, kinds: Container[str]
+) -> ResourceSummary | None:
     seconds, (kind, location) = max(
         (seconds, resource)
         for seconds, resource in zip(
             simulation.busy_seconds, problem.hardware.resources, strict=True
         )
-        if resource.kind in LINK_KINDS
+        if resource.kind in kinds
     )
     utilization = seconds / simulation.step_seconds
-    return LinkSummary(f"{kind} of {location}", utilization) if seconds else None
+    return ResourceSummary(f"{kind} of {location}", utilization) if seconds else None
 
 
-def _evaluate_baseline(problem: Problem, enumerator: Enumerator, name: BaselineName) -> Baseline:
-    candidates = enumerator.list_baseline(name)
-    _, strategy, estimate = best = candidates[0]
-    if estimate.memory_ratio > 1.5 or get_effort(problem, best) > _MAX_BASELINE_EFFORT:
-        seconds = estimate.step_seconds if estimate.memory_ratio <= 1 else None
-        return Baseline(name, count_nodes(strategy), seconds, is_estimate=True)
+def _evaluate_baseline(problem: Problem, name: BaselineName) -> Baseline:
+    best = estimate_best(problem, name)
+    assert best is not None
+    node_count = sum(len(group.nodes) for group in best.layout.list_groups())
+    if best.estimate.memory_ratio > 1.5 or get_effort(problem, best) > _MAX_BASELINE_EFFORT:
+        seconds = best.estimate.step_seconds if best.estimate.memory_ratio <= 1 else None
+        return Baseline(name, node_count, seconds, is_estimate=True)
     try:
-        assembly, simulation = select_baseline(problem, candidates)
+        assembly, simulation, _ = search_strategy(problem, name)
     except InputError:
-        return Baseline(name, count_nodes(strategy), None, is_estimate=False)
-    return Baseline(name, count_nodes(assembly.strategy), simulation.step_seconds, False)
+        return Baseline(name, node_count, None, is_estimate=False)
+    node_count = sum(map(bool, assembly.lowering.roles.values()))
+    return Baseline(name, node_count, simulation.step_seconds, is_estimate=False)

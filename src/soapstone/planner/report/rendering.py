@@ -1,5 +1,6 @@
 """An explanation as text and tables for a terminal."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 import msgspec
@@ -31,6 +32,7 @@ def render_explanation(
         "",
         summary,
         _render_stages(explanation.stages),
+        *_render_splits(explanation.stages),
         _render_baselines(explanation),
         *([_render_allowances(allowances)] if allowances else []),
     )
@@ -41,6 +43,11 @@ def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
     yield "Nodes", f"{explanation.node_count} of {explanation.worker_count} compute"
     step, rate = format_seconds(explanation.step_seconds), explanation.tokens_per_second
     yield "Step", f"{step}, {rate:,.0f} tokens/s"
+    ratio = explanation.step_seconds / explanation.lower_bound_seconds
+    bound = f"{format_seconds(explanation.lower_bound_seconds)} for {explanation.lower_bound_cause}"
+    yield "Lower bound", f"{bound}; this plan takes {ratio:.2f} times as long"
+    if busiest := explanation.busiest_resource:
+        yield "Bottleneck", f"{busiest.name}, busy {busiest.utilization:.0%} of a step"
     yield "Job duration", format_seconds(explanation.job_seconds)
     count, tokens = explanation.micro_batch_count, explanation.micro_batch_tokens
     yield "Micro-batches", f"{count:,} of up to {tokens:,} tokens"
@@ -66,20 +73,32 @@ def _describe_usage(usages: list[tuple[int, int, str]]) -> str:
 
 
 def _render_stages(stages: list[StageSummary]) -> Table:
-    columns = ("Stage", "Operators", "Parameters", "Replicas x width", "Splits", "Options")
+    columns = ("Stage", "Operators", "Parameters", "Replicas", "Nodes in each", "Options")
     table = Table(*columns, box=box.SIMPLE_HEAD)
     for index, stage in enumerate(stages[:_MAX_STAGE_ROWS]):
         table.add_row(
             str(index),
             f"{stage.first_operator} to {stage.last_operator}",
             f"{stage.parameter_count:,}",
-            f"{stage.replica_count} x {stage.width}",
-            ", ".join(f"{count} {split}" for split, count in stage.splits.items()),
+            str(stage.replica_count),
+            str(stage.width),
             _describe_options(stage),
         )
     if len(stages) > _MAX_STAGE_ROWS:
         table.add_row("...", f"{len(stages) - _MAX_STAGE_ROWS} more stages")
     return table
+
+
+def _render_splits(stages: list[StageSummary]) -> list[Table]:
+    """Return a table of how replicas of several nodes divide their operators, if there are any."""
+    names: dict[tuple[int, str], dict[str, None]] = defaultdict(dict)
+    for stage in (stage for stage in stages if stage.width > 1):
+        for cut, operators in stage.split_operators.items():
+            names[stage.width, cut] |= dict.fromkeys(operators)
+    table = Table("Nodes in a replica", "They divide", "Of the operators", box=box.SIMPLE_HEAD)
+    for (width, cut), items in names.items():
+        table.add_row(str(width), cut, ", ".join(items))
+    return [table] if names else []
 
 
 def _describe_options(stage: StageSummary) -> str:

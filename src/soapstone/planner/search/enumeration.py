@@ -1,320 +1,262 @@
-"""The first tier of the search: regular layouts, of which the named baselines are subsets."""
+"""Lists the regular shapes in the order of an optimistic bound on their step times."""
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import accumulate, groupby, pairwise, product
-from math import inf, log
-from typing import Literal, NamedTuple
+import heapq
+from collections.abc import Iterator, Sequence
+from itertools import count, product
+from math import lcm, prod
+from typing import Literal, NamedTuple, TypeVar
 
-from soapstone.planner.cost.estimator import Estimate, Estimator
-from soapstone.planner.cost.hardware import Hardware
+import numpy as np
+
+from soapstone.planner.cost import rates
+from soapstone.planner.cost.operator_costs import Array
+from soapstone.planner.layout import Recomputation, Residency, Style, list_exchange_names
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.layouts import Layout, LayoutBuilder, divide_evenly
-from soapstone.planner.search.moves import list_exchange_names
-from soapstone.planner.search.styles import Recomputation, Style
-from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
-from soapstone.spec.plan import Strategy
+from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.planner.workload import get_fill, get_micro_batch_count, list_token_budgets
+from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
+from soapstone.spec.job import PlanConstraints
+from soapstone.spec.node_orders import list_node_counts
 
+Ratio = TypeVar("Ratio", float, Array)
 BaselineName = Literal["data", "fsdp", "pipeline", "tensor", "3d"]
 BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor", "3d")
 
-MAX_TASK_COUNT = 160_000
-"""Longer schedules take too long to order, simulate and distribute."""
+MAX_TASK_COUNT = 150_000
+"""Longer steps take too long to simulate."""
 
-_MAX_WIDTH = 16
-_MAX_DEPTH = 48
-MAX_TENSOR_WIDTH = 64
-_MAX_BUDGET_COUNT = 4
-_MAX_MEMORY_RATIO = 0.97
-_PRUNED_RATIO = 1.3
-RECOMPUTATIONS: tuple[Recomputation, ...] = ("none", "rowwise", "blocks")
+MAX_GROUP_COUNT = MAX_WIDTH = 64
+_WIDTHS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, MAX_WIDTH)
+_LAP_COUNTS = (1, 2, 3, 4, 6)
+_MAX_BUDGET_COUNT = 5
 
 
-class Candidate(NamedTuple):
-    """A strategy, with its estimate and the cost that the search minimizes."""
+class Space(NamedTuple):
+    """The widths, and the rows (node count, groups, stages, residency, deferral) to enumerate."""
 
-    cost: float
-    strategy: Strategy
-    estimate: Estimate
-
-
-def count_nodes(strategy: Strategy, max_replica_count: int | None = None) -> int:
-    """Return the number of nodes in the first `max_replica_count` replicas of any stage."""
-    groups = {stage.replicas[:max_replica_count] for stage in strategy.stages}
-    return len({node for replicas in groups for replica in replicas for node in replica})
+    widths: Sequence[int]
+    rows: np.typing.NDArray[np.int64]
 
 
-def get_penalty(strategy: Strategy, hardware: Hardware, task_count: int) -> float:
-    """Return a factor on the step time, which breaks near-ties towards the more robust strategy.
-
-    Nodes that wait for each other lose more to varying speeds than predicted. Long schedules have
-    small micro-batches, and take longer to repair (journal/search.md).
-    """
-    stages = strategy.stages
-    is_resident = all(stage.resident_weights and stage.resident_accumulators for stage in stages)
-    is_coupled = not is_resident or len(stages) > 1 or stages[0].width > 1
-    micro_batch_count = task_count // sum(2 + stage.defer_weight_gradients for stage in stages)
-    penalty = 0.02 * (count_nodes(strategy, micro_batch_count) < len(hardware))
-    penalty += max(0.015, hardware.speed_deviation / 2) * is_coupled
-    penalty += 0.005 * (not is_resident)
-    penalty += 0.002 * any(split.recompute for stage in stages for split in stage.splits)
-    return 1 + penalty + 0.002 * log(task_count) + 0.005 * task_count / MAX_TASK_COUNT
-
-
-def get_memory_penalty(estimate: Estimate) -> float:
-    """Return the factor of the cost of a strategy that may not fit."""
-    return 1 + 200 * max(0.0, estimate.memory_ratio - _MAX_MEMORY_RATIO)
-
-
-def sort_candidates(candidates: Iterable[Candidate]) -> list[Candidate]:
-    """Return the distinct candidates, best first."""
-    distinct = {candidate.strategy: candidate for candidate in candidates}
-    return sorted(distinct.values(), key=lambda candidate: candidate.cost)
-
-
-def select_distinct_shapes(candidates: Iterable[Candidate]) -> list[Candidate]:
-    """Return the first candidate for each width, stage count, group count and last group."""
-    shapes: dict[tuple[int, int, int, bool], Candidate] = {}
-    for candidate in candidates:
-        stages = candidate.strategy.stages
-        group_count = len({stage.replicas[0] for stage in stages})
-        is_closed = stages[0].replicas == stages[-1].replicas
-        shapes.setdefault((stages[0].width, len(stages), group_count, is_closed), candidate)
-    return list(shapes.values())
+def build_space(problem: Problem, name: BaselineName | Literal["search"], node_count: int) -> Space:
+    """Return the shapes of `name` on up to `node_count` nodes. A search obeys `[plan]`."""
+    constraints = problem.job.plan if name == "search" else PlanConstraints()
+    operators = problem.graph.operators
+    max_width = min(node_count, max(d.max_degree for op in operators for d in op.dimensions))
+    widths: Sequence[int] = [1]
+    node_counts, residencies = [node_count], [Residency.BOTH]
+    lap_counts: Sequence[int] = [1]
+    group_counts: Sequence[int] = range(1, min(node_count, MAX_GROUP_COUNT, len(operators)) + 1)
+    if name == "search":
+        unit = lcm(*(prod(degrees.values()) for degrees in constraints.splits.values()))
+        widths = sorted({*(unit * width for width in _WIDTHS), node_count // unit * unit} - {0})
+        widths = [width for width in widths if width <= max(unit, min(node_count, MAX_WIDTH))]
+        speeds = sorted(problem.node_speeds, reverse=True)
+        steps = [i for i in range(1, node_count) if speeds[i] < 0.8 * speeds[i - 1]]
+        node_counts = sorted({*list_node_counts(node_count), *steps})
+        residencies, lap_counts = list(reversed(Residency)), _LAP_COUNTS
+    elif name == "3d":
+        widths = [width for width in _WIDTHS if width <= min(max_width, 16)]
+    elif name == "pipeline":
+        group_counts = [min(node_count, len(operators))]
+    else:
+        group_counts = [1]
+        widths = [min(max_width, MAX_WIDTH)] if name == "tensor" else [1]
+        residencies = [Residency.NONE] if name == "fsdp" else residencies
+    if name in ("pipeline", "tensor"):
+        node_counts = [widths[0] * group_counts[0]]
+    shapes = [
+        (groups, stages)
+        for groups in group_counts
+        for stages in (
+            [constraints.stages] if constraints.stages else [groups * n for n in lap_counts]
+        )
+        if groups == stages
+        or (groups < stages and constraints.stages)
+        or 1 < groups < stages <= len(operators) // 6
+    ]
+    rows = [
+        (nodes, groups, stages, residency, is_deferred)
+        for nodes, (groups, stages), residency in product(node_counts, shapes, residencies)
+        for is_deferred in ((False, True) if groups > 1 and name == "search" else (False,))
+        if groups <= nodes
+    ]
+    return Space(
+        [constraints.width] if constraints.width else widths, np.array(rows).reshape(-1, 5)
+    )
 
 
 class Enumerator:
-    """Lists and estimates regular strategies."""
+    """Yields the shapes of `space`. Wider styles are only computed when they could be faster.
 
-    def __init__(self, problem: Problem) -> None:
-        self._problem, self.estimator = problem, Estimator(problem)
-        self.builder = LayoutBuilder(problem, self.estimator.loads)
-        self._node_count, self._operator_count = len(problem.hardware), len(problem.graph.operators)
-        self._budgets = list_token_budgets(problem.job)
-        gflops = sorted(map(problem.hardware.get_gflops, range(self._node_count)), reverse=True)
-        speeds = (value / self.estimator.loads.groups.reference_gflops for value in gflops)
-        self._cumulative_speeds = list(accumulate(speeds, initial=0.0))
-        self._candidates: dict[Layout, Candidate] = {}
+    The shapes of one width, token budget and group count are a family. Once one has been estimated,
+    the others compete with the mean of their bound and that estimate.
+    """
 
-    def evaluate_strategy(self, strategy: Strategy) -> Candidate:
-        """Return `strategy` with its closed-form estimate and its cost."""
-        return self.build_candidate(strategy, self.estimator.estimate_strategy(strategy))
+    def __init__(self, builder: LayoutBuilder, space: Space) -> None:
+        self._builder, self._space, self._problem = builder, space, builder.problem
+        self._order = count()
+        budgets = list_token_budgets(self._problem.job)
+        indices = np.linspace(0, len(budgets) - 1, _MAX_BUDGET_COUNT).round().astype(int)
+        is_possible = len(space.rows) and space.widths[0] <= len(self._problem.hardware)
+        self._unlisted = [(0.0, 0, budgets[i]) for i in sorted(set(indices)) if is_possible]
+        self._families: list[tuple[float, int, float, Shape, Iterator[tuple[float, Shape]]]] = []
+        self._last_family: tuple[Iterator[tuple[float, Shape]], float] | None = None
+        speeds = [self._problem.node_speeds[node] for node in builder.fastest_nodes]
+        self._least_cut_bytes = np.cumsum([0.0, *sorted(self._problem.structure.live_bytes[1:-1])])
+        self._speed_sums = np.cumsum([0.0, *speeds])
 
-    def build_candidate(self, strategy: Strategy, estimate: Estimate) -> Candidate:
-        """Return `strategy` with the cost of `estimate`.
-
-        The cost is the step time. A small part of it is the mean over the groups, which rewards
-        relieving one of several bottlenecks, and `get_penalty` and not fitting add to it.
-        """
-        cost = 0.97 * estimate.step_seconds + 0.03 * estimate.mean_seconds
-        cost *= get_penalty(strategy, self._problem.hardware, estimate.task_count)
-        return Candidate(cost * get_memory_penalty(estimate), strategy, estimate)
-
-    def list_baseline(self, name: BaselineName, node_count: int | None = None) -> list[Candidate]:
-        """Return the variants of a baseline, best first: token budgets and recomputation.
-
-        Except for "3d", they compute on only the fastest `node_count` nodes if that is given.
-        """
-        is_uniform, node_count = node_count is None, node_count or self._node_count
-        sample_count = self._problem.job.global_batch_size
-        if name == "3d":
-            shapes = self._list_uniform_shapes()
-        elif name == "tensor":
-            shapes = [(min(node_count, self._get_max_width(), MAX_TENSOR_WIDTH), 1, 1)]
-        elif name == "pipeline":
-            shapes = [(1, min(node_count, self._operator_count), 1)]
-        else:
-            shapes = [(1, 1, min(node_count, sample_count))]
-        layouts = (
-            Layout(Style(1, width), tokens, (replica_count,) * depth, is_uniform=is_uniform)
-            for width, depth, replica_count in shapes
-            for tokens in self._select_budgets(replica_count)
+    def list_next_width(self, best_seconds: float) -> bool:
+        """Add the shapes of another width and budget, unless none can beat `best_seconds`."""
+        if not self._unlisted or self._unlisted[0][0] >= best_seconds:
+            return False
+        least_seconds, index, tokens = heapq.heappop(self._unlisted)
+        width = self._space.widths[index]
+        rows = self._space.rows[self._space.rows[:, 0] // width >= self._space.rows[:, 1]]
+        if self._builder.is_baseline and tokens > self._problem.job.data.max_sample_tokens:
+            replica_counts = rows[:, 0] // width // rows[:, 1]
+            rows = rows[replica_counts <= get_micro_batch_count(self._problem.job, tokens)]
+        task_counts = (
+            get_micro_batch_count(self._problem.job, tokens) * rows[:, 2] * (2 + rows[:, 4])
         )
-        if name == "fsdp":
-            layouts = (
-                layout._replace(resident_weights=False, resident_accumulators=False)
-                for layout in layouts
-            )
-        return self._evaluate_layouts(layouts, may_change_residency=False)
-
-    def list_regular(self) -> list[Candidate]:
-        """Return regular strategies of every shape that could be the fastest, best first."""
-        layouts = (
-            layout
-            for style in self._list_styles()
-            for tokens in self._select_budgets(1, self._node_count // style.width)
-            for layout in self._list_layouts(style, tokens)
-        )
-        return self._evaluate_layouts(layouts, may_change_residency=True)
-
-    def _evaluate_layouts(
-        self, layouts: Iterable[Layout], may_change_residency: bool
-    ) -> list[Candidate]:
-        """Estimate `layouts`, which ascend in width, except those that cannot be the best.
-
-        Transfers grow with the width, so the widths after two pruned ones are skipped too. So are
-        the larger token budgets of a layout that is far from the best and grew worse with them.
-        """
-        candidates: list[Candidate] = []
-        best_cost, pruned_width_count = inf, 0
-        shape_costs: dict[Layout, float] = defaultdict(lambda: inf)
-        pruned_shapes: set[Layout] = set()
-        for _, same_width in groupby(layouts, lambda layout: layout.style.width):
-            pruned_width_count += 1
-            for layout in same_width:
-                shape = layout._replace(tokens=0)
-                if shape not in pruned_shapes and self._get_lower_bound(layout) < best_cost:
-                    variants = list(self._list_variants(layout, may_change_residency, best_cost))
-                    cost, pruned_width_count = min(variant.cost for variant in variants), 0
-                    if cost > max(shape_costs[shape], _PRUNED_RATIO * best_cost):
-                        pruned_shapes.add(shape)
-                    shape_costs[shape], best_cost = cost, min(best_cost, cost)
-                    candidates += variants
-            if pruned_width_count == 2:
-                break
-        return sort_candidates(candidates)
-
-    def _list_variants(
-        self, layout: Layout, may_change_residency: bool, best_cost: float
-    ) -> Iterator[Candidate]:
-        """Variants that save memory only add time, so those far above `best_cost` end a series."""
-        layouts = [layout]
-        if not layout.is_uniform and len(layout.group_sizes) > 1 and layout.stages_per_group == 1:
-            layouts.append(self.builder.resize_groups(layout))
-        for start in layouts:
-            for candidate in self._relieve_memory(start, may_change_residency):
-                yield candidate
-                if candidate.estimate.least_seconds > _PRUNED_RATIO * best_cost:
-                    break
-
-    def evaluate_layout(self, layout: Layout) -> Candidate:
-        """Return the strategy of `layout` with its closed-form estimate and its cost."""
-        if layout not in self._candidates:
-            self._candidates[layout] = self.evaluate_strategy(self.builder.build_strategy(layout))
-        return self._candidates[layout]
-
-    def get_layouts(self) -> dict[Strategy, Layout]:
-        """Return the layout of each strategy that has been evaluated as one."""
-        return {candidate.strategy: layout for layout, candidate in self._candidates.items()}
-
-    def _relieve_memory(self, layout: Layout, may_change_residency: bool) -> Iterator[Candidate]:
-        """Yield `layout`, then variants with ever less memory for as long as memory binds."""
-        residencies = [(layout.resident_weights, layout.resident_accumulators)]
-        residencies += [(True, False), (False, False)] if may_change_residency else []
-        is_plain_pipeline = len(layout.group_sizes) > 1 and layout.stages_per_group == 1
-        recomputations = RECOMPUTATIONS[:2] if layout.defer_weight_gradients else RECOMPUTATIONS
-        for (weights, accumulators), recomputation, memory_weight in product(
-            residencies[:1] if layout.defer_weight_gradients else residencies,
-            recomputations,
-            (0.0, 0.6) if is_plain_pipeline else (0.0,),
-        ):
-            candidate = self.evaluate_layout(
-                layout._replace(
-                    style=layout.style._replace(recomputation=recomputation),
-                    resident_weights=weights,
-                    resident_accumulators=accumulators,
-                    memory_weight=memory_weight,
-                )
-            )
-            yield candidate
-            # Estimates near the limit may not survive the exact check.
-            if candidate.estimate.memory_ratio < 0.8 and not candidate.estimate.is_memory_bound:
-                return
-
-    def _get_max_width(self) -> int:
-        operators = self._problem.graph.operators
-        return max(d.max_degree for operator in operators for d in operator.dimensions)
-
-    def _list_uniform_shapes(self) -> list[tuple[int, int, int]]:
-        """Return the (width, depth, replica count) that use all nodes, or nearly the most."""
-        node_count, sample_count = self._node_count, self._problem.job.global_batch_size
-        shapes = [
-            (width, depth, min(sample_count, node_count // (width * depth)))
-            for width in (1, 2, 3, 4, 6, 8, _MAX_WIDTH)
-            for depth in range(1, min(self._operator_count, node_count // width, _MAX_DEPTH) + 1)
-            if width <= self._get_max_width()
+        rows = rows[
+            (task_counts <= MAX_TASK_COUNT) | (task_counts == task_counts.min(initial=1 << 62))
         ]
-        used_counts = [width * depth * count for width, depth, count in shapes]
-        least = max(used_counts) * (0.75 if node_count < 64 else 0.95)
-        return [shape for shape, used in zip(shapes, used_counts, strict=True) if used >= least]
+        styles: list[Style] = []
+        bounds: list[Array] = []
+        for recomputation in Recomputation if len(rows) else ():
+            frontier = self._builder.get_styles(width, tokens).get_frontier(recomputation)
+            results = [self._bound_shapes(style, rows) for style in frontier]
+            styles += frontier
+            bounds += [result[0] for result in results]
+            if results and not recomputation:
+                least_seconds = results[0][2]
+            # More recomputation only helps where memory binds.
+            if all(
+                free.min() >= min(best_seconds, 0.99 * np.min(bounds)) for _, free, _ in results
+            ):
+                break
+        for group_count in np.unique(rows[:, 1]) if styles else ():
+            members = rows[:, 1] == group_count
+            self._add_family(
+                self._iterate_family(styles, np.array(bounds)[:, members], rows[members])
+            )
+        if index + 1 < len(self._space.widths):
+            heapq.heappush(self._unlisted, (least_seconds, index + 1, tokens))
+        return True
 
-    def _select_budgets(self, *replica_counts: int) -> list[int]:
-        """Return a few budgets that leave a micro-batch for each of `replica_counts` replicas."""
-        selected = {self._budgets[0]}
-        for replica_count in replica_counts:
-            budgets = [
-                tokens
-                for tokens in self._budgets
-                if get_micro_batch_count(self._problem.job, tokens) >= replica_count
-            ] or self._budgets[:1]
-            steps = range(_MAX_BUDGET_COUNT)
-            selected |= {budgets[(len(budgets) - 1) * step // steps[-1]] for step in steps}
-        return sorted(selected)
+    def pop_shape(self, best_seconds: float) -> Shape | None:
+        """Return the most promising shape that could beat `best_seconds`, if any is listed."""
+        while self._families:
+            _, _, bound, shape, family = heapq.heappop(self._families)
+            if bound < best_seconds:
+                self._last_family = (family, bound)
+                return shape
+        return None
 
-    def _list_styles(self) -> Iterator[Style]:
-        widths = {w for w in (1, 2, 3, 4, 8, _MAX_WIDTH, self._node_count) if w <= _MAX_WIDTH}
-        for width in sorted(widths):
-            if width <= self._node_count:
-                degrees = {1, width, *([2] if width % 2 == 0 else [])}
-                yield from (Style(width // degree, degree) for degree in sorted(degrees))
+    def record_estimate(self, seconds: float) -> None:
+        """Take the estimate of the last shape, and let the rest of its family compete again."""
+        assert self._last_family is not None
+        self._add_family(self._last_family[0], seconds)
 
-    def get_ideal_seconds(self) -> float:
-        """Return the step time of all nodes without idle time or traffic, at the largest budget."""
-        tokens = self._budgets[-1]
-        seconds = self.builder.get_prefix_seconds(Style(), tokens)[-1]
-        return (
-            seconds * get_micro_batch_count(self._problem.job, tokens) / self._cumulative_speeds[-1]
+    def _add_family(self, family: Iterator[tuple[float, Shape]], seconds: float = 0.0) -> None:
+        for bound, shape in family:
+            priority = (bound + min(max(bound, seconds), 2 * bound)) / 2
+            # Resident data parallelism is estimated first: it wins ties and the smallest jobs.
+            priority *= bool(seconds) or shape.style.width * shape.group_count > 1
+            return heapq.heappush(
+                self._families, (priority, next(self._order), bound, shape, family)
+            )
+
+    def _iterate_family(
+        self, styles: list[Style], bounds: Array, rows: np.typing.NDArray[np.int64]
+    ) -> Iterator[tuple[float, Shape]]:
+        is_baseline = self._builder.is_baseline
+        listed = set()
+        for index in bounds.argsort(axis=None, kind="stable"):
+            style, row = styles[index // len(rows)], rows[index % len(rows)].tolist()
+            node_count, group_count, stage_count, residency, is_deferred = row
+            # The walk varies the rest, unless memory is so short that bounds mislead.
+            if (key := (node_count, stage_count, is_deferred, style.recomputation)) in listed:
+                continue
+            listed.add(key)
+            micro_batch_count = get_micro_batch_count(self._problem.job, style.tokens)
+            replica_count = min(node_count // style.width, group_count * micro_batch_count)
+            shape = Shape(
+                style,
+                replica_count,
+                group_count,
+                stage_count,
+                Residency(residency),
+                bool(is_deferred),
+            )
+            yield bounds.flat[index], shape._replace(sizing="equal" if is_baseline else "loads")
+
+    def _bound_shapes(
+        self, style: Style, rows: np.typing.NDArray[np.int64]
+    ) -> tuple[Array, Array, float]:
+        """Return the steps of `rows` with perfect cuts, also with ample memory, and a floor.
+
+        The floor has no idle time, and wider styles take longer still.
+        """
+        problem, builder, cost = self._problem, self._builder, style.sum_costs()
+        nodes, groups, stages, residency, is_deferred = rows.T
+        group = builder.groups[builder.form_replicas(builder.node_order, style.width)]
+        count, laps = get_micro_batch_count(problem.job, style.tokens), stages / groups
+        total = np.minimum(nodes // style.width, groups * count)
+        total -= total % groups * builder.is_baseline
+        speed, replicas = (
+            self._speed_sums[total * style.width] / (total * style.width),
+            total / groups,
         )
+        share = count / replicas
+        is_equal = speed > 0.99 * self._speed_sums[1]
+        share = np.where(
+            is_equal & (total % groups == 0), np.ceil(share * laps - 1e-9) / laps, share
+        )
+        rank_seconds = np.dot(cost[3:6], group.transfer_seconds)
+        cut_bytes = 2 * self._least_cut_bytes[stages - 1] * style.tokens / style.width
+        cut_bytes *= get_fill(problem.job, style.tokens)
+        seconds = sum(cost[:3]) / speed + rank_seconds + cut_bytes * group.remote_cost.core_seconds
+        deferred = is_deferred * cost.weight_gradient_seconds / speed
+        path = seconds - deferred + cut_bytes * group.remote_cost.seconds / 2
+        path += 2 * (stages - 1) * sum(group.transfer_seconds[1:])
+        # Weights and gradients move once a step if resident, and else for each micro-batch.
+        uses = np.where(residency < Residency.WEIGHTS, 2 * share, 1) * problem.sent_weight_bytes
+        uses += np.where(residency < Residency.BOTH, share, 1) * rates.PACKED_GRADIENT_BYTES
+        exchanged = uses * cost.exchanged_elements / groups
+        exchanged *= (1 - cost.owned_elements / cost.weight_elements / replicas).clip(0)
+        exchange = group.get_exchange_cost(list_exchange_names(problem.hardware)[-1])
+        exchange = exchange if len(group.replicas) > 1 else group.remote_cost
+        byte_seconds = min(exchange.seconds, group.remote_cost.seconds)
+        busy = share * seconds / groups + exchanged * min(
+            exchange.core_seconds, group.remote_cost.core_seconds
+        )
+        # The first group waits for its first gradient, unless it has forward tasks until then.
+        idle = (
+            path / stages * np.maximum((groups - 1) / 2, groups - 1 - is_deferred * (share - 1) / 2)
+        )
+        idle += exchanged * byte_seconds / laps / 2 * (residency == Residency.BOTH)
+        link = (exchanged + share * cut_bytes / groups) * byte_seconds
+        free = np.maximum(np.maximum(busy + idle, link), path + (share - 1) * seconds / stages)
+        element_bytes = np.cumsum([0, *problem.resident_bytes])[residency]
+        owned_bytes = (OWNER_BYTES_PER_ELEMENT - element_bytes) / (
+            len(problem.hardware) / style.width
+        )
+        slot_bytes = (
+            np.maximum(cost.saved_bytes, is_deferred * cost.kept_bytes) + 2 * cut_bytes
+        ) / groups
+        least_bytes = cost.weight_elements * (element_bytes / groups + owned_bytes) + slot_bytes
+        ratios = (least_bytes + cost.scratch_bytes / 2) / problem.mean_arena_bytes
+        # A micro-batch holds its slots in the first group for most of its way (Little's law).
+        slot_counts = 1 + (1 - ratios).clip(0) * problem.mean_arena_bytes / (
+            slot_bytes * (1 + 1 / laps) / 2
+        )
+        bounds = np.maximum(free, share * (path + deferred / groups) / slot_counts)
+        least_seconds = count * (sum(cost[:3]) + rank_seconds * group.mean_speed) * style.width
+        return bounds * get_memory_penalty(ratios), free, least_seconds / self._speed_sums[-1]
 
-    def _get_lower_bound(self, layout: Layout) -> float:
-        """Return the step time with perfect balance, and no traffic between the replicas."""
-        count = get_micro_batch_count(self._problem.job, layout.tokens)
-        replica_count = min(sum(layout.group_sizes), count * len(layout.group_sizes))
-        speed = self._cumulative_speeds[replica_count * layout.style.width] / layout.style.width
-        seconds = self.builder.get_prefix_seconds(layout.style, layout.tokens)[-1]
-        return seconds * max(count / speed, 1 / self._cumulative_speeds[1])
 
-    def _list_layouts(self, style: Style, tokens: int) -> Iterator[Layout]:
-        count = get_micro_batch_count(self._problem.job, tokens)
-        exchange = list_exchange_names(self._problem.hardware)[-1]
-        for sizes in self._list_group_sizes(style.width, count):
-            depth = len(sizes)
-            options = [(1, False)]
-            if depth > 1 and count > max(sizes):
-                options += [(1, True), (2, True), (2, False), (3, True), (4, True)]
-            for stages_per_group, is_deferred in options:
-                stage_count = depth * stages_per_group
-                is_short = stages_per_group == 1 or (
-                    stage_count * 4 <= self._operator_count
-                    and stage_count * count * (2 + is_deferred) <= MAX_TASK_COUNT
-                )
-                if is_short:
-                    layout = Layout(
-                        style,
-                        tokens,
-                        sizes,
-                        stages_per_group,
-                        True,
-                        True,
-                        is_deferred,
-                    )
-                    layout = layout._replace(exchange=exchange)
-                    yield layout
-                    if stages_per_group > 1 and is_deferred:
-                        yield layout._replace(is_looped=True)
-
-    def _list_group_sizes(self, width: int, micro_batch_count: int) -> list[tuple[int, ...]]:
-        """Return even divisions of the replicas, and divisions at rack boundaries."""
-        replica_count = self._node_count // width
-        max_depth = min(replica_count, self._operator_count, _MAX_DEPTH)
-        depths = [d for d in (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 24, 32) if d < max_depth]
-        divisions = [divide_evenly(replica_count, depth) for depth in (*depths, max_depth)]
-        divisions += [(count,) for count in (1, replica_count // 2) if count and width == 1]
-        racks = self.builder.list_rack_sizes(width)
-        edges = list(accumulate(racks, initial=0))
-        for step in range(1, len(racks)):
-            if step in (1, 2, 3, 4, 6) and len(racks) <= max_depth * step:
-                cuts = [*edges[:-1:step], edges[-1]]
-                divisions.append(tuple(stop - start for start, stop in pairwise(cuts)))
-        capped = (tuple(min(size, micro_batch_count) for size in sizes) for sizes in divisions)
-        return list(dict.fromkeys(capped))
+def get_memory_penalty(ratio: Ratio) -> Ratio:
+    """Return the factor on the step of a layout that needs `ratio` times the memory that it has."""
+    return 1 + 200 * (ratio - 1) * (ratio > 1)

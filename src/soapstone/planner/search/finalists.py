@@ -1,37 +1,38 @@
-"""The last tier of the search: candidates are lowered, checked exactly and simulated."""
+"""The search itself: the best estimated layouts are lowered, checked exactly and simulated."""
 
-from collections.abc import Iterator, Mapping, Sequence, Sized
-from itertools import accumulate
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from soapstone.planner.assembly import Assembler, Assembly
+from soapstone.planner.cost.bound import compute_lower_bound
 from soapstone.planner.cost.estimator import blend_bound
+from soapstone.planner.layout import Layout, Recomputation
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.enumeration import (
-    Candidate,
-    get_memory_penalty,
-    get_penalty,
-    select_distinct_shapes,
-)
+from soapstone.planner.search.candidates import Candidate, Explorer, SearchName
+from soapstone.planner.search.enumeration import BASELINE_NAMES
+from soapstone.planner.search.styles import StyleSearch
 from soapstone.planner.simulator.step import Simulation, simulate_step
-from soapstone.spec.plan import Strategy
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import PlanConstraints
+from soapstone.spec.plan import Stage, Strategy
 
-_CLOSE_RATIO = 1.25
-"""A candidate whose estimate exceeds the best simulated time by more than this is skipped."""
-
-_MIN_EFFORT, _MAX_EFFORT = 0.2, 8.0
-_MAX_FINALIST_COUNT = 15
-_MAX_FAILURE_COUNT = 4
-_MAX_OVERESTIMATE_RATIO = 1.5
-"""A required candidate whose estimated memory ratio exceeds this is not assembled."""
+MIN_SEARCH_SECONDS, MAX_DEFAULT_SEARCH_SECONDS = 0.2, 45.0
+_BASELINE_SEARCH_SECONDS = 2.0
+_HOPELESS_RATIO = 1.3
+_MAX_FAILURE_COUNT = 6
 
 
 class Finalist(NamedTuple):
-    """An assembled strategy and its simulated step."""
+    """An assembled strategy, its simulated step, and that step over the estimated one."""
 
     assembly: Assembly
     simulation: Simulation
+    estimate_scale: float = 1.0
 
 
 def simulate_strategy(
@@ -47,131 +48,147 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
 
     Budgets use this instead of a clock, so that the same inputs always give the same plan.
     """
-    stages = candidate.strategy.stages
-    lowering = sum(len(s.splits) * s.width * (2 + s.width) * 1.2e-4 for s in stages)
-    width = max(stage.width for stage in stages)
-    tasks = candidate.estimate.task_count * (4e-5 + 2.5e-5 * width)
-    return (
-        0.005 + lowering + tasks + len(problem.chunk_sizes) * (1e-4 + len(problem.hardware) * 1e-6)
-    )
+    stages, operator_count = candidate.layout.stages, len(problem.graph.operators)
+    width = max(stage.group.width for stage in stages)
+    lowering = operator_count * (8e-4 * (len(stages) > 1) + width * (4 + width) * 6e-5)
+    tasks = candidate.task_count * 6e-5 + min(candidate.task_count, 20_000) * 1e-4
+    chunks = len(problem.chunk_sizes) * (1e-4 + len(problem.hardware) * 1e-6)
+    return 0.003 + lowering + tasks + chunks
 
 
-def get_effort_budget(best: Candidate, ideal_seconds: float = 0.0) -> float:
-    """Return the effort for each tier: half a step, so that short jobs start at once.
-
-    It is less if `best` is so close to `ideal_seconds` that three steps could not repay it.
-    """
-    seconds = best.estimate.step_seconds
-    return min(_MAX_EFFORT, max(_MIN_EFFORT, min(seconds / 2, 3 * (seconds - ideal_seconds))))
+def get_default_seconds(problem: Problem, step_seconds: float) -> float:
+    """Return the time of a search: one step, or less if ten ideal steps could not repay it."""
+    gain_seconds = step_seconds - compute_lower_bound(problem).seconds
+    seconds = min(step_seconds, 10 * gain_seconds, MAX_DEFAULT_SEARCH_SECONDS)
+    return max(MIN_SEARCH_SECONDS, seconds)
 
 
-def list_baseline_finalists(problem: Problem, candidates: Sequence[Candidate]) -> list[Candidate]:
-    """Return the variants of a baseline that are simulated: the best, and its best other shapes."""
-    shapes, effort = select_distinct_shapes(candidates), get_effort_budget(candidates[0]) / 2
-    totals = accumulate(get_effort(problem, candidate) for candidate in shapes)
-    return shapes[: max(1, sum(total <= effort for total in totals))]
-
-
-def select_baseline(problem: Problem, candidates: Sequence[Candidate]) -> Finalist:
-    """Return the fastest variant of a baseline, or raise InputError if none fits."""
-    return select_finalist(
-        problem, candidates, 0.0, {}, list_baseline_finalists(problem, candidates)
-    )
-
-
-def select_finalist(
-    problem: Problem,
-    candidates: Sequence[Candidate],
-    effort_budget: float,
-    previous_owners: Mapping[int, int],
-    required: Sequence[Candidate] = (),
-    baselines: Sequence[Sequence[Candidate]] = (),
-) -> Finalist:
-    """Simulate `candidates` in order while `effort_budget` lasts, and return the fastest.
-
-    The budget does not apply until one fits, nor to those of `required` whose estimate is close to
-    the best one's, nor to the first variant that fits of each of `baselines`. If nothing fits,
-    raise InputError.
-    """
-    finalists = _FinalistSet(problem, previous_owners)
-    for candidate in iterate_fit_attempts(candidates, finalists.errors):
-        finalists.add_candidate(candidate)
-        if finalists.best is not None:
-            break
-    for candidate in required:
-        if finalists.may_improve(candidate):
-            finalists.add_candidate(candidate)
-    for variants in baselines:
-        finalists.add_first_fitting(variants)
-    if finalists.best is None:
-        raise build_fit_error(problem, finalists.errors)
-    for candidate in candidates[:_MAX_FINALIST_COUNT]:
-        is_affordable = finalists.effort + get_effort(problem, candidate) <= effort_budget
-        if is_affordable and candidate.cost < finalists.best.cost * _CLOSE_RATIO:
-            finalists.add_candidate(candidate)
-    return finalists.best.finalist
-
-
-def iterate_fit_attempts(candidates: Sequence[Candidate], errors: Sized) -> Iterator[Candidate]:
+def iterate_attempts(
+    explorer: Explorer, errors: Mapping[Layout, DoesNotFitError]
+) -> Iterator[Candidate]:
     """Yield the candidates to assemble until one fits. The caller adds each failure to `errors`."""
-    yield from (candidate for candidate in candidates if _may_fit(candidate, len(errors)))
-    yield min(candidates, key=lambda candidate: candidate.estimate.memory_ratio)
+    for attempt in range(_MAX_FAILURE_COUNT):
+        ranked = [c for c in explorer.list_ranked() if c.layout not in errors]
+        if not ranked:
+            return
+        if attempt == _MAX_FAILURE_COUNT - 1 or ranked[0].estimate.memory_ratio > 1.5:
+            yield min(ranked, key=lambda candidate: candidate.estimate.memory_ratio)
+            return
+        yield ranked[0]
+        _record_failure(explorer, ranked[0], errors[ranked[0].layout])
+        explorer.explore(explorer.effort * 1.5)
 
 
-class _Result(NamedTuple):
-    cost: float
-    finalist: Finalist
+def _record_failure(explorer: Explorer, candidate: Candidate, error: DoesNotFitError) -> None:
+    """Demand of later layouts the margin that `candidate` lacked."""
+    ratio = candidate.estimate.memory_ratio / min(1.5, max(1.02, error.ratio))
+    explorer.memory_limit = max(0.8 * explorer.memory_limit, min(explorer.memory_limit, ratio))
 
 
-class _FinalistSet:
-    """Simulates candidates, each at most once, and keeps the best."""
+def search_strategy(
+    problem: Problem, name: SearchName = "search", seed: int = 0, seconds: float | None = None
+) -> Finalist:
+    """Return the fastest strategy found in about `seconds`, or raise InputError if none fits.
 
-    def __init__(self, problem: Problem, previous_owners: Mapping[int, int]) -> None:
-        self._problem, self._previous_owners = problem, previous_owners
-        self._tried: set[Strategy] = set()
-        self._unfit: set[Strategy] = set()
-        self.best: _Result | None = None
-        self.errors: list[DoesNotFitError] = []
-        self.effort = 0.0
+    Estimates and simulations take turns. `seconds` only decides where their sequence ends, so more
+    time never gives a slower plan.
+    """
+    search = _Search(Explorer(problem, name, seed))
+    try:
+        search.run(seconds if name == "search" else None)
+    except InputError:
+        is_free = name == "search" and problem.job.plan == PlanConstraints()
+        for baseline in BASELINE_NAMES if is_free else ():
+            with suppress(InputError):
+                return search_strategy(problem, baseline)
+        raise
+    assert search.best is not None
+    return search.best
 
-    def may_improve(self, candidate: Candidate) -> bool:
-        """Judge `candidate` without the penalty for its estimated memory, which may be too high."""
-        if candidate.estimate.memory_ratio > _MAX_OVERESTIMATE_RATIO:
-            return False
-        is_cheap = get_effort(self._problem, candidate) <= _MAX_EFFORT / 8
-        cost = candidate.cost / get_memory_penalty(candidate.estimate)
-        return self.best is None or cost < self.best.cost * (_CLOSE_RATIO if is_cheap else 1.0)
 
-    def add_first_fitting(self, variants: Sequence[Candidate]) -> None:
-        """Try the `variants` of a baseline in the order in which `select_baseline` does."""
-        failures: list[Candidate] = []
-        for candidate in iterate_fit_attempts(variants, failures):
-            if self.may_improve(candidate):
-                self.add_candidate(candidate)
-            if candidate.strategy not in self._unfit:
+class _Search:
+    """Simulates the candidates of `explorer`, each at most once, and keeps the `best`."""
+
+    def __init__(self, explorer: Explorer) -> None:
+        self._explorer, self._problem = explorer, explorer.problem
+        self.best: Finalist | None = None
+        self._best_cost, self._effort = inf, 0.0
+        self._errors: dict[Layout, DoesNotFitError] = {}
+        self._tried: set[Layout] = set()
+
+    def run(self, seconds: float | None) -> None:
+        explorer, problem = self._explorer, self._problem
+        default_seconds = MIN_SEARCH_SECONDS
+        while explorer.explore(min(default_seconds / 3, 0.05 + 2 * explorer.effort)):
+            first = explorer.list_ranked()[0]
+            default_seconds = get_default_seconds(problem, first.estimate.step_seconds)
+            if explorer.builder.is_baseline:
+                default_seconds = min(default_seconds, _BASELINE_SEARCH_SECONDS)
+        for candidate in iterate_attempts(explorer, self._errors):
+            if self._simulate_candidate(candidate):
+                break
+        if self.best is None:
+            raise build_fit_error(problem, self._errors.values())
+        if not explorer.builder.is_baseline:
+            self._simulate_unequal_shards(candidate)
+        seconds = default_seconds if seconds is None else seconds
+        while explorer.effort + self._effort + (effort := get_effort(problem, candidate)) < seconds:
+            if self._effort > explorer.effort and explorer.explore(
+                1.1 * explorer.effort + effort / 4
+            ):
+                continue
+            untried = (c for c in explorer.candidates.values() if c.layout not in self._tried)
+            best = min(untried, key=explorer.get_cost, default=None)
+            if best is None or explorer.get_cost(best) > _HOPELESS_RATIO * self._best_cost:
                 return
-            failures.append(candidate)
+            if explorer.effort + self._effort + get_effort(problem, best) > seconds:
+                return
+            if not self._simulate_candidate(candidate := best):
+                _record_failure(explorer, best, self._errors[best.layout])
 
-    def add_candidate(self, candidate: Candidate) -> None:
-        if candidate.strategy in self._tried:
-            return
-        self._tried.add(candidate.strategy)
-        self.effort += get_effort(self._problem, candidate)
+    def _simulate_candidate(self, candidate: Candidate, strategy: Strategy | None = None) -> bool:
+        """Return whether `candidate` fits, or `strategy` in its stead."""
+        self._tried.add(candidate.layout)
+        self._effort += get_effort(self._problem, candidate)
+        own_strategy = candidate.layout.build_strategy(self._problem.hardware)
         try:
-            finalist = simulate_strategy(self._problem, candidate.strategy, self._previous_owners)
+            assembly, simulation, _ = simulate_strategy(self._problem, strategy or own_strategy, {})
         except DoesNotFitError as error:
-            self._unfit.add(candidate.strategy)
-            self.errors.append(error.with_traceback(None))
+            self._errors[candidate.layout] = error.with_traceback(None)
+            return False
+        seconds = blend_bound(simulation.executor_seconds, simulation.step_seconds)
+        scale = 1.0 if strategy else simulation.step_seconds / candidate.estimate.step_seconds
+        if strategy is None:
+            self._explorer.record_simulation(candidate, seconds)
+        if seconds * candidate.penalty < self._best_cost:
+            self.best = Finalist(assembly, simulation, scale)
+            self._best_cost = seconds * candidate.penalty
+        return True
+
+    def _simulate_unequal_shards(self, candidate: Candidate) -> None:
+        """Try tensor splits in which fast ranks get more shards, if few samples leave no other way.
+
+        The estimator takes all ranks to be as slow as the slowest. Dimensions are halved, so only
+        powers of two give equal shards.
+        """
+        problem, speeds, tokens = self._problem, self._problem.node_speeds, candidate.layout.tokens
+        if problem.job.global_batch_size >= len(speeds) or problem.job.plan != PlanConstraints():
             return
-        cost = blend_bound(finalist.simulation.executor_seconds, finalist.simulation.step_seconds)
-        cost *= get_penalty(
-            candidate.strategy, self._problem.hardware, candidate.estimate.task_count
-        )
-        if self.best is None or cost < self.best.cost:
-            self.best = _Result(cost, finalist)
-
-
-def _may_fit(candidate: Candidate, failure_count: int) -> bool:
-    """Each failure demands a wider margin of the next attempt."""
-    max_ratio = 1.1 - 0.1 * failure_count
-    return failure_count < _MAX_FAILURE_COUNT and candidate.estimate.memory_ratio < max_ratio
+        least_seconds = 1 / (len(speeds) * min(speeds))
+        for shard_count in (count for count in (4, 8) if count > len(speeds)):
+            ends = sorted(
+                (n / s, rank) for rank, s in enumerate(speeds) for n in range(1, shard_count + 1)
+            )
+            if (seconds := ends[shard_count - 1][0] / shard_count) < 0.85 * least_seconds:
+                least_seconds = seconds
+                ranks = sorted(
+                    (rank for _, rank in ends[:shard_count]), key=lambda r: (-speeds[r], r)
+                )
+                group = self._explorer.builder.groups[(tuple(range(len(speeds))),)]
+                style = StyleSearch(problem, group, shard_count, tokens, True).get_frontier(
+                    Recomputation.NONE
+                )[0]
+                splits = (replace(s, ranks=tuple(ranks[r] for r in s.ranks)) for s in style.splits)
+                self._simulate_candidate(
+                    candidate, Strategy((Stage(tuple(splits), group.replicas),), tokens)
+                )

@@ -1,186 +1,198 @@
-"""Changes to a strategy, as data. Each keeps stages on the same replicas or on disjoint nodes."""
+"""Random changes of a layout. Each keeps stages on the same replicas or on disjoint nodes."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass
-from itertools import accumulate
-from typing import Literal
+from collections.abc import Callable, Mapping
+from random import Random
+from typing import Any, get_args
 
-from msgspec.structs import replace
-
-from soapstone.planner.cost.hardware import Hardware
-from soapstone.planner.cost.node_groups import Replicas
-from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
-
-StageOption = Literal["resident_weights", "resident_accumulators", "defer_weight_gradients"]
+from soapstone.planner.cost.node_groups import NodeGroup, Replicas
+from soapstone.planner.layout import Layout, Recomputation, Residency, Style, list_exchange_names
+from soapstone.planner.search.enumeration import MAX_WIDTH
+from soapstone.planner.search.shapes import LayoutBuilder, Shape, Sizing
+from soapstone.planner.workload import list_token_budgets
 
 
-def list_starts(strategy: Strategy) -> list[int]:
-    """Return the first operator of each stage, and then the number of operators."""
-    return list(accumulate((len(stage.splits) for stage in strategy.stages), initial=0))
+class Proposer:
+    """Draws neighbors: regular layouts of a similar shape, and irregular changes of a layout.
 
-
-def _replace_stages(strategy: Strategy, stages: Mapping[int, Stage]) -> Strategy:
-    """Return `strategy` with some stages replaced, and without those that have no operator."""
-    merged = (stages.get(index, stage) for index, stage in enumerate(strategy.stages))
-    return replace(strategy, stages=tuple(stage for stage in merged if stage.splits))
-
-
-@dataclass(frozen=True)
-class SetSplits:
-    """Give the operators at `offsets` in a stage the split `split`."""
-
-    stage: int
-    offsets: tuple[int, ...]
-    split: Split
-
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy."""
-        splits = list(strategy.stages[self.stage].splits)
-        for offset in self.offsets:
-            splits[offset] = self.split
-        stage = replace(strategy.stages[self.stage], splits=tuple(splits))
-        return _replace_stages(strategy, {self.stage: stage})
-
-
-@dataclass(frozen=True)
-class SetOption:
-    """Set a residency or deferral option of some stages."""
-
-    stages: tuple[int, ...]
-    option: StageOption
-    value: bool
-
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy."""
-        change = {self.option: self.value}
-        return _replace_stages(
-            strategy, {index: replace(strategy.stages[index], **change) for index in self.stages}
-        )
-
-
-@dataclass(frozen=True)
-class MoveOperators:
-    """Move operators from stage `source` to its neighbor `target`, where they get `splits`."""
-
-    source: int
-    target: int
-    splits: tuple[Split, ...]
-
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy, without the source stage if nothing is left of it."""
-        source, target = strategy.stages[self.source], strategy.stages[self.target]
-        count = len(self.splits)
-        if self.target < self.source:
-            kept, grown = source.splits[count:], target.splits + self.splits
-        else:
-            kept, grown = source.splits[:-count], self.splits + target.splits
-        stages = {self.source: replace(source, splits=kept)}
-        return _replace_stages(strategy, stages | {self.target: replace(target, splits=grown)})
-
-
-@dataclass(frozen=True)
-class DivideStage:
-    """Cut a stage before the operator at `offset`, and run one part on `replicas`."""
-
-    stage: int
-    offset: int
-    replicas: Replicas
-    is_start_moved: bool
-
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy. The stage's old group loses any replicas of `replicas`."""
-        old = strategy.stages[self.stage]
-        kept = tuple(nodes for nodes in old.replicas if nodes not in self.replicas)
-        stages = list(SetGroups({old.replicas: kept}, {}).apply(strategy).stages)
-        first, second = (self.replicas, kept) if self.is_start_moved else (kept, self.replicas)
-        stages[self.stage : self.stage + 1] = [
-            replace(old, splits=old.splits[: self.offset], replicas=first),
-            replace(old, splits=old.splits[self.offset :], replicas=second),
-        ]
-        return replace(strategy, stages=tuple(stages))
-
-
-@dataclass(frozen=True)
-class SetGroups:
-    """Replace each group of replicas in `groups`, and the splits of the stages in `splits`.
-
-    The stages in `splits` must end up in one group. Those that are adjacent become one stage.
+    Recomputation and gathered weights only cost time, unless the caller sets `saves_memory`.
     """
 
-    groups: Mapping[Replicas, Replicas]
-    splits: Mapping[int, tuple[Split, ...]]
+    def __init__(self, builder: LayoutBuilder, random: Random) -> None:
+        self._builder, self._problem, self._random = builder, builder.problem, random
+        self.saves_memory = False
+        self._budgets = list_token_budgets(self._problem.job)
+        self._moves: list[Callable[[Layout, int], Layout | None]] = [
+            self._move_cut,
+            self._change_options,
+            self._move_replica,
+            self._swap_nodes,
+            self._change_width,
+            self._divide_stage,
+            self._change_exchange,
+        ]
 
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy."""
-        stages = {
-            index: replace(stage, replicas=replicas, splits=self.splits.get(index, stage.splits))
-            for index, stage in enumerate(strategy.stages)
-            if (replicas := self.groups.get(stage.replicas))
+    def propose_shape(self, shape: Shape) -> Shape | None:
+        """Return `shape` with one parameter changed, or None if that draw is impossible."""
+        random, (style, replica_count, groups, stages, *_) = self._random, shape
+        step, laps, balance = random.choice([-1, 1]), -(-stages // groups), shape.balance
+        new_groups = max(1, groups + step * random.choice([1, 1, 2, -(-groups // 3)]))
+        changes: list[Callable[[], dict[str, Any]]] = [
+            lambda: {"group_count": new_groups, "stage_count": new_groups * laps},
+            lambda: {
+                "group_count": new_groups,
+                "stage_count": new_groups * round(stages / new_groups),
+            },
+            lambda: {"stage_count": stages + step * random.choice([1, groups, groups, 2 * groups])},
+            lambda: {"balance": balance._replace(growth=random.choice([1.0, 1.25, 1.5, 2.0, 3.0]))},
+            lambda: {
+                "balance": balance._replace(taper=balance.taper + step * random.choice([0.03, 0.1]))
+            },
+            lambda: {"balance": balance._replace(link_weight=random.choice([0.0, 0.1, 0.5, 2.0]))},
+            lambda: {"sizing": random.choice(get_args(Sizing))},
+            lambda: {random.choice(["is_looped", "is_reversed", "is_deferred"]): step > 0},
+            lambda: {"replica_count": replica_count + step * random.choice([1, groups])},
+            lambda: {"style": self._draw_style(style, style.width, style.tokens)},
+            lambda: {
+                "style": self._draw_style(style, style.width, self._draw_tokens(style.tokens))
+            },
+        ]
+        new = shape._replace(**random.choice(changes)())
+        max_replica_count = len(self._problem.hardware) // style.width
+        is_valid = new.group_count <= new.replica_count <= max_replica_count
+        is_valid &= new.group_count <= new.stage_count <= len(self._problem.graph.operators)
+        return new if is_valid and abs(new.balance.taper) < 1 else None
+
+    def propose_layout(self, layout: Layout, shape: Shape) -> Layout | None:
+        """Return `layout` after a random move, or None if that draw is impossible."""
+        index = self._random.randrange(len(layout.stages))
+        new = self._random.choice(self._moves)(layout, index)
+        return self._builder.recut_layout(new, shape.balance) if new and not new.cuts else new
+
+    def _draw_tokens(self, tokens: int) -> int:
+        nearest = sorted(self._budgets, key=lambda other: max(other / tokens, tokens / other))
+        return self._random.choice(nearest[1:4] or nearest)
+
+    def _draw_style(self, style: Style, width: int, tokens: int) -> Style:
+        """Return a style of `width` and `tokens` with about the same recomputation, or `style`."""
+        level = min(
+            max(style.recomputation + self._random.choice([-1, 0, self.saves_memory]), 0),
+            max(Recomputation),
+        )
+        frontier = self._builder.get_styles(width, tokens).get_frontier(Recomputation(level))
+        return self._random.choice(frontier[:1] + frontier or [style])
+
+    def _move_cut(self, layout: Layout, index: int) -> Layout | None:
+        """Move a few consecutive cuts by a few operators. A stage that this empties is removed."""
+        cuts, stop = list(layout.cuts), index + self._random.choice([1, 1, 2, len(layout.stages)])
+        shift = self._random.choice([-1, 1]) * self._random.randint(1, 5)
+        for number in range(max(1, index), min(stop, len(layout.stages))):
+            cuts[number] = min(max(cuts[number] + shift, cuts[number - 1]), layout.cuts[number + 1])
+        kept = [number for number in range(len(layout.stages)) if cuts[number] < cuts[number + 1]]
+        stages = tuple(layout.stages[number] for number in kept)
+        return layout._replace(stages=stages, cuts=(*(cuts[number] for number in kept), cuts[-1]))
+
+    def _change_options(self, layout: Layout, index: int) -> Layout:
+        """Change the style, residency or deferral of one stage, or of all up to it."""
+        stage, random = layout.stages[index], self._random
+        change: dict[str, Any] = random.choice(
+            [
+                {"style": self._draw_style(stage.style, stage.group.width, layout.tokens)},
+                {
+                    "residency": random.choice(list(Residency))
+                    if self.saves_memory
+                    else Residency.BOTH
+                },
+                {"is_deferred": not stage.is_deferred},
+            ]
+        )
+        start = random.choice([0, index])
+        stages = tuple(
+            other._replace(**change)
+            if start <= i <= index and other.group.width == stage.group.width
+            else other
+            for i, other in enumerate(layout.stages)
+        )
+        return layout._replace(stages=stages)
+
+    def _move_replica(self, layout: Layout, index: int) -> Layout | None:
+        """Give a replica's nodes and the idle ones to another group, or leave the replica idle."""
+        source, target = layout.stages[index].group, self._random.choice(layout.stages).group
+        moved = self._random.choice([(), source.replicas[0], source.replicas[-1]])
+        groups = {source: tuple(nodes for nodes in source.replicas if nodes != moved)}
+        if target is not source:
+            free = [*moved, *self._list_idle_nodes(layout)]
+            groups[target] = target.replicas + self._builder.form_replicas(free, target.width)[:1]
+        return self._replace_groups(layout, groups) if groups[source] else None
+
+    def _swap_nodes(self, layout: Layout, index: int) -> Layout | None:
+        """Exchange the roles of two unlike nodes, one of which may be idle."""
+        problem, first = self._problem, self._random.choice(layout.stages[index].group.nodes)
+        second = self._random.randrange(len(problem.hardware))
+        if (
+            len(
+                {
+                    (problem.node_speeds[n], problem.hardware.get_arena_limit(n))
+                    for n in (first, second)
+                }
+            )
+            < 2
+        ):
+            return None
+        swap = {first: second, second: first}
+        groups = {
+            group: tuple(tuple(swap.get(node, node) for node in nodes) for nodes in group.replicas)
+            for group in layout.list_groups()
         }
-        for index in sorted(self.splits, reverse=True):
-            if index - 1 in self.splits:
-                stages[index - 1] = replace(
-                    stages[index - 1], splits=stages[index - 1].splits + stages[index].splits
-                )
-                stages[index] = replace(stages[index], splits=())
-        return _replace_stages(strategy, stages)
+        return self._replace_groups(layout, groups)
 
+    def _change_width(self, layout: Layout, index: int) -> Layout | None:
+        """Form other replicas from the idle nodes and a group's: often the group of the loss."""
+        stage = layout.stages[self._random.choice([index, -1])]
+        nodes, old = stage.group.nodes + self._list_idle_nodes(layout), stage.group.width
+        width = self._random.choice([old // 2, old - 1, old + 1, 2 * old])
+        if self._problem.job.plan.width or not 1 <= width <= min(len(nodes), MAX_WIDTH):
+            return None
+        if (style := self._draw_style(stage.style, width, layout.tokens)).width != width:
+            return None
+        group = self._builder.groups[self._builder.form_replicas(nodes, width)]
+        stages = (
+            s._replace(group=group, style=style) if s.group is stage.group else s
+            for s in layout.stages
+        )
+        return layout._replace(stages=tuple(stages), cuts=())
 
-@dataclass(frozen=True)
-class SetTokens:
-    """Change the token budget of a micro-batch."""
+    def _divide_stage(self, layout: Layout, index: int) -> Layout | None:
+        """Give one end of a stage to another group, or to a part of its replicas."""
+        stage, random = layout.stages[index], self._random
+        start, stop = layout.cuts[index : index + 2]
+        if stop - start < 2:
+            return None
+        other = random.choice(layout.stages)
+        if other.group is stage.group:
+            if (size := random.randrange(len(stage.group.replicas))) == 0:
+                return None
+            other = stage._replace(group=self._builder.groups[stage.group.replicas[size:]])
+            layout = self._replace_groups(layout, {stage.group: stage.group.replicas[:size]})
+        pair = (other, layout.stages[index])[:: random.choice([1, -1])]
+        cut = start + 1 if pair[0] is other else stop - 1
+        cuts = (*layout.cuts[: index + 1], cut, *layout.cuts[index + 1 :])
+        stages = (*layout.stages[:index], *pair, *layout.stages[index + 1 :])
+        return layout._replace(stages=stages, cuts=random.choice([cuts, ()]) if layout.cuts else ())
 
-    tokens: int
+    def _change_exchange(self, layout: Layout, _: int) -> Layout:
+        name = self._random.choice(list_exchange_names(self._problem.hardware))
+        return layout._replace(exchange=name, is_packed=self._random.random() < 0.7)
 
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy."""
-        return replace(strategy, micro_batch_tokens=self.tokens)
+    def _replace_groups(self, layout: Layout, groups: Mapping[NodeGroup, Replicas]) -> Layout:
+        """Return `layout` on other replicas. Its cuts stay, or are empty to be chosen again."""
+        stages = tuple(
+            stage._replace(
+                group=self._builder.groups[groups.get(stage.group, stage.group.replicas)]
+            )
+            for stage in layout.stages
+        )
+        return layout._replace(stages=stages, cuts=self._random.choice([layout.cuts, ()]))
 
-
-@dataclass(frozen=True)
-class SetExchange:
-    """Exchange resident weights and gradients over the topology `name` of `hardware`."""
-
-    name: ExchangeName
-    hardware: Hardware
-
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy."""
-        hosts = self.hardware.host_numbers if self.name in ("host", "rack") else ()
-        racks = self.hardware.rack_numbers if self.name == "rack" else ()
-        if racks and len(set(hosts)) == len(hosts):
-            hosts = ()
-        return replace(strategy, gradient_exchange=self.name, racks=racks, hosts=hosts)
-
-
-@dataclass(frozen=True)
-class SetPacking:
-    """Send gradients packed, or as 8-byte integers."""
-
-    is_packed: bool
-
-    def apply(self, strategy: Strategy) -> Strategy:
-        """Return the changed strategy."""
-        return replace(strategy, pack_gradients=self.is_packed)
-
-
-def list_exchange_names(hardware: Hardware) -> list[ExchangeName]:
-    """Return the topologies that can be the fastest. A ring never is (journal/relays.md)."""
-    names: list[ExchangeName] = ["direct"]
-    if 1 < len(set(hardware.host_numbers)) < len(hardware):
-        names.append("host")
-    if hardware.uplink_byte_seconds:
-        names.append("rack")
-    return names
-
-
-Move = (
-    SetSplits
-    | SetOption
-    | MoveOperators
-    | DivideStage
-    | SetGroups
-    | SetTokens
-    | SetExchange
-    | SetPacking
-)
+    def _list_idle_nodes(self, layout: Layout) -> list[int]:
+        used = {node for group in layout.list_groups() for node in group.nodes}
+        return [node for node in self._builder.node_order if node not in used]

@@ -14,8 +14,8 @@ from soapstone.planner.workload import get_step_tokens
 from soapstone.spec.plan import Phase
 
 _MAX_SEGMENT_COUNT = 8
-_MAX_BUNDLE_COUNT = 16
-"""Neighbouring replicas share one flow, which bounds the number of flows."""
+_BUNDLE_BUDGET = 128
+"""Neighbouring replicas share one flow, so that all stages together have about this many."""
 
 ReplicaKey = tuple[int, int]
 """A stage, and a replica of it."""
@@ -83,7 +83,7 @@ class ResidentFlows:
             for segment, segment_uses in segments.items():
                 requests[segment, tuple(segment_uses)].append(replica)
         for (segment, shards), replicas in sorted(requests.items(), key=lambda item: item[0][0]):
-            size = ceil(len(replicas) / _MAX_BUNDLE_COUNT)
+            size = ceil(len(replicas) / min(16, max(2, _BUNDLE_BUDGET // len(self._stages))))
             for start in range(0, len(replicas), size):
                 self._add_flow(stage, phase, segment, shards, replicas[start : start + size])
 

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from math import ceil, log2
 
+import numpy as np
+
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.cost import rates
 from soapstone.planner.cost.drift import get_drift_seconds
@@ -62,9 +64,11 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     barrier = graph.add_activity(barrier_load, flows.flushes + converts)
     tasks = TaskSimulation(problem, assembly, graph, exchange, flows, updates, converts)
     count = schedule.micro_batch_count
-    stage_seconds = (count / sum(1 / s for s in row) for row in schedule.micro_batch_seconds)
-    least_seconds = max(*stage_seconds, float(graph.sum_busy_seconds().max()))
-    solve_count = min(1500, 100 + len(graph.loads) // 4 + count * len(assembly.profiles))
+    task_seconds = np.zeros(len(hardware))
+    for stage, row in zip(assembly.strategy.stages, schedule.micro_batch_seconds, strict=True):
+        task_seconds[np.ravel(stage.replicas)] += count / sum(1 / seconds for seconds in row)
+    least_seconds = float(max(task_seconds.max(), graph.sum_busy_seconds().max()))
+    solve_count = min(1000, 100 + len(graph.loads) // 4 + count * len(assembly.profiles))
     timeline = graph.run(least_seconds / solve_count, contention)
     busy_seconds, shares = graph.sum_busy_seconds().tolist(), tasks.list_shares()
     step_seconds = max(timeline.ends) + get_drift_seconds(hardware, assembly, busy_seconds)

@@ -72,6 +72,7 @@ class Replica:
         self._ready: list[tuple[int, int, int]] = []  # (priority, matrix order, micro-batch)
         self._assigned_count = 0
         self._is_closed = False
+        self._has_gradient = stage == len(shapes) - 1
 
     def add_assignment(self, assignment: Assignment) -> None:
         """Let a micro-batch wait for a slot."""
@@ -106,13 +107,15 @@ class Replica:
     def get_priority(self) -> tuple[int, int, int] | None:
         """Return the rank of the best ready piece among those of the nodes' other stages.
 
-        Weight gradients that free a needed slot go first, and then those of later stages.
+        The stage that micro-batches pass first goes first, so that none falls behind and then runs
+        alone (journal/slots.md). So do weight gradients that free a needed slot.
         """
         if not self._ready:
             return None
-        priority, _, micro_batch = self._ready[0]
-        order = not self._waiting if priority == _WEIGHT_PRIORITY else micro_batch
-        return priority, order, -self.stage
+        priority = self._ready[0][0]
+        is_forward = priority == PHASE_PRIORITIES[Phase.FORWARD]
+        has_free_slot = priority == _WEIGHT_PRIORITY and not self._waiting
+        return priority, has_free_slot, self.stage if is_forward else -self.stage
 
     def start_piece(self) -> Unit:
         """Return the micro-batch of the best ready piece."""
@@ -128,6 +131,7 @@ class Replica:
             request = RouteRequest(stage, unit.micro_batch, unit.route)
             self._send_message(self._shapes[stage].router_node, request)
         self.backlog -= unit.pieces[unit.piece].fraction
+        self._has_gradient |= unit.pieces[unit.piece].phase == Phase.INPUT_GRADIENT
         unit.piece += 1
         if unit.piece < len(unit.pieces):
             self._queue_if_ready(unit)
@@ -136,7 +140,9 @@ class Replica:
         """Tell the router, if it has a choice to make, the nodes' backlog in all their stages."""
         shape = self._shapes[self.stage]
         if len(shape.replicas) > 1:
-            slot_limit = self._assigned_count - len(self._waiting) + len(self._free_slots) + 1
+            slot_limit = self._assigned_count - len(self._waiting) + len(self._free_slots)
+            # Before the first gradient, a micro-batch would wait a whole round trip for a slot.
+            slot_limit += self._has_gradient
             limit = min(self._started_count + MAX_UNSTARTED_COUNT, slot_limit)
             seconds = (backlog_seconds, slowdown * self.planned_seconds)
             report = LoadReport(self.stage, self._index, self._assigned_count, limit, *seconds)

@@ -1,0 +1,125 @@
+"""Strategies in the form that the search changes: stages that take their splits from styles."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from soapstone.planner.cost.hardware import Hardware
+from soapstone.planner.cost.node_groups import NodeGroup
+from soapstone.planner.cost.operator_costs import Array, Column, StageCost
+from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
+
+
+class Recomputation(IntEnum):
+    """What the backward pass repeats."""
+
+    NONE = 0
+    ROWWISE = 1  # Norms and activations.
+    PRODUCTS = 2  # All but the residuals and attention.
+    BLOCKS = 3  # All but the residuals.
+
+
+class Residency(IntEnum):
+    """How many of a stage's weights and accumulators, in this order, stay on its nodes."""
+
+    NONE = 0
+    WEIGHTS = 1
+    BOTH = 2
+
+
+@dataclass(frozen=True, eq=False)
+class Style:
+    """A split of every operator among `width` ranks, and the `costs[operator]` of a micro-batch."""
+
+    width: int
+    tokens: int
+    recomputation: Recomputation
+    splits: tuple[Split, ...]
+    costs: Array
+
+    @cached_property
+    def prefix_costs(self) -> Array:
+        """The sums of `costs` before each cut."""
+        return np.concatenate([0 * self.costs[:1], self.costs.cumsum(axis=0)])
+
+    def sum_costs(self, start: int = 0, stop: int | None = None) -> StageCost:
+        """Return the cost of the operators from `start` to `stop`."""
+        rows = self.costs[start:stop]
+        sums = rows.sum(axis=0).tolist()
+        sums[Column.SCRATCH_BYTES] = float(rows[:, Column.SCRATCH_BYTES].max())
+        return StageCost(*sums)
+
+
+class Placement(NamedTuple):
+    """A stage without its operators."""
+
+    group: NodeGroup
+    style: Style
+    residency: Residency
+    is_deferred: bool
+
+
+class Layout(NamedTuple):
+    """Stage i has `stages[i]` and the operators from `cuts[i]` to `cuts[i + 1]`.
+
+    The groups of two stages are the same or have no common node.
+    """
+
+    stages: tuple[Placement, ...]
+    cuts: tuple[int, ...]
+    exchange: ExchangeName
+    is_packed: bool = True
+
+    @property
+    def tokens(self) -> int:
+        """The token budget of a micro-batch."""
+        return self.stages[0].style.tokens
+
+    def list_groups(self) -> list[NodeGroup]:
+        """Return the distinct groups, in the order of their first stages."""
+        return list(dict.fromkeys(stage.group for stage in self.stages))
+
+    def build_strategy(self, hardware: Hardware) -> Strategy:
+        """Return the strategy that workers can run."""
+        stages = [
+            Stage(
+                style.splits[start:stop],
+                group.replicas,
+                resident_weights=residency >= Residency.WEIGHTS,
+                resident_accumulators=residency == Residency.BOTH,
+                defer_weight_gradients=is_deferred,
+            )
+            for (group, style, residency, is_deferred), start, stop in zip(
+                self.stages, self.cuts, self.cuts[1:], strict=False
+            )
+        ]
+        return build_strategy(hardware, stages, self.tokens, self.exchange, self.is_packed)
+
+
+def build_strategy(
+    hardware: Hardware,
+    stages: Sequence[Stage],
+    tokens: int,
+    exchange: ExchangeName,
+    is_packed: bool = True,
+) -> Strategy:
+    """Return a strategy that exchanges weights and gradients over a topology of `hardware`."""
+    hosts = hardware.host_numbers if exchange in ("host", "rack") else ()
+    racks = hardware.rack_numbers if exchange == "rack" else ()
+    if racks and len(set(hosts)) == len(hosts):
+        hosts = ()
+    return Strategy(tuple(stages), tokens, exchange, racks, hosts, is_packed)
+
+
+def list_exchange_names(hardware: Hardware) -> list[ExchangeName]:
+    """Return the topologies that can be the fastest. A ring never is (journal/relays.md)."""
+    names: list[ExchangeName] = ["direct"]
+    if 1 < len(set(hardware.host_numbers)) < len(hardware):
+        names.append("host")
+    if hardware.uplink_byte_seconds:
+        names.append("rack")
+    return names

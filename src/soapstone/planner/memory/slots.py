@@ -1,0 +1,86 @@
+"""How many micro-batches each replica holds, and how many of their tasks it runs at once."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+RESERVED_FRACTION = 0.03
+"""The part of a node's memory that further slots leave free, as do owners if they can."""
+
+SLICED_PER_NODE = 0.5
+"""So many micro-batches enter a pipeline before all its nodes have a backlog."""
+
+_SHARE_MARGIN = 1.25
+"""A replica gets the slots for this multiple of its share, which grows when another slows down."""
+
+
+class SlotDemand(NamedTuple):
+    """A stage, whose `replicas[replica, rank]` are nodes. A slot takes `slot_bytes[rank]`.
+
+    Each replica gets `shares[replica]` micro-batches, of `task_seconds[replica]` each. Each spends
+    `path_seconds` in the stage's transfers and in its forward and input-gradient tasks.
+    """
+
+    replicas: NDArray[np.int64]
+    slot_bytes: NDArray[np.float64]
+    shares: NDArray[np.float64]
+    task_seconds: NDArray[np.float64]
+    path_seconds: float
+
+
+def choose_lane_count(micro_batch_count: int, groups: Sequence[Sequence[object]]) -> int:
+    """Return 2 if the replicas in `groups` have the micro-batches to fill two lanes each.
+
+    A second lane hides the transfers between ranks, but lengthens the tasks of the first.
+    """
+    return 2 if micro_batch_count >= 2 * sum(map(len, groups)) else 1
+
+
+class SlotCounts:
+    """Divides the nodes' memory. `extra_bytes` would give each node all slots that it can use."""
+
+    def __init__(self, demands: Sequence[SlotDemand], node_count: int, lane_count: int) -> None:
+        self._demands = demands
+        self._node_count = node_count
+        step_seconds = self._sum_by_node(
+            [(d.shares * d.task_seconds)[:, None] for d in demands]
+        ).max()
+        path_seconds = sum(demand.path_seconds for demand in demands)
+        # A replica needs forward tasks until its first micro-batch returns, and weight gradients
+        # while its last one leaves. Each is a third of a micro-batch's work, and queues double
+        # the way.
+        self._extra_counts = [
+            np.minimum(
+                np.ceil(6 * d.shares * (path_seconds - d.path_seconds) / step_seconds) + lane_count,
+                np.ceil(_SHARE_MARGIN * d.shares).clip(1, np.ceil(d.shares.sum() - 1e-6)),
+            )
+            - 1
+            for d in demands
+        ]
+        # Micro-batches leave late stages sooner, so those give up their slots first.
+        self._weights = np.linspace(1.0, 0.5, len(demands))
+        self.extra_bytes = self._sum_bytes(np.ones(len(demands)))
+
+    def list_counts(self, spare_bytes: NDArray[np.number]) -> tuple[tuple[int, ...], ...]:
+        """Return `counts[stage][replica]` whose slots beyond the first fit into `spare_bytes`."""
+        fractions = spare_bytes.clip(0) / self._sum_bytes(self._weights)
+        fractions[spare_bytes >= self.extra_bytes] = np.inf
+        counts = (
+            1 + extra * (weight * fractions[demand.replicas].min(axis=1)).clip(0, 1)
+            for demand, extra, weight in zip(
+                self._demands, self._extra_counts, self._weights, strict=True
+            )
+        )
+        return tuple(tuple(row.astype(int).tolist()) for row in counts)
+
+    def _sum_bytes(self, weights: NDArray[np.float64]) -> NDArray[np.float64]:
+        items = zip(self._demands, self._extra_counts, weights, strict=True)
+        return 1 + self._sum_by_node([np.outer(w * extra, d.slot_bytes) for d, extra, w in items])
+
+    def _sum_by_node(self, values: Sequence[NDArray[np.float64]]) -> NDArray[np.float64]:
+        totals = np.zeros(self._node_count)
+        for demand, value in zip(self._demands, values, strict=True):
+            totals[demand.replicas] += value
+        return totals

@@ -1,0 +1,157 @@
+"""The cuts between stages that balance the groups' time, within their memory."""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from soapstone.planner.cost import rates
+from soapstone.planner.cost.operator_costs import Array, Column
+from soapstone.planner.layout import Placement
+from soapstone.planner.problem import Problem
+from soapstone.planner.workload import get_fill, get_micro_batch_count
+
+_WINDOW = 8
+"""How many operators on each side of a cut are tried at once: half a layer."""
+
+_TIME_POWER, _MEMORY_POWER = 32, 64
+"""Sums of such powers of the groups' loads rank like the largest load, and then like the next."""
+
+
+class Balance(NamedTuple):
+    """How work is divided among the stages.
+
+    Each stage of a group has `growth` times the work of its previous one: short first stages fill
+    and drain the pipeline sooner. The first group has `taper` more of a mean share than the last,
+    which starts later. A byte that crosses a cut counts `link_weight` of its transfer time.
+    """
+
+    growth: float = 1.0
+    taper: float = 0.0
+    link_weight: float = 0.1
+
+
+def choose_cuts(
+    problem: Problem, stages: Sequence[Placement], balance: Balance, is_uniform: bool = False
+) -> tuple[int, ...]:
+    """Return the operator numbers that bound `stages`. With `is_uniform`, all nodes count alike."""
+    if len(stages) == 1:
+        return 0, len(problem.graph.operators)
+    cutter = _Cutter(problem, stages, balance, is_uniform)
+    groups, laps = cutter.groups.tolist(), [0]
+    for index, group in enumerate(groups):
+        laps += [index] * (group in groups[laps[-1] : index])
+    for _ in range(len(problem.graph.operators) // _WINDOW + 1):
+        cuts = cutter.cuts.copy()
+        for start, stop in zip(laps, [*laps[1:], len(groups)], strict=True):
+            cutter.improve_lap(start, stop)
+        if abs(cuts - cutter.cuts).max() < _WINDOW:
+            break
+    return tuple(cutter.cuts.tolist())
+
+
+class _Cutter:
+    """Holds `cuts`, which start in proportion to the groups' speeds.
+
+    For each stage and cut, it has the seconds of a step and the part of a node's memory that the
+    operators before the cut would take, and the seconds of the bytes that cross the cut.
+    """
+
+    def __init__(
+        self, problem: Problem, stages: Sequence[Placement], balance: Balance, is_uniform: bool
+    ) -> None:
+        tokens, lap_counts = stages[0].style.tokens, Counter(stage.group for stage in stages)
+        numbers = {group: number for number, group in enumerate(lap_counts)}
+        self.groups = np.array([numbers[stage.group] for stage in stages])
+        count = get_micro_batch_count(problem.job, tokens)
+        live_bytes = np.array(problem.structure.live_bytes) * tokens * get_fill(problem.job, tokens)
+        meters: dict[Placement, list[Array]] = {}
+        for stage in dict.fromkeys(stages):
+            group, prefix = stages[0].group if is_uniform else stage.group, stage.style.prefix_costs
+            share = group.get_makespan(count * lap_counts[group]) / lap_counts[group]
+            share /= 1 + balance.taper * (0.5 - numbers[group] / max(1, len(numbers) - 1))
+            weights = prefix[:, Column.WEIGHT_ELEMENTS]
+            seconds = (
+                prefix[:, :3].sum(axis=1)
+                + prefix[:, 3:6] @ group.transfer_seconds * group.mean_speed
+            )
+            # A node also exchanges, updates and stores its stage's parameters.
+            element_bytes = (4 + rates.PACKED_GRADIENT_BYTES) * (1 - 1 / len(group.replicas))
+            element_bytes += problem.written_bytes_per_element / 2 / len(group.replicas)
+            cost = group.remote_cost
+            byte_seconds = (
+                cost.core_seconds + balance.link_weight * cost.seconds
+            ) * group.mean_speed
+            meters[stage] = [
+                share * seconds
+                + prefix[:, Column.EXCHANGED_ELEMENTS] * element_bytes * cost.core_seconds,
+                share * live_bytes / group.width * byte_seconds,
+                weights
+                * sum(problem.resident_bytes[: stage.residency])
+                / max(1, stage.group.arena_bytes),
+                prefix[:, Column.SAVED_BYTES] / max(1, stage.group.arena_bytes),
+            ]
+        self._seconds, self._cut_seconds, state, slots = map(
+            np.array, zip(*(meters[stage] for stage in stages), strict=True)
+        )
+        self.cuts = self._divide_work(balance.growth)
+        # Early stages hold more micro-batches, as far as the cluster's memory allows.
+        extra = slots * np.linspace(len(numbers) - 1, 0, len(stages))[:, None]
+        spare = 0.8 * len(numbers) - self._sum_stages(state + slots).sum()
+        self._memory = (
+            state + slots + extra * np.clip(spare / (1e-9 + self._sum_stages(extra).sum()), 0, 1)
+        )
+        self._step_seconds = self._sum_stages(self._seconds).sum() / len(numbers)
+
+    def improve_lap(self, start: int, stop: int) -> None:
+        """Find the best nearby cuts between the stages `start` to `stop`, of distinct groups."""
+        cuts, stages = self.cuts, np.arange(len(self.groups))
+        times = self._sum_stages(self._seconds)
+        times += self._cut_seconds[stages, cuts[1:]] + self._cut_seconds[stages, cuts[:-1]]
+        other_times, other_sizes = (
+            np.bincount(self.groups, values)[self.groups] - values
+            for values in (times, self._sum_stages(self._memory))
+        )
+        windows = (cuts[start : stop + 1, None] + np.arange(-_WINDOW, _WINDOW + 1)).clip(
+            0, cuts[-1]
+        )
+        windows[0], windows[-1] = cuts[start], cuts[stop]
+        lap, first, last = stages[start:stop, None, None], windows[:-1, :, None], windows[1:, None]
+        times = other_times[lap] + self._seconds[lap, last] - self._seconds[lap, first]
+        times += self._cut_seconds[lap, last] + self._cut_seconds[lap, first]
+        sizes = other_sizes[lap] + self._memory[lap, last] - self._memory[lap, first]
+        costs = (times / self._step_seconds).clip(0, 1e4) ** _TIME_POWER
+        costs = np.where(first < last, costs + sizes.clip(0, 1e3) ** _MEMORY_POWER, np.inf)
+        totals, choices = np.zeros(2 * _WINDOW + 1), []
+        for cost in costs:
+            choices.append((sums := cost + totals[:, None]).argmin(axis=0))
+            totals = sums.min(axis=0)
+        position = 0
+        for offset in reversed(range(stop - start)):
+            position = choices[offset][position]
+            cuts[start + offset] = windows[offset, position]
+
+    def _sum_stages(self, prefixes: Array) -> Array:
+        stages = np.arange(len(self.groups))
+        sums: Array = prefixes[stages, self.cuts[1:]] - prefixes[stages, self.cuts[:-1]]
+        return sums
+
+    def _divide_work(self, growth: float) -> np.typing.NDArray[np.int64]:
+        """Cut from the last stage, whose loss operator may exceed a share.
+
+        A group's earlier stages make up for the rounding of its later ones.
+        """
+        groups = self.groups.tolist()
+        lap_counts, cuts = Counter(groups), [self._seconds.shape[1] - 1]
+        needs = dict(zip(groups, (1 / self._seconds[:, -1]).tolist(), strict=True))
+        for stage in range(len(groups) - 1, 0, -1):
+            group, seconds, stop = groups[stage], self._seconds[stage], cuts[-1]
+            total_need = sum(needs.values())
+            part = needs[group] / total_need / sum(growth**-lap for lap in range(lap_counts[group]))
+            errors = abs(seconds - seconds[stop] * (1 - part)) + 2 * self._cut_seconds[stage]
+            cuts.append(stage + int(errors[stage:stop].argmin()))
+            used = total_need * (1 - seconds[cuts[-1]] / seconds[stop])
+            lap_counts[group] -= 1
+            needs[group] = max(1e-9 * total_need, needs[group] - used) * bool(lap_counts[group])
+        return np.array([0, *reversed(cuts)])
