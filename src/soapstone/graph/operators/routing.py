@@ -20,8 +20,8 @@ from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
-_SELECTION_FLOPS = 300.0
-"""The FLOPs that take as long as the scalar selection does for one logit."""
+_SELECTION_FLOPS = 60.0
+"""The FLOPs that take as long as the selection does for one logit."""
 
 
 def _compute_mean_loss(sums: Sequence[int], target_tokens: int) -> float:

@@ -26,9 +26,12 @@ from soapstone.kernels.rowwise.rows import (
 from soapstone.kernels.threadpool.pool import kernel
 
 # Byte offsets of one row's arrays in scratch memory. A selection is 1 or 0 for each expert.
-_SELECTION, _PROBABILITIES, _TOP_LOGITS, _TOP_EXPERTS = (
+_SELECTION, _PROBABILITIES, _KEYS, _TOP_EXPERTS = (
     8 * MAX_EXPERT_COUNT * index for index in range(4)
 )
+
+_NO_KEY = -(2**31)
+"""Keys are int32s in the order of the logits. This one marks an expert that is no candidate."""
 
 
 def compute_gates(
@@ -99,27 +102,42 @@ def compute_balancing_gradient(
     return losses
 
 
+@inline_function
+def _remove_largest_key(keys: int, count: int) -> np.int64:
+    """Return the first index of the largest of the `count` keys at `keys`, and remove that key."""
+    lanes = simd.get_lane_indices(np.int32)
+    largest = simd.load(np.int32, keys)
+    indices = lanes
+    for column in range(LANE_COUNT, count, LANE_COUNT):
+        candidates = simd.load(np.int32, keys + 4 * column)
+        indices = simd.select(candidates > largest, lanes + column, indices)
+        largest = simd.maximum(largest, candidates)
+    is_largest = largest == simd.max_lanes(largest)
+    index = -np.int64(simd.max_lanes(simd.select(is_largest, -indices, _NO_KEY)))
+    # A scalar store would stall the next round's vector load.
+    address = keys + 4 * (index & -LANE_COUNT)
+    is_removed = lanes == index % LANE_COUNT
+    simd.store(address, simd.select(is_removed, _NO_KEY, simd.load(np.int32, address)))
+    return index
+
+
 @native_function
 def _select_experts(scratch: int, logits: Float32Matrix, row: int, top_k: int) -> np.float32:
     """Write the selection of `row`, and return its largest logit. NaN selects `top_k` too."""
-    top_logits = scratch + _TOP_LOGITS
-    top_experts = scratch + _TOP_EXPERTS
-    for expert in range(logits.shape[1]):
-        logit = logits[row, expert]
-        rank = min(expert, top_k)
-        while rank and logit > simd.load_scalar(np.float32, top_logits + 4 * (rank - 1)):
-            rank -= 1
-            entry = top_logits + 4 * rank
-            simd.store(entry + 4, simd.load_scalar(np.float32, entry))
-            entry = top_experts + 8 * rank
-            simd.store(entry + 8, simd.load_scalar(np.int64, entry))
-        simd.store(top_logits + 4 * rank, logit)
-        simd.store(top_experts + 8 * rank, expert)
-    fill_columns(scratch + _SELECTION, 0, logits.shape[1], 0.0)
+    width = logits.shape[1]
+    lanes = simd.get_lane_indices(np.int32)
+    keys = scratch + _KEYS
+    for column in range(0, width, LANE_COUNT):
+        values = load_columns(simd.get_row_address(logits, row), column, width)
+        bits = simd.bitcast(np.int32, simd.select(values == 0.0, 0.0, values))
+        ordered = simd.maximum(bits ^ ((bits >> 31) & 0x7FFFFFFF), _NO_KEY + 1)
+        simd.store(keys + 4 * column, simd.select(lanes < width - column, ordered, _NO_KEY))
+    fill_columns(scratch + _SELECTION, 0, width, 0.0)
     for rank in range(top_k):
-        expert = simd.load_scalar(np.int64, top_experts + 8 * rank)
+        expert = _remove_largest_key(keys, width)
+        simd.store(scratch + _TOP_EXPERTS + 8 * rank, expert)
         simd.store(scratch + _SELECTION + 4 * expert, np.float32(1))
-    return simd.load_scalar(np.float32, top_logits)
+    return logits[row, simd.load_scalar(np.int64, scratch + _TOP_EXPERTS)]
 
 
 @native_function
