@@ -38,8 +38,8 @@ def disable_checks() -> ExitStack:
 
     stack = ExitStack()
     for owner, name, replacement in [
-        (SlotChecksums, "_build_offers", lambda *_: {}),
-        (SlotChecksums, "_record_remainder", lambda *_: []),
+        (SlotChecksums, "build_offers", lambda *_: {}),
+        (SlotChecksums, "record_remainder", lambda *_: []),
         (RecomputationCheck, "_draw_attempt_count", earn_no_time),
         (OwnedChunkCheck, "compute_expected_update", lambda *_: None),
         (OwnedChunkCheck, "finish_update", accept_update),

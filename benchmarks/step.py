@@ -26,7 +26,7 @@ from soapstone.models.config import get_default_blocks
 from soapstone.models.weights import load_initial_weights
 from soapstone.program.instructions import Compute
 from soapstone.runtime.engine import Engine
-from soapstone.runtime.executor import Executor
+from soapstone.runtime.interpreter import Interpreter
 from soapstone.spec.job import Job, Model
 from soapstone.spec.plan import Plan, Prediction, Schedule, Split, Stage, Strategy
 from soapstone.spec.precision import Precision
@@ -34,7 +34,7 @@ from tests.support.mesh import create_mesh_factories
 
 
 class Profile:
-    """The seconds and matrix-product FLOPs of the executor's instructions, by kind.
+    """The seconds and matrix-product FLOPs of the interpreter's instructions, by kind.
 
     Each instruction is timed to its end, so the interpreter does not overlap kernels here.
     """
@@ -43,15 +43,15 @@ class Profile:
         self.seconds: dict[str, float] = defaultdict(float)
         self.flops: dict[str, float] = defaultdict(float)
         self._graph = graph
-        execute = Executor._execute
+        execute = Interpreter._execute
 
-        def execute_timed(executor: Executor, *arguments: Any) -> None:
+        def execute_timed(interpreter: Interpreter, *arguments: Any) -> None:
             start = time.perf_counter()
-            execute(executor, *arguments)
-            executor._stream.finish_launches()
+            execute(interpreter, *arguments)
+            interpreter.stream.finish_launches()
             self._record_instruction(arguments[1], time.perf_counter() - start)
 
-        Executor._execute = execute_timed
+        Interpreter._execute = execute_timed
 
     def _record_instruction(self, instruction: Any, seconds: float) -> None:
         kind = type(instruction).__name__

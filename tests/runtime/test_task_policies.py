@@ -10,6 +10,7 @@ from soapstone.models.build import build_graph
 from soapstone.planner.planning import build_plan, plan_job
 from soapstone.program import preemption, slicing
 from soapstone.program.policy.router import Router
+from soapstone.runtime.integrity import recomputation
 from soapstone.spec.plan import Phase, Split, Stage, Strategy
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
@@ -122,3 +123,34 @@ def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, seed):
         results = run_engines(job, plan, before_step=record_fractions, delivery_seed=seed)
     assert results == run_reference(job)
     assert min(forward_fractions) < 1
+
+
+@pytest.mark.parametrize(
+    ("precision", "name"), [("fp32", "data"), ("int8", "pipeline"), ("bf16", "tensor")]
+)
+def test_joint_weight_gradients_of_experts_equal_the_reference(
+    tmp_path, monkeypatch, precision, name
+):
+    monkeypatch.setattr(preemption, "MIN_PIECE_FLOPS", 0)
+    monkeypatch.setattr(recomputation.RecomputationCheck, "_draw_attempt_count", lambda _: 1)
+    bind_joint_slice, joint_calls = recomputation._bind_joint_slice, []
+
+    def record_joint_slice(call, part):
+        joint_calls.append(call)
+        return bind_joint_slice(call, part)
+
+    monkeypatch.setattr(recomputation, "_bind_joint_slice", record_joint_slice)
+    job = build_tiny_job(
+        tmp_path,
+        "qwen3_moe",
+        packing="document",
+        precision=precision,
+        global_batch_size=12,
+        last_step=2,
+    )
+    plan = build_deferring_plan(job, build_cluster(2), name)
+    slots = tuple((4,) * len(row) for row in plan.schedule.slots)
+    plan = replace(plan, schedule=replace(plan.schedule, slots=slots))
+    with use_one_cpu():
+        assert run_engines(job, plan, delivery_seed=0) == run_reference(job)
+    assert joint_calls

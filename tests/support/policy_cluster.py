@@ -120,7 +120,7 @@ class PolicyCluster:
             case messages.OpenGradientInbox(_, micro_batch, source_stage, source):
                 slot = self._slots[node, stage, micro_batch]
                 self._open_inboxes(slot, INPUT_GRADIENT, {source_stage: source})
-            case messages.RunPiece(_, micro_batch, piece, lane):
+            case messages.RunPiece(_, [micro_batch], piece, lane):
                 slot = self._slots[node, stage, micro_batch]
                 self._lanes[node, slot.nodes, lane].append((slot, piece))
                 if len(self._lanes[node, slot.nodes, lane]) == 1:

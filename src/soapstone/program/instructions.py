@@ -234,7 +234,8 @@ def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]
 class Piece(NamedTuple):
     """The unit of work that the task policy orders: `fraction` of a task of `phase`.
 
-    `work` is about proportional to its time. It needs the `inputs` from other stages.
+    `work` is about proportional to its time. It needs the `inputs` from other stages. If it
+    `is_interleavable`, a lane may run each instruction on several micro-batches before the next.
     """
 
     phase: Phase
@@ -242,6 +243,7 @@ class Piece(NamedTuple):
     inputs: list[Receive]
     work: float
     fraction: float
+    is_interleavable: bool
 
 
 @dataclass(eq=False)
@@ -282,7 +284,9 @@ class Template:
             for part, work in zip(parts, works, strict=True):
                 waited = (item.transfer for item in part if type(item) is Wait)
                 inputs = [t for t in waited if type(t) is Receive and t.channel in inbox]
-                pieces.append(Piece(phase, part, inputs, work, work / sum(works)))
+                pieces.append(
+                    Piece(phase, part, inputs, work, work / sum(works), _can_interleave(part))
+                )
         return pieces
 
     @cached_property
@@ -306,6 +310,12 @@ def split_instructions(instructions: Iterable[Instruction]) -> list[list[Instruc
         else:
             parts[-1].append(instruction)
     return parts
+
+
+def _can_interleave(instructions: list[Instruction]) -> bool:
+    """A lane has one scratch, and all ranks must post their transfers in the same order."""
+    pools = {buffer.pool for item in instructions for buffer in list_buffers(item)}
+    return Pool.SCRATCH not in pools and not any(type(i) in (Send, Receive) for i in instructions)
 
 
 def estimate_work(instructions: Iterable[Instruction]) -> float:

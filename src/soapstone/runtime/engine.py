@@ -118,7 +118,6 @@ class Engine:
         )
         self._executor = Executor(
             job.seed,
-            self._templates[Mode.TRAINING],
             self._host,
             self.arena,
             self._parameters,
@@ -166,7 +165,9 @@ class Engine:
     @property
     def step_fraction(self) -> float:
         """The instructions that have run in the current step, over the expected number."""
-        return min(1.0, self._executor.instruction_count / self._expected_instruction_count)
+        return min(
+            1.0, self._executor.interpreter.instruction_count / self._expected_instruction_count
+        )
 
     def is_starting_step(self) -> bool:
         """Return whether other work on the node would delay the pipeline's fill."""
@@ -245,7 +246,7 @@ class Engine:
         self._reach_failpoint("engine.before_update", metrics.step)
         self._batches.pop(metrics.step, None)
         self._prepare_step_after(metrics.step)
-        self._executor.instruction_count = 0
+        self._executor.interpreter.instruction_count = 0
         self._parameters.apply_update(self._job, metrics)
         self._reach_failpoint("engine.after_update", metrics.step)
         self._hooks.after_update(metrics)

@@ -1,7 +1,7 @@
 """Decides when a resident accumulator has had its last use in a step."""
 
 from collections import Counter
-from collections.abc import Mapping, Set
+from collections.abc import Mapping
 from itertools import chain
 
 from soapstone.program.instructions import Flush, ParameterUse, Template
@@ -24,21 +24,26 @@ class ResidentFlushes:
             for stage, template in templates.items()
         }
         self._reference_counts = Counter(chain(*self._uses.values()))
-        self._open_stages = set(templates)
+        self._closed_stages: list[int] = []
 
     def add_micro_batch(self, stage: int) -> None:
         """Take the references of a micro-batch that has a slot in `stage`."""
         self._reference_counts.update(self._uses.get(stage, ()))
+
+    def close_stage(self, stage: int) -> None:
+        """Record that `stage` opens no further slot."""
+        self._closed_stages.append(stage)
 
     def release_use(self, use: ParameterUse) -> bool:
         """Release one reference to `use`, and return whether that was the last."""
         self._reference_counts[use] -= 1
         return not self._reference_counts[use]
 
-    def release_closed_stages(self, open_stages: Set[int]) -> list[ParameterUse]:
-        """Release the references of all other stages, and return the uses that are now final."""
-        closed_stages = sorted(self._open_stages - open_stages, reverse=True)
-        self._open_stages &= open_stages
-        return [
-            use for stage in closed_stages for use in self._uses[stage] if self.release_use(use)
-        ]
+    def pop_final_uses(self) -> list[ParameterUse]:
+        """Release the references of closed stages, and return the uses that are now final.
+
+        The executor calls this itself, since its launches may still add to them.
+        """
+        uses = [use for stage in self._closed_stages for use in self._uses.get(stage, ())]
+        self._closed_stages.clear()
+        return list(filter(self.release_use, uses))

@@ -25,6 +25,8 @@ from soapstone.program.slots import Group, TaskLayout
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.channels import Channels
 from soapstone.runtime.peers import ChannelKey
+from soapstone.runtime.resident_flushes import ResidentFlushes
+from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase
 
 
@@ -47,11 +49,11 @@ class Slot:
 
 @dataclass(eq=False, slots=True)
 class Lane:
-    """The scratch at `offset`, and the (slot, piece) pairs that use it one after the other."""
+    """The scratch at `offset`, and the (slots, piece) pairs that use it one after the other."""
 
     index: int
     offset: int
-    queue: deque[tuple[Slot, int]]
+    queue: deque[tuple[list[Slot], int]]
 
 
 class SlotTable:
@@ -88,13 +90,15 @@ class SlotTable:
             for group, offsets in layout.lanes.items()
         }
         self.lanes = [lane for lanes in self._lanes.values() for lane in lanes]
-        self.open_stages = set(templates)
+        self._open_stages = set(templates)
+        is_training = lowering.mode is Mode.TRAINING
+        self.flushes = ResidentFlushes(lowering.get_templates(layout.node) if is_training else {})
         self.opened: deque[Slot] = deque()
 
     @property
     def is_finished(self) -> bool:
         """Whether no slot is in use, and none will be."""
-        return not (self.open_stages or self._slots)
+        return not (self._open_stages or self._slots)
 
     def get_channel_key(self, slot: Slot, transfer: Send | Receive) -> ChannelKey:
         """Return the key that both ends give `transfer`."""
@@ -110,31 +114,33 @@ class SlotTable:
                 for receive in slot.template.inbox[Phase.INPUT_GRADIENT]:
                     if receive.peer.stage == source_stage:
                         self._open_inbox(slot, receive, replica)
-            case RunPiece(stage, micro_batch, piece, lane):
-                slot = self._slots[stage, micro_batch]
-                self._lanes[slot.nodes][lane].queue.append((slot, piece))
+            case RunPiece(stage, micro_batches, piece, lane):
+                slots = [self._slots[stage, micro_batch] for micro_batch in micro_batches]
+                self._lanes[slots[0].nodes][lane].queue.append((slots, piece))
             case CloseStage(stage):
-                self.open_stages.remove(stage)
+                self._open_stages.remove(stage)
+                self.flushes.close_stage(stage)
 
     def post_send(self, slot: Slot, send: Send, source: Matrix, checksum: int) -> None:
         """Start `send`. One to another stage holds `slot` until it has ended."""
         on_sent = None
         if send.peer.stage != slot.stage:
             slot.held_count += 1
-            on_sent = partial(self._release_hold, slot)
+            on_sent = partial(self._release_holds, [slot])
         self._channels.post_send(self.get_channel_key(slot, send), source, checksum, on_sent)
 
-    def end_piece(self, slot: Slot, end: PieceEnd) -> None:
-        """Record the `end` of a piece of `slot`. The leader then chooses the lane's next one."""
-        if slot.nodes[0] == self._layout.node:
-            self._queue_message(slot.nodes[0], end)
-        self._release_hold(slot)
+    def end_piece(self, slots: Sequence[Slot], end: PieceEnd) -> None:
+        """Record the `end` of a piece of `slots`. The leader then chooses the lane's next one."""
+        if slots[0].nodes[0] == self._layout.node:
+            self._queue_message(self._layout.node, end)
+        self._release_holds(slots)
 
-    def _release_hold(self, slot: Slot) -> None:
-        slot.held_count -= 1
-        if not slot.held_count:
-            del self._slots[slot.stage, slot.micro_batch]
-            self._queue_message(slot.nodes[0], SlotRelease(slot.stage, slot.micro_batch))
+    def _release_holds(self, slots: Sequence[Slot]) -> None:
+        for slot in slots:
+            slot.held_count -= 1
+            if not slot.held_count:
+                del self._slots[slot.stage, slot.micro_batch]
+                self._queue_message(slot.nodes[0], SlotRelease(slot.stage, slot.micro_batch))
         self._deliver_messages()
 
     def _open_slot(self, opening: OpenSlot) -> None:
@@ -148,6 +154,7 @@ class SlotTable:
         )
         self._slots[stage, micro_batch] = slot
         self.opened.append(slot)
+        self.flushes.add_micro_batch(stage)
         for receive in template.inbox[Phase.FORWARD]:
             self._open_inbox(slot, receive, opening.route[receive.peer.stage])
 

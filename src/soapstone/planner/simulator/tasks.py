@@ -201,7 +201,7 @@ class TaskSimulation:
         self._end_if_empty(replica)
 
     def _start_piece(self, command: RunPiece) -> None:
-        unit = self._units[command.stage, command.micro_batch]
+        unit = self._units[command.stage, command.micro_batches[0]]
         graph, replica, part = self._graph, unit.replica, unit.parts[command.piece]
         nodes, (load, exchange_load) = replica.nodes, self._get_loads(replica, part.phase)
         self._task_counts[nodes[0]] = count = self._task_counts[nodes[0]] + 1

@@ -90,9 +90,9 @@ class OpenGradientInbox(_Message):
 
 
 class RunPiece(_Message):
-    """To all ranks: run `piece` in `lane`, after that lane's earlier pieces."""
+    """To all ranks: run `piece` of `micro_batches` in `lane`, after its earlier pieces."""
 
-    micro_batch: int
+    micro_batches: list[int]
     piece: int
     lane: int
 

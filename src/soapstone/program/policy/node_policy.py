@@ -145,7 +145,7 @@ class _Group:
         self._slowdowns.setdefault(nodes, 1.0)
         self._send_command = send_command
         self._free_lanes = list(reversed(range(lane_count)))
-        self._running: dict[int, Unit] = {}
+        self._running: dict[int, list[Unit]] = {}
         self._busy_since = 0.0
         self._is_report_due = True
 
@@ -185,19 +185,23 @@ class _Group:
         if not self._running:
             self._busy_since = now
         lane = self._free_lanes.pop()
-        self._running[lane] = unit = replica.start_piece()
-        self._is_report_due |= not unit.piece
-        self._send_command(self._nodes, RunPiece(replica.stage, unit.micro_batch, unit.piece, lane))
+        self._running[lane] = units = replica.start_piece()
+        self._is_report_due |= not units[0].piece
+        micro_batches = [unit.micro_batch for unit in units]
+        command = RunPiece(replica.stage, micro_batches, units[0].piece, lane)
+        self._send_command(self._nodes, command)
 
     def _end_piece(self, replica: Replica, end: PieceEnd, now: float) -> None:
-        unit = self._running.pop(end.lane)
+        units = self._running.pop(end.lane)
         self._free_lanes.append(end.lane)
-        phase, fraction, _ = unit.pieces[unit.piece]
+        phase, fraction, _ = units[0].pieces[units[0].piece]
         # The first forward task also waits for the stage's weights.
-        if end.is_timed and (phase != Phase.FORWARD or unit is not replica.first_unit):
-            self._update_speed(now - self._busy_since, fraction * replica.planned_seconds)
+        if end.is_timed and (phase != Phase.FORWARD or units[0] is not replica.first_unit):
+            planned_seconds = len(units) * fraction * replica.planned_seconds
+            self._update_speed(now - self._busy_since, planned_seconds)
         self._busy_since = now
-        replica.end_piece(unit)
+        for unit in units:
+            replica.end_piece(unit)
         self._is_report_due |= phase == Phase.INPUT_GRADIENT
 
     def _update_speed(self, seconds: float, planned_seconds: float) -> None:

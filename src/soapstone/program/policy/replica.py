@@ -117,13 +117,23 @@ class Replica:
         has_free_slot = priority == _WEIGHT_PRIORITY and not self._waiting
         return priority, has_free_slot, self.stage if is_forward else -self.stage
 
-    def start_piece(self) -> Unit:
-        """Return the micro-batch of the best ready piece."""
-        unit = self._units[heapq.heappop(self._ready)[-1]]
+    def start_piece(self) -> list[Unit]:
+        """Return the micro-batch of the best ready piece, and those that run it jointly."""
+        priority, _, micro_batch = heapq.heappop(self._ready)
+        units = [unit := self._units[micro_batch]]
         if not unit.piece:
             self.first_unit = self.first_unit or unit
             self._started_count += 1
-        return unit
+        max_count = self._shapes[self.stage].max_joint_count
+        if priority == _WEIGHT_PRIORITY and max_count > 1:
+            others = [self._units[number] for *_, number in sorted(self._ready)]
+            units += [
+                other
+                for other in others
+                if other.pieces is unit.pieces and other.piece == unit.piece
+            ][: max_count - 1]
+            self._ready = [self._get_key(other) for other in others if other not in units]
+        return units
 
     def end_piece(self, unit: Unit) -> None:
         """Move `unit` on to its next piece. After its first, the next stage can start."""

@@ -3,9 +3,12 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from soapstone.program.instructions import Piece
+from soapstone.program.instructions import Compute, Piece
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Phase
+
+MAX_JOINT_COUNT = 8
+"""The most micro-batches for which a pass with `run_many` accesses its accumulators once."""
 
 
 class PieceShape(NamedTuple):
@@ -22,13 +25,15 @@ class PieceShape(NamedTuple):
 class StageShape(NamedTuple):
     """The nodes of a stage, and the pieces of a whole and of a sliced micro-batch.
 
-    `gradient_targets` are the earlier stages to which it sends gradients.
+    `gradient_targets` are the earlier stages to which it sends gradients. A weight-gradient piece
+    runs on up to `max_joint_count` micro-batches at once.
     """
 
     replicas: Sequence[tuple[int, ...]]
     pieces: Sequence[PieceShape]
     sliced_pieces: Sequence[PieceShape]
     gradient_targets: Sequence[int]
+    max_joint_count: int = 1
 
     @property
     def router_node(self) -> int:
@@ -44,7 +49,10 @@ def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
         whole, sliced = (_list_piece_shapes([v[n].pieces for v in variants]) for n in (0, -1))
         sends = (send for item in variants for send in item[0].outbox[Phase.INPUT_GRADIENT])
         targets = sorted({send.peer.stage for send in sends})
-        shapes.append(StageShape(stage.replicas, whole, sliced, targets))
+        deferred = (item for v in variants for item in v[0].phases[Phase.WEIGHT_GRADIENT])
+        is_joint = any(type(item) is Compute and item.work.run_many for item in deferred)
+        joint_count = MAX_JOINT_COUNT if is_joint else 1
+        shapes.append(StageShape(stage.replicas, whole, sliced, targets, joint_count))
     return shapes
 
 

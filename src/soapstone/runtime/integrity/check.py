@@ -1,6 +1,6 @@
 """The points of a step at which a worker's integrity checks run."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from numpy.typing import NDArray
@@ -23,11 +23,12 @@ class PassArrays(NamedTuple):
 
 
 class PassCall(NamedTuple):
-    """An instruction on one micro-batch."""
+    """An instruction on one micro-batch. Its launches also compute the `joint_calls`."""
 
     compute: Compute
     context: PassContext
     get_arrays: Callable[[], PassArrays]
+    joint_calls: Sequence["PassCall"] = ()
 
 
 class IntegrityCheck:

@@ -67,6 +67,7 @@ class _Recomputation:
         self._context = dataclasses.replace(call.context, batch=cut_batch, totals={}, prepared={})
         self._originals = select_arrays(call.get_arrays(), call.compute.work, part.work, batch)
         self._copies = self._copy_arrays(self._originals, scratch.allocate_like)
+        self._joint_slices = [_bind_joint_slice(item, part) for item in call.joint_calls]
 
     def verify_results(self) -> None:
         """Compute the slice on other threads, and raise unless the first results are the same."""
@@ -106,6 +107,8 @@ class _Recomputation:
 
     def _run_slice(self, arrays: PassArrays) -> None:
         self._part.work.run(self._context, *chain(*arrays))
+        for run_slice in self._joint_slices:
+            run_slice(*arrays.accumulators)
         _reach_failpoint(self._part.operator, self._part.work, arrays, is_repetition=True)
 
     def _list_results(self, arrays: PassArrays) -> list[NDArray[Any]]:
@@ -206,6 +209,16 @@ class RecomputationCheck(IntegrityCheck):
             if part is whole:
                 break
         return parts
+
+
+def _bind_joint_slice(call: PassCall, part: PassSlice) -> Callable[..., None]:
+    """Return a function that adds `part`, with all rows of `call`, to given accumulators."""
+    batch = call.context.batch
+    rows = batch.get_rows(call.compute.tokens)
+    same = find_same_pass(part, part.shard._replace(tokens=range(rows.start, rows.stop)))
+    assert same is not None
+    reads = select_arrays(call.get_arrays(), call.compute.work, same.work, batch).reads
+    return partial(same.work.run, dataclasses.replace(call.context, totals={}), *reads)
 
 
 def _is_same_result(first: NDArray[Any], second: NDArray[Any]) -> bool:
