@@ -92,12 +92,18 @@ def test_a_slow_replica_of_a_pipeline_costs_about_its_capacity():
     assert max(seconds[1:]) < 1.05 * normal_seconds * 4 / 3
 
 
+def record_idle_step(cluster, *cpu_shares):
+    cluster.speeds[1].groups[1,].record_idle_step(*cpu_shares)
+
+
 def test_a_node_without_a_share_gets_it_back_once_its_probe_finds_it_faster():
     cluster = build_data_parallel(4)
     for _ in range(3):
         seconds = cluster.run_step(8, lambda node, _: 60.0 if node == 1 else 3.0)
     assert (seconds, cluster.count_micro_batches()[1]) == (pytest.approx(9), 0)
-    cluster.speeds[1].record_idle_step(20.0)
+    record_idle_step(cluster, 0.05, 0.05)
+    assert cluster.run_step(8) == pytest.approx(9)
+    record_idle_step(cluster, 1.0, 0.05)
     assert [cluster.run_step(8) for _ in range(2)][-1] == pytest.approx(6)
 
 
@@ -106,8 +112,8 @@ def test_a_slowdown_that_no_probe_sees_is_retried_rarely():
     for _ in range(400):
         seconds.append(cluster.run_step(32, lambda node, _: 60.0 if node == 1 else 3.0))
         if not cluster.count_micro_batches()[1]:
-            cluster.speeds[1].record_idle_step(1.0)
-    assert max(seconds[10:]) == pytest.approx(60)
+            record_idle_step(cluster, 1.0, 1.0)
+    assert 4 <= sum(value > 40 for value in seconds) <= 8
     assert sum(seconds) < 1.05 * 33 * len(seconds)
 
 
@@ -117,3 +123,12 @@ def test_slow_replicas_do_not_hold_up_the_micro_batches_of_a_fast_one():
     seconds = {6: 3.0, 7: 3.0, 8: 4.0}
     ends = [cluster.run_step(112, lambda node, _: seconds.get(node, 24.0)) for _ in range(2)]
     assert ends[-1] < 1.1 * 112 / (1 / 3 + 1 / 4)
+
+
+def test_neither_the_loading_of_kernels_nor_one_stall_costs_a_node_its_share():
+    cluster = build_data_parallel(4)
+    cluster.run_step(4, lambda node, _: 300.0 if node == 1 else 3.0)
+    cluster.run_step(4)
+    stalls = iter([3.0, 300.0])
+    cluster.run_step(4, lambda node, _: next(stalls) if node == 1 else 3.0)
+    assert cluster.run_step(4) == pytest.approx(3)

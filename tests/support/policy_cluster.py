@@ -7,8 +7,9 @@ from itertools import count
 from types import SimpleNamespace
 
 from soapstone.program.policy import messages
-from soapstone.program.policy.node_policy import NodePolicy, Speeds
+from soapstone.program.policy.node_policy import NodePolicy
 from soapstone.program.policy.shapes import PieceShape, StageShape
+from soapstone.program.policy.speeds import Speeds
 from soapstone.spec.plan import Phase, Schedule
 
 FORWARD, INPUT_GRADIENT, WEIGHT_GRADIENT = Phase

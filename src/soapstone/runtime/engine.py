@@ -337,9 +337,10 @@ class Engine:
         )
         self._expected_instruction_count = self._estimate_instructions(mode, len(batch.filled))
         self._executor.start_batch(batch, mode)
-        if is_training and (speedup := self._meter.probe_if_idle()):
+        if is_training and (cpu_shares := self._meter.probe_if_idle()):
             with self._monitor.lock:
-                self._host.speeds.record_idle_step(speedup)
+                for speed in self._host.speeds.groups.values():
+                    speed.record_idle_step(*cpu_shares)
         with use_workspace(self._parameters.workspace):
             return self._executor.finish_batch(batch, settings)
 

@@ -6,8 +6,9 @@ from collections.abc import Mapping, Sequence
 
 from soapstone.program.lowering import Lowering
 from soapstone.program.policy.messages import Command, PolicyMessage
-from soapstone.program.policy.node_policy import NodePolicy, Speeds
+from soapstone.program.policy.node_policy import NodePolicy
 from soapstone.program.policy.shapes import list_stage_shapes
+from soapstone.program.policy.speeds import Speeds
 from soapstone.program.slots import TaskLayout
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.channels import Channels

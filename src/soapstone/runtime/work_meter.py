@@ -64,15 +64,15 @@ class WorkMeter:
             for phase in Phase
         }
 
-    def probe_if_idle(self) -> float | None:
-        """Return by what factor the CPU share has risen, if the previous step had no task."""
+    def probe_if_idle(self) -> tuple[float, float] | None:
+        """Return the present and the previous CPU share, if the previous step had no task."""
         self._idle_cpu_share = None
         if not self._was_idle:
             return None
         seconds = min(MAX_IDLE_PROBE_SECONDS, IDLE_PROBE_FRACTION * self._min_step_seconds)
         previous_share = self._cpu_share
         self._cpu_share = self._idle_cpu_share = _measure_cpu_share(seconds)
-        return self._cpu_share / previous_share
+        return self._cpu_share, previous_share
 
     def measure_step(
         self, step: int, timings: Sequence[TaskTiming], start_time: float, stop_time: float

@@ -25,8 +25,9 @@ from soapstone.program.policy.messages import (
     RunPiece,
     SlotRelease,
 )
-from soapstone.program.policy.node_policy import NodePolicy, Speeds
+from soapstone.program.policy.node_policy import NodePolicy
 from soapstone.program.policy.shapes import PieceShape, StageShape
+from soapstone.program.policy.speeds import Speeds
 from soapstone.program.slots import Group, count_lanes
 from soapstone.spec.cluster import BACKGROUND_COST_RATIO
 from soapstone.spec.plan import Phase, Task

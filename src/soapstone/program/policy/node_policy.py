@@ -12,8 +12,6 @@ No wait cycle can form, for any speeds and any order of delivery:
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
-from math import expm1
 
 from soapstone.program.policy.messages import (
     Assignment,
@@ -32,36 +30,11 @@ from soapstone.program.policy.messages import (
 from soapstone.program.policy.replica import Replica, Unit
 from soapstone.program.policy.router import Router
 from soapstone.program.policy.shapes import StageShape
+from soapstone.program.policy.speeds import MIN_MICRO_BATCH_SECONDS, GroupSpeed, Speeds
 from soapstone.spec.plan import Phase, Schedule
-
-_SPEED_WINDOW = 2.0
-"""A group's speed is averaged over the time of about this many micro-batches."""
 
 _LATENCY_FRACTION = 2 / 3
 """The forward and input-gradient tasks' part of a micro-batch's time."""
-
-_MIN_SLOWDOWN = 1e-6
-_IDLE_DECAY = 0.97
-
-
-@dataclass
-class Speeds:
-    """What a node's policy remembers from batch to batch.
-
-    `slowdowns` has the measured over the planned time of each group of nodes that the node leads.
-    `micro_batch_seconds` has the last reports of the replicas of each stage that it routes.
-    """
-
-    slowdowns: dict[tuple[int, ...], float] = field(default_factory=dict)
-    micro_batch_seconds: dict[int, list[float]] = field(default_factory=dict)
-
-    def record_idle_step(self, speedup: float) -> None:
-        """Expect `speedup` of a node that got no work, but no more than the planned speed.
-
-        A slowdown that the node cannot observe while idle decays, so it is tried again some time.
-        """
-        for nodes, slowdown in self.slowdowns.items():
-            self.slowdowns[nodes] = max(min(1.0, slowdown), _IDLE_DECAY * slowdown / speedup)
 
 
 class NodePolicy:
@@ -89,11 +62,15 @@ class NodePolicy:
             replica = Replica(shapes, schedule, stage, index, send_message, send_command)
             if replica.nodes not in groups:
                 lane_count = lane_counts[replica.nodes]
-                groups[replica.nodes] = _Group(replica.nodes, lane_count, speeds, send_command)
+                groups[replica.nodes] = _Group(
+                    replica.nodes, lane_count, speeds.groups[replica.nodes], send_command
+                )
             self._groups[stage] = groups[replica.nodes]
             self._groups[stage].replicas[stage] = replica
             if not index:
-                planned = list(schedule.micro_batch_seconds[stage])
+                planned = [
+                    max(MIN_MICRO_BATCH_SECONDS, s) for s in schedule.micro_batch_seconds[stage]
+                ]
                 seconds = speeds.micro_batch_seconds.setdefault(stage, planned)
                 leaders = [nodes[0] for nodes in shapes[stage].replicas]
                 count = len(micro_batches)
@@ -136,13 +113,12 @@ class _Group:
         self,
         nodes: tuple[int, ...],
         lane_count: int,
-        speeds: Speeds,
+        speed: GroupSpeed,
         send_command: Callable[[Sequence[int], Command], None],
     ) -> None:
         self.replicas: dict[int, Replica] = {}
         self._nodes = nodes
-        self._slowdowns = speeds.slowdowns
-        self._slowdowns.setdefault(nodes, 1.0)
+        self._speed = speed
         self._send_command = send_command
         self._free_lanes = list(reversed(range(lane_count)))
         self._running: dict[int, list[Unit]] = {}
@@ -176,10 +152,11 @@ class _Group:
             self._start_piece(min(ready)[1], now)
         if self._is_report_due:
             self._is_report_due = False
-            slowdown = self._slowdowns[self._nodes]
-            backlog_seconds = slowdown * sum(r.backlog * r.planned_seconds for r in replicas)
-            for replica in replicas:
-                replica.report_load(backlog_seconds, slowdown)
+            slowdown = self._speed.slowdown
+            seconds = [max(MIN_MICRO_BATCH_SECONDS, slowdown * r.planned_seconds) for r in replicas]
+            backlog_seconds = sum(r.backlog * s for r, s in zip(replicas, seconds, strict=True))
+            for replica, micro_batch_seconds in zip(replicas, seconds, strict=True):
+                replica.report_load(backlog_seconds, micro_batch_seconds)
 
     def _start_piece(self, replica: Replica, now: float) -> None:
         if not self._running:
@@ -195,21 +172,14 @@ class _Group:
         units = self._running.pop(end.lane)
         self._free_lanes.append(end.lane)
         phase, fraction, _ = units[0].pieces[units[0].piece]
-        # The first forward task also waits for the stage's weights.
-        if end.is_timed and (phase != Phase.FORWARD or units[0] is not replica.first_unit):
+        is_first = units[0] is replica.first_unit
+        # The first forward task of each step also waits for the stage's weights.
+        if end.is_timed and not (is_first and (phase == Phase.FORWARD or not self._speed.is_warm)):
             planned_seconds = len(units) * fraction * replica.planned_seconds
-            self._update_speed(now - self._busy_since, planned_seconds)
+            total_seconds = sum(item.planned_seconds for item in self.replicas.values())
+            self._speed.add_piece(now - self._busy_since, planned_seconds, total_seconds)
         self._busy_since = now
         for unit in units:
             replica.end_piece(unit)
+        self._speed.is_warm |= is_first and units[0].piece == len(units[0].pieces)
         self._is_report_due |= phase == Phase.INPUT_GRADIENT
-
-    def _update_speed(self, seconds: float, planned_seconds: float) -> None:
-        """Add to a moving average of the planned time that passes in each second."""
-        slowdown = self._slowdowns[self._nodes]
-        window_seconds = sum(replica.planned_seconds for replica in self.replicas.values())
-        window_seconds *= _SPEED_WINDOW * min(1.0, slowdown)
-        seconds = max(seconds, _MIN_SLOWDOWN * planned_seconds)
-        weight = -expm1(-seconds / window_seconds)
-        speed = (1 - weight) / slowdown + weight * planned_seconds / seconds
-        self._slowdowns[self._nodes] = 1 / speed

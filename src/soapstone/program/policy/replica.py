@@ -146,7 +146,7 @@ class Replica:
         if unit.piece < len(unit.pieces):
             self._queue_if_ready(unit)
 
-    def report_load(self, backlog_seconds: float, slowdown: float) -> None:
+    def report_load(self, backlog_seconds: float, micro_batch_seconds: float) -> None:
         """Tell the router, if it has a choice to make, the nodes' backlog in all their stages."""
         shape = self._shapes[self.stage]
         if len(shape.replicas) > 1:
@@ -154,7 +154,7 @@ class Replica:
             # Before the first gradient, a micro-batch would wait a whole round trip for a slot.
             slot_limit += self._has_gradient
             limit = min(self._started_count + MAX_UNSTARTED_COUNT, slot_limit)
-            seconds = (backlog_seconds, slowdown * self.planned_seconds)
+            seconds = (backlog_seconds, micro_batch_seconds)
             report = LoadReport(self.stage, self._index, self._assigned_count, limit, *seconds)
             self._send_message(shape.router_node, report)
 

@@ -44,6 +44,8 @@ class Router:
         self._limits: list[float] = [MAX_UNSTARTED_COUNT if leaders[1:] else inf] * len(leaders)
         self._accepting = set(range(len(leaders)))
         self._end_times = [-inf] * len(leaders)  # Of the work that each replica has been given.
+        self._report_times = [inf] * len(leaders)
+        self._min_seconds = min(micro_batch_seconds)
         self._has_ended = False
 
     def handle_message(self, message: RouteRequest | LoadReport, now: float) -> None:
@@ -55,6 +57,8 @@ class Router:
         unreported_count = self._assigned_counts[replica] - message.assigned_count
         self._seconds[replica] = seconds = message.micro_batch_seconds
         self._end_times[replica] = now + message.backlog_seconds + unreported_count * seconds
+        self._min_seconds = min(self._min_seconds, seconds)
+        self._report_times[replica] = now
         self._limits[replica] = message.limit
         if self._assigned_counts[replica] < message.limit:
             self._accepting.add(replica)
@@ -79,10 +83,17 @@ class Router:
         if not self._accepting:
             return None
         ends, seconds, weight = self._end_times, self._seconds, self._weight
-        cost, replica = min((max(ends[r], now) + weight * seconds[r], r) for r in self._accepting)
+        counts = self._assigned_counts
+        cost, _, replica = min(
+            (max(ends[r], now) + weight * seconds[r], counts[r], r) for r in self._accepting
+        )
+        # Early in a step, even the fastest replicas could not finish all the rest by then.
+        if len(seconds) * (cost - now) < self._unrouted_count * self._min_seconds:
+            return replica
         sooner_count = 0
-        for other, other_seconds in enumerate(seconds):
-            # A replica at its limit has at least one micro-batch that it has not started.
+        for other, report_time in enumerate(self._report_times):
+            # A replica at its limit has a micro-batch to start, and reports at least once for each.
+            other_seconds = max(seconds[other], now - report_time)
             lead_seconds = cost - max(ends[other], now + other_seconds) - weight * other_seconds
             if lead_seconds > 0 and other not in self._accepting:
                 sooner_count += ceil(lead_seconds / other_seconds)
