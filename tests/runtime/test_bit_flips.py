@@ -98,7 +98,7 @@ def test_flip_in_rounded_weights_before_their_frame_is_hashed_is_detected(tmp_pa
         ("engine.before_passes", "owned_multipliers", "multipliers"),
         ("engine.after_passes", "owned_multipliers", "the row multipliers of chunk"),
         ("multipliers.received", None, "a copy of the row multipliers"),
-        ("engine.before_passes", "resident_accumulator", "gradient"),
+        ("engine.before_passes", "whole_accumulator", "gradient"),
         ("engine.after_update", "owned_accumulator", "gradient"),
         ("engine.after_update", "second_moment", "second moment|multipliers"),
     ],
@@ -169,7 +169,7 @@ def test_flip_in_an_int32_sum_is_detected(tmp_path, name):
 @pytest.mark.parametrize(
     ("name", "options"),
     [
-        ("engine.before_passes", {"kind": "resident_accumulator"}),
+        ("engine.before_passes", {"kind": "whole_accumulator"}),
         ("engine.after_update", {"kind": "owned_accumulator", "bit": 63}),
         ("gradient.sending", {}),
         ("gradient.received", {"is_relayed": True}),

@@ -148,7 +148,8 @@ class Parameters:
             "resident_weights": [
                 self.get_weights(ParameterUse(s, None)) for s in layout.resident_weights
             ],
-            "resident_accumulator": [
+            "resident_accumulator": list(accumulators.values()),
+            "whole_accumulator": [
                 item for shard, item in accumulators.items() if shard not in self._row_accumulators
             ],
             "row_accumulator": [accumulators[shard] for shard in self._row_accumulators],
