@@ -163,9 +163,10 @@ def update_chunk(
     gradient: NDArray[np.float32],
     update: Update,
     chunk: Chunk,
+    **options: Any,
 ) -> int:
     """Apply the step to `state`, given the mean `gradient` from `convert_gradients`.
 
-    Return 1 if the new state is not finite, and otherwise 0.
+    Return 1 if the new state is not finite, and otherwise 0. `options` are for `apply_adamw`.
     """
-    return apply_adamw(*state, gradient, update.get_coefficients(chunk))
+    return apply_adamw(*state, gradient, update.get_coefficients(chunk), **options)

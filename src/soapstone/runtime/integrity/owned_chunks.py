@@ -154,9 +154,9 @@ class OwnedChunkCheck(IntegrityCheck):
 
     def update_chunk(self, number: int, update: adamw.Update, **options: Any) -> None:
         """Launch `apply_adamw` for a chunk. Call `finish_update` when all launches have ended."""
-        checksums = self._update_checksums[1, self._rows[number]]
-        coefficients = update.get_coefficients(self._chunks[number])
-        apply_adamw(*self._arrays[number], coefficients, checksums, **options)
+        *state, gradient = self._arrays[number]
+        options["checksums"] = self._update_checksums[1, self._rows[number]]
+        adamw.update_chunk(ChunkState(*state), gradient, update, self._chunks[number], **options)
 
     def finish_update(self, update: adamw.Update) -> None:
         """Verify what the update read and wrote, and record the new state's checksums."""
