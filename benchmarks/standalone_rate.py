@@ -50,6 +50,7 @@ def iterate_token_seconds(options: argparse.Namespace, path: Path, tokens: int) 
         model=path,
         layers=None,
         vocabulary_size=None,
+        slots=1,
         sequence_length=options.sequence_length,
         precision=options.precision,
         tokens=tokens,

@@ -1,5 +1,7 @@
 """Time the training step of one node, without commits, and split it by operator and phase.
 
+Each line also has the planner's prediction, from the speeds that a node measures when it joins.
+
 Run it from the repository's root on idle cores:
 `taskset -c 0-7 python -m benchmarks.step benchmarks/models/llama_135m.json`.
 """
@@ -13,6 +15,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from soapstone.data.dataset import freeze_dataset
@@ -24,17 +27,21 @@ from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.config import get_default_blocks
 from soapstone.models.weights import load_initial_weights
+from soapstone.node.speed_probe import measure_sustained
+from soapstone.planner.cost import rates
 from soapstone.program.instructions import Compute
 from soapstone.runtime.engine import Engine
 from soapstone.runtime.interpreter import Interpreter
+from soapstone.spec.cluster import Node
 from soapstone.spec.job import Job, Model
 from soapstone.spec.plan import Plan, Prediction, Schedule, Split, Stage, Strategy
 from soapstone.spec.precision import Precision
+from tests.support.engines import build_cluster
 from tests.support.mesh import create_mesh_factories
 
 
 class Profile:
-    """The seconds and matrix-product FLOPs of the interpreter's instructions, by kind.
+    """The seconds, product FLOPs and modelled work of the interpreter's instructions, by kind.
 
     Each instruction is timed to its end, so the interpreter does not overlap kernels here.
     """
@@ -42,6 +49,7 @@ class Profile:
     def __init__(self, graph: Graph) -> None:
         self.seconds: dict[str, float] = defaultdict(float)
         self.flops: dict[str, float] = defaultdict(float)
+        self.works: dict[str, list[rates.Work]] = defaultdict(list)
         self._graph = graph
         execute = Interpreter._execute
 
@@ -49,16 +57,17 @@ class Profile:
             start = time.perf_counter()
             execute(interpreter, *arguments)
             interpreter.stream.finish_launches()
-            self._record_instruction(arguments[1], time.perf_counter() - start)
+            self._record_instruction(arguments[1], len(arguments[0]), time.perf_counter() - start)
 
         Interpreter._execute = execute_timed
 
-    def _record_instruction(self, instruction: Any, seconds: float) -> None:
+    def _record_instruction(self, instruction: Any, batch_count: int, seconds: float) -> None:
         kind = type(instruction).__name__
         if isinstance(instruction, Compute):
             operator, work = self._graph.operators[instruction.operator], instruction.work
             kind = f"{type(operator).__name__} {work.phase.name.lower()} {work.cost.kind}"
-            self.flops[kind] += work.cost.flops * (work.cost.kind != "rowwise")
+            self.flops[kind] += batch_count * work.cost.flops * (work.cost.kind != "rowwise")
+            self.works[kind] += [rates.get_kernel_work(work.cost)] * batch_count
         self.seconds[kind] += seconds
 
 
@@ -91,11 +100,13 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
 def create_engine(job: Job, options: argparse.Namespace) -> Engine:
     """Return a started engine that runs all of `job` on one node."""
     graph, count = build_graph(job), options.micro_batches
+    splits = (Split(),) * len(graph.operators)
+    stage = Stage(splits, ((0,),), defer_weight_gradients=options.slots > 1)
     plan = Plan(
         nodes=("node",),
         node_count=1,
-        strategy=Strategy((Stage((Split(),) * len(graph.operators), ((0,),)),), options.tokens),
-        schedule=Schedule(count, ((1,),), ((1.0,),)),
+        strategy=Strategy((stage,), options.tokens),
+        schedule=Schedule(count, ((options.slots,),), ((1.0,),)),
         owners=((len(graph.chunks), 0),),
         predicted=Prediction(0, 0, 0),
         search_seconds=0,
@@ -106,7 +117,7 @@ def create_engine(job: Job, options: argparse.Namespace) -> Engine:
     return engine
 
 
-def report_steps(engine: Engine, options: argparse.Namespace) -> None:
+def report_steps(engine: Engine, options: argparse.Namespace, node: Node) -> None:
     """Run one step to warm up, then print the mean time of the others and its parts."""
     engine.run_step(1)
     profile, start = Profile(engine.graph), time.perf_counter()
@@ -118,7 +129,10 @@ def report_steps(engine: Engine, options: argparse.Namespace) -> None:
     for kind in sorted(profile.seconds, key=lambda kind: -profile.seconds[kind])[: options.lines]:
         share = profile.flops[kind] / profile.seconds[kind] / peak_flops
         milliseconds = 1e3 * profile.seconds[kind] / options.steps
-        print(f"{milliseconds:7.1f} ms {kind}" + (f", {share:.0%} of peak" if share else ""))
+        seconds_list = [work.get_seconds(node, options.precision) for work in profile.works[kind]]
+        prediction = f"{1e3 * sum(seconds_list) / options.steps:.0f}" if seconds_list else "-"
+        suffix = f", {share:.0%} of peak" if share else ""
+        print(f"{milliseconds:7.1f} ms ({prediction}) {kind}{suffix}")
     token_count = options.steps * options.micro_batches * options.tokens
     print(
         f"{pool.get_thread_count()} threads: {1e3 * seconds / options.steps:.0f} ms,",
@@ -136,6 +150,7 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--sequence-length", type=int, default=512)
     parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")
     parser.add_argument("--micro-batches", type=int, default=2, help="per step")
+    parser.add_argument("--slots", type=int, default=1, help="more defer the weight gradients")
     parser.add_argument("--steps", type=int, default=2)
     parser.add_argument("--precision", type=Precision, choices=list(Precision), default="fp32")
 
@@ -147,17 +162,27 @@ def start_pool() -> None:
     pool.start_threads(len(cores), cores)
 
 
+def measure_node() -> Node:
+    """Return a node with the speeds of the allowed CPUs, and print them."""
+    loading.load_kernels()
+    core_count = len(os.sched_getaffinity(0))
+    speed = msgspec.structs.asdict(measure_sustained(core_count))
+    print(", ".join(f"{key} = {value:.2f}" for key, value in speed.items()))
+    return msgspec.structs.replace(build_cluster(1).nodes[0], cores=core_count, **speed)
+
+
 def main() -> None:
     """Parse the command line and print the profile."""
     parser = argparse.ArgumentParser(description=__doc__)
     add_model_arguments(parser)
     parser.add_argument("--lines", type=int, default=18, help="of the profile")
     options = parser.parse_args()
+    node = measure_node()
     start_pool()
     with tempfile.TemporaryDirectory() as directory:
         engine = create_engine(create_job(options, Path(directory) / "tokens.bin"), options)
         try:
-            report_steps(engine, options)
+            report_steps(engine, options, node)
         finally:
             engine.close()
 
