@@ -12,6 +12,7 @@ from soapstone.planner import planning
 from soapstone.protocol.api import Planning, Specification
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
+from soapstone.spec.plan import Prediction
 from tests.support.planning import GIB, describe_cluster, describe_job
 
 MIB = 2**20
@@ -110,3 +111,14 @@ def test_a_given_plan_is_not_replaced_because_it_is_offered_small_nodes(
     monkeypatch.setattr(planner_process, "adapt_plan", Mock(side_effect=InputError("does not fit")))
     with pytest.raises(InputError, match="does not fit"):
         choose_plan(Specification(job, Planning(plan=given)), cluster, None)
+
+
+@pytest.mark.parametrize(
+    ("step_seconds", "job_seconds", "bound_seconds", "expected"),
+    [(80, 2e6, 60, 180), (8, 2e6, 6, 80), (80, 2e6, 78, 0), (80, 8000, 60, 0), (0.5, 2e6, 0.1, 0)],
+)
+def test_a_background_search_lasts_while_it_can_pay(
+    step_seconds, job_seconds, bound_seconds, expected
+):
+    predicted = Prediction(step_seconds, 0, job_seconds, bound_seconds)
+    assert planner_process.get_background_seconds(predicted) == expected

@@ -209,6 +209,20 @@ def test_a_background_search_whose_planner_fails_is_repeated(monkeypatch):
     wait_for_node_count(world, job_id, 3)
 
 
+@pytest.mark.parametrize("may_improve", [False, True])
+def test_a_plan_that_may_improve_gets_one_background_search(monkeypatch, may_improve):
+    requests, plan_job = [], training.plan_job
+
+    def record_request(request, generator):
+        requests.append(request)
+        return replace(plan_job(request, generator), may_improve=may_improve)
+
+    monkeypatch.setattr(training, "plan_job", record_request)
+    world = World(seed=1, node_count=2)
+    wait_for_steps(world, start_job(world, last_step=10_000), 20, 200)
+    assert sum(request.is_background for request in requests) == may_improve
+
+
 def test_a_job_without_its_data_keeps_that_reason_while_it_waits_for_nodes():
     world = World(seed=1, node_count=4)
     other_id = submit_job(world, "a", "other", 10_000, resources=Resources(max_nodes=1))

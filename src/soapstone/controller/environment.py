@@ -62,7 +62,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
     which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
     `running` plan at the same speeds. `owned_bytes` divides `state_bytes` among `nodes`, and is
-    empty in a plan that an earlier release stored.
+    empty in a plan that an earlier release stored. If it `may_improve`, a longer search can pay.
     """
 
     plan: bytes
@@ -75,6 +75,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     log_bytes: int = 0
     step_seconds: float
     running_step_seconds: float | None = None
+    may_improve: bool = False
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):

@@ -13,10 +13,10 @@ from soapstone.planner.memory.batches import estimate_token_bytes
 from soapstone.planner.memory.budget import MemoryBudget
 from soapstone.planner.memory.fit import DoesNotFitError, check_activations, find_excess
 from soapstone.planner.memory.slots import (
-    SLICED_PER_NODE,
     SlotCounts,
     SlotDemand,
     choose_lane_count,
+    count_sliced,
 )
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count, get_step_tokens
@@ -52,8 +52,13 @@ class Assembler:
     def __init__(self, problem: Problem, strategy: Strategy) -> None:
         self._problem, self._strategy, job = problem, strategy, problem.job
         check_activations(problem, strategy)
+        self._count = get_micro_batch_count(job, strategy.micro_batch_tokens)
+        groups = {stage.replicas for stage in strategy.stages}
+        self._replica_count = sum(map(len, groups))
+        has_laps = len(strategy.stages) >= 2 * len(groups)
+        self._sliced_count = count_sliced(self._count, self._replica_count, has_laps)
         self._lowerings = [
-            lower_strategy(job, problem.graph, strategy, mode, may_slice=True)
+            lower_strategy(job, problem.graph, strategy, mode, may_slice=self._sliced_count > 0)
             for mode in job.list_modes()
         ]
         fill = get_fill(job, strategy.micro_batch_tokens)
@@ -62,7 +67,6 @@ class Assembler:
             for stage, templates in enumerate(self._lowerings[0].templates)
         ]
         self._memory = MemoryBudget(problem, self._lowerings)
-        self._count = get_micro_batch_count(job, strategy.micro_batch_tokens)
         self._demands = [self._build_demand(stage) for stage in range(len(strategy.stages))]
         self._micro_batch_seconds = tuple(
             tuple(float(f"{seconds:.4g}") for seconds in demand.task_seconds)
@@ -73,10 +77,8 @@ class Assembler:
         """Choose a schedule and owners. Raise DoesNotFitError if even the smallest do not fit."""
         stages = self._strategy.stages
         least_slots = tuple((1,) * len(stage.replicas) for stage in stages)
-        node_count = sum(map(bool, self._lowerings[0].roles.values()))
-        sliced_count = min(self._count, ceil(SLICED_PER_NODE * node_count))
-        sliced_count *= bool(self._lowerings[0].sliced_templates)
-        max_lane_count = choose_lane_count(self._count, list({stage.replicas for stage in stages}))
+        sliced_count = self._sliced_count * bool(self._lowerings[0].sliced_templates)
+        max_lane_count = choose_lane_count(self._count, self._replica_count)
         errors = []
         for lane_count in range(max(count_lanes(stages, max_lane_count).values()), 0, -1):
             least = Schedule(

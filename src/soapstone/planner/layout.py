@@ -72,7 +72,6 @@ class Layout(NamedTuple):
     stages: tuple[Placement, ...]
     cuts: tuple[int, ...]
     exchange: ExchangeName
-    is_packed: bool = True
 
     @property
     def tokens(self) -> int:
@@ -97,22 +96,18 @@ class Layout(NamedTuple):
                 self.stages, self.cuts, self.cuts[1:], strict=False
             )
         ]
-        return build_strategy(hardware, stages, self.tokens, self.exchange, self.is_packed)
+        return build_strategy(hardware, stages, self.tokens, self.exchange)
 
 
 def build_strategy(
-    hardware: Hardware,
-    stages: Sequence[Stage],
-    tokens: int,
-    exchange: ExchangeName,
-    is_packed: bool = True,
+    hardware: Hardware, stages: Sequence[Stage], tokens: int, exchange: ExchangeName
 ) -> Strategy:
     """Return a strategy that exchanges weights and gradients over a topology of `hardware`."""
     hosts = hardware.host_numbers if exchange in ("host", "rack") else ()
     racks = hardware.rack_numbers if exchange == "rack" else ()
     if racks and len(set(hosts)) == len(hosts):
         hosts = ()
-    return Strategy(tuple(stages), tokens, exchange, racks, hosts, is_packed)
+    return Strategy(tuple(stages), tokens, exchange, racks, hosts)
 
 
 def list_exchange_names(hardware: Hardware) -> list[ExchangeName]:

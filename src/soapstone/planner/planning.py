@@ -108,8 +108,10 @@ def search_nodes(
     Each set is searched as if it were the cluster, so that weak nodes cannot slow the plan.
     """
     start_time, results = time.perf_counter(), list[SimulatedPlan]()
-    search = partial(find_plan, job, search_seed=search_seed, search_seconds=search_seconds)
-    for nodes in list_worker_sets(job, cluster):
+    node_sets = list_worker_sets(job, cluster)
+    seconds = search_seconds and search_seconds / max(1, len(node_sets))
+    search = partial(find_plan, job, search_seed=search_seed, search_seconds=seconds)
+    for nodes in node_sets:
         best_seconds = min((result.plan.predicted.step_seconds for result in results), default=inf)
         if not results or compute_lower_bound(Problem(job, nodes)).seconds < best_seconds:
             with suppress(InputError):

@@ -75,9 +75,14 @@ class Problem:
         """The kernels of all passes on the longest sample, without the time of calling them."""
         return reduce(rates.Work.add, chain(*self.structure.works))
 
+    def get_format(self, is_resident: bool, is_gradient: bool) -> rates.ElementFormat:
+        """Return the cost of sending the mean weight or gradient element, packed if possible."""
+        if is_gradient:
+            return rates.get_gradient_format(True, self.job.precision)
+        return rates.get_weight_format(self._sent_weight_bytes, is_resident)
+
     @cached_property
-    def sent_weight_bytes(self) -> float:
-        """The mean size of a weight on the network."""
+    def _sent_weight_bytes(self) -> float:
         return self._get_mean_bytes(self.graph.get_sent_encoding)
 
     @cached_property

@@ -35,7 +35,7 @@ MAX_ENDED_JOBS = 1000
 """The default and the largest number of ended jobs in one listing."""
 
 
-MAX_SEARCH_SECONDS = 600
+MAX_SEARCH_SECONDS = 300
 """A planner that has not answered after 900 s is killed."""
 
 

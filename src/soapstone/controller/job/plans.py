@@ -161,14 +161,15 @@ class PlanSelector:
         return frozenset(plan.outline.nodes)
 
     def search_in_background(self, cluster: Cluster, is_searching: bool) -> None:
-        """Plan for new nodes, and if the strategy `is_searching`, also improve on a repair."""
+        """Plan for new nodes, and if the strategy `is_searching`, improve on a quick plan."""
         offer, current = build_offer(cluster), self.current
         link_version = self._context.membership.link_version
         if is_searching and link_version != self._link_version and True not in self._awaited:
             self._request_plan(cluster, None, True)
         if current is None or offer == self._searched_offer:
             return
-        if not offer <= current.offer or (current.is_repair and is_searching):
+        is_quick = current.is_repair or current.outline.may_improve
+        if not offer <= current.offer or (is_quick and is_searching):
             self._request_plan(cluster, None, True)
 
     def observe_step(

@@ -16,6 +16,7 @@ from soapstone.controller.environment import (
     SizingRequest,
 )
 from soapstone.controller.planning.sizing import size_job
+from soapstone.controller.stragglers.adaptation import MIN_RELATIVE_GAIN
 from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_log_bytes_per_element
@@ -35,8 +36,24 @@ from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.node_orders import list_node_counts
-from soapstone.spec.plan import Plan
+from soapstone.spec.plan import Plan, Prediction
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
+
+MIN_BACKGROUND_SECONDS, MAX_BACKGROUND_SECONDS = 60.0, 180.0
+BACKGROUND_STEP_COUNT = 10
+
+
+def get_background_seconds(predicted: Prediction) -> float:
+    """Return the time of a further search beside a running job, or 0 if none can pay.
+
+    It lasts a few steps, and a hundredth of the time that a plan at the lower bound would save,
+    less the gain that a restart needs.
+    """
+    gain = 1 - predicted.lower_bound_seconds / predicted.step_seconds - MIN_RELATIVE_GAIN
+    seconds = min(
+        gain * predicted.job_seconds / 100, BACKGROUND_STEP_COUNT * predicted.step_seconds
+    )
+    return min(seconds, MAX_BACKGROUND_SECONDS) if seconds >= MIN_BACKGROUND_SECONDS else 0.0
 
 
 def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
@@ -99,7 +116,8 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
 def find_replacement(specification: Specification, cluster: Cluster, running: Plan) -> PlanOutline:
     """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
     job, planning = specification.job, specification.planning
-    plan = search_nodes(job, cluster, planning.search_seed, planning.search_seconds).plan
+    seconds = max(get_background_seconds(running.predicted), planning.search_seconds or 0) or None
+    plan = search_nodes(job, cluster, planning.search_seed, seconds).plan
     outline = outline_plan(job, plan)
     if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline
@@ -120,7 +138,10 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
             )
         previous = decompress_broadcast(request.previous, Plan) if request.previous else None
         plan = choose_plan(specification, cluster, previous)
-        return outline_plan(specification.job, plan)
+        may_improve = get_background_seconds(plan.predicted) > (planning.search_seconds or 0)
+        return msgspec.structs.replace(
+            outline_plan(specification.job, plan), may_improve=may_improve
+        )
     except InputError as error:
         return PlanFailure(str(error), is_input_error=True)
     except Exception as error:

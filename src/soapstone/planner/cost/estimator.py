@@ -17,10 +17,10 @@ from soapstone.planner.cost.operator_costs import Array, StageCost
 from soapstone.planner.layout import Layout, Placement, Residency
 from soapstone.planner.memory.slots import (
     RESERVED_FRACTION,
-    SLICED_PER_NODE,
     SlotCounts,
     SlotDemand,
     choose_lane_count,
+    count_sliced,
 )
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count
@@ -111,9 +111,7 @@ class Estimator:
         self, group: NodeGroup, elements: float, layout: Layout, is_resident: bool, is_flush: bool
     ) -> Traffic:
         """Return the cost of a fetch or flush of `elements` between each node and their owners."""
-        element_bytes, element_seconds = self._problem.sent_weight_bytes, 0.0
-        if is_flush:
-            element_bytes, element_seconds = rates.get_gradient_format(layout.is_packed)
+        element_bytes, element_seconds = self._problem.get_format(is_resident, is_flush)
         cost = group.get_exchange_cost(layout.exchange if is_resident else "direct")
         message_seconds = elements / self._chunk_elements * group.message_seconds
         pack_seconds = elements * element_seconds * group.thread_scale
@@ -197,7 +195,8 @@ class Estimator:
     def estimate_layout(self, layout: Layout) -> Estimate:
         """Return the estimate for `layout`."""
         problem, count = self._problem, get_micro_batch_count(self._problem.job, layout.tokens)
-        lane_count = choose_lane_count(count, [group.replicas for group in layout.list_groups()])
+        replica_count = sum(len(group.replicas) for group in layout.list_groups())
+        lane_count = choose_lane_count(count, replica_count)
         lane_count = lane_count if any(stage.group.width > 1 for stage in layout.stages) else 1
         loads, uplink_seconds = self._list_loads(layout, count, lane_count)
         members: dict[NodeGroup, list[StageLoad]] = {group: [] for group in layout.list_groups()}
@@ -223,7 +222,13 @@ class Estimator:
         slot_counts, is_memory_bound = _count_slots(layout, loads, shares, least_bytes, lane_count)
         totals = {group: self._sum_step_work(group, items) for group, items in members.items()}
         ends, task_count = _run_lane(
-            layout, loads, slot_counts, shares, totals, task_seconds, self._choose_slicing(layout)
+            layout,
+            loads,
+            slot_counts,
+            shares,
+            totals,
+            task_seconds,
+            self._choose_slicing(layout, count, replica_count),
         )
         link_seconds = {
             group: shares[group] * sum(load.link_seconds for load in items)
@@ -232,8 +237,7 @@ class Estimator:
         busy_seconds = {
             group: task_seconds[group] + totals[group].core_seconds for group in members
         }
-        replica_count = min(len(group.replicas) for group in members)
-        deviation = problem.hardware.speed_deviation / sqrt(replica_count)
+        deviation = problem.hardware.speed_deviation / sqrt(min(len(g.nodes) for g in members))
         ends += compute_expected_rise(np.array(list(busy_seconds.values())), deviation)
         # Transfers queue long before a link is busy all the time.
         ends = float(
@@ -263,14 +267,16 @@ class Estimator:
         shard_count = len(style.splits[min(cut, len(style.splits) - 1)].ranks)
         return self._problem.structure.live_bytes[cut] * style.tokens / shard_count
 
-    def _choose_slicing(self, layout: Layout) -> Slicing:
+    def _choose_slicing(self, layout: Layout, count: int, replica_count: int) -> Slicing:
         problem, rows = self._problem, layout.tokens * get_fill(self._problem.job, layout.tokens)
-        count = len(
+        slice_count = len(
             list_slices(problem.job, problem.graph, layout.build_strategy(problem.hardware))
         )
-        node_count = sum(len(group.nodes) for group in layout.list_groups())
-        slowdown = (rows + count * rates.TASK_ROWS) / (rows + rates.TASK_ROWS)
-        return Slicing(ceil(SLICED_PER_NODE * node_count) * bool(count), count, slowdown)
+        has_laps = len(layout.stages) >= 2 * len(layout.list_groups())
+        slowdown = (rows + slice_count * rates.TASK_ROWS) / (rows + rates.TASK_ROWS)
+        return Slicing(
+            count_sliced(count, replica_count, has_laps) * bool(slice_count), slice_count, slowdown
+        )
 
     def _list_loads(
         self, layout: Layout, count: int, lane_count: int

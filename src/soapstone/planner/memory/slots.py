@@ -1,6 +1,7 @@
 """How many micro-batches each replica holds, and how many of their tasks it runs at once."""
 
 from collections.abc import Sequence
+from math import ceil
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 RESERVED_FRACTION = 0.03
 """The part of a node's memory that further slots leave free, as do owners if they can."""
 
-SLICED_PER_NODE = 0.5
+_SLICED_PER_NODE = 0.5
 """So many micro-batches enter a pipeline before all its nodes have a backlog."""
 
 _SHARE_MARGIN = 1.25
@@ -30,12 +31,23 @@ class SlotDemand(NamedTuple):
     path_seconds: float
 
 
-def choose_lane_count(micro_batch_count: int, groups: Sequence[Sequence[object]]) -> int:
-    """Return 2 if the replicas in `groups` have the micro-batches to fill two lanes each.
+def choose_lane_count(micro_batch_count: int, replica_count: int) -> int:
+    """Return 2 if `replica_count` replicas in all have the micro-batches to fill two lanes each.
 
     A second lane hides the transfers between ranks, but lengthens the tasks of the first.
     """
-    return 2 if micro_batch_count >= 2 * sum(map(len, groups)) else 1
+    return 2 if micro_batch_count >= 2 * replica_count else 1
+
+
+def count_sliced(micro_batch_count: int, replica_count: int, has_laps: bool) -> int:
+    """Return how many micro-batches run forward in slices, on `replica_count` replicas in all.
+
+    Laps through the groups shorten the fill too. Slices then only pay if there are too few
+    micro-batches to fill a lap, and one that is not sliced would end last (journal/slots.md).
+    """
+    if has_laps:
+        return micro_batch_count * (micro_batch_count <= _SHARE_MARGIN * replica_count)
+    return min(micro_batch_count, ceil(_SLICED_PER_NODE * replica_count))
 
 
 class SlotCounts:

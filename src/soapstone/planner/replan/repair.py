@@ -19,8 +19,8 @@ from soapstone.spec.plan import Plan, Stage
 _MAX_SEARCH_SECONDS = 3.0
 _LARGE_NODE_COUNT = 64
 
-_RESHAPE_PENALTY = 1.15
-"""A new shape either moves the state or sends more than its estimate assumes."""
+_RECUT_PENALTY, _RESHAPE_PENALTY = 1.02, 1.15
+"""New cuts and new shapes either move the state or send more than their estimates assume."""
 
 
 class Repair(NamedTuple):
@@ -51,10 +51,10 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
     explorer = Explorer(problem, name, node_count=node_count)
     explorer.has_walk = False
     kept: set[Layout] = set()
-    for layout in _iterate_repairs(explorer.builder, previous) if name == "search" else ():
+    for layout, penalty in _iterate_repairs(explorer.builder, previous) if name == "search" else ():
         first, groups = layout.stages[0], layout.list_groups()
         shape = Shape(first.style, len(groups), len(groups), len(layout.stages))
-        if candidate := explorer.add_layout(layout, shape, 1 / _RESHAPE_PENALTY):
+        if candidate := explorer.add_layout(layout, shape, penalty / _RESHAPE_PENALTY):
             kept.add(candidate.layout)
     seconds = min((c.estimate.step_seconds for c in explorer.candidates.values()), default=0.0)
     explorer.explore(
@@ -82,8 +82,8 @@ def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
     return {old: indices[name] for old, name in enumerate(previous.nodes) if name in indices}
 
 
-def _iterate_repairs(builder: LayoutBuilder, previous: Plan) -> Iterator[Layout]:
-    """Yield the previous stages on new groups, with their old cuts and with new ones."""
+def _iterate_repairs(builder: LayoutBuilder, previous: Plan) -> Iterator[tuple[Layout, float]]:
+    """Yield the previous stages on new groups, with old and new cuts, and their penalties."""
     strategy, tokens = previous.strategy, previous.strategy.micro_batch_tokens
     cuts = tuple(accumulate((len(stage.splits) for stage in strategy.stages), initial=0))
     for groups in _iterate_groups(builder, previous):
@@ -93,13 +93,13 @@ def _iterate_repairs(builder: LayoutBuilder, previous: Plan) -> Iterator[Layout]
         )
         if not (stages := tuple(filter(None, placements))):
             continue
-        layout = Layout(stages, cuts, strategy.gradient_exchange, strategy.pack_gradients)
+        layout = Layout(stages, cuts, strategy.gradient_exchange)
         if len(stages) == len(strategy.stages):
-            yield layout
+            yield layout, 1.0
         sizes = [stop - start for start, stop in pairwise(cuts)]
         lap = len(groups)
         growth = (sum(sizes[-lap:]) / sum(sizes[:lap])) ** (1 / max(1, len(sizes) / lap - 1))
-        yield builder.recut_layout(layout, Balance(growth))
+        yield builder.recut_layout(layout, Balance(growth)), _RECUT_PENALTY
 
 
 def _place_stage(

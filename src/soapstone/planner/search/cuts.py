@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.planner.cost import rates
 from soapstone.planner.cost.operator_costs import Array, Column
 from soapstone.planner.layout import Placement
 from soapstone.planner.problem import Problem
@@ -77,7 +76,8 @@ class _Cutter:
                 + prefix[:, 3:6] @ group.transfer_seconds * group.mean_speed
             )
             # A node also exchanges, updates and stores its stage's parameters.
-            element_bytes = (4 + rates.PACKED_GRADIENT_BYTES) * (1 - 1 / len(group.replicas))
+            element_bytes = sum(problem.get_format(True, flag)[0] for flag in (False, True))
+            element_bytes *= 1 - 1 / len(group.replicas)
             element_bytes += problem.written_bytes_per_element / 2 / len(group.replicas)
             cost = group.remote_cost
             byte_seconds = (

@@ -8,7 +8,6 @@ from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
 
-from soapstone.planner.cost import rates
 from soapstone.planner.cost.operator_costs import Array
 from soapstone.planner.layout import Recomputation, Residency, Style, list_exchange_names
 from soapstone.planner.problem import Problem
@@ -220,10 +219,15 @@ class Enumerator:
         seconds = sum(cost[:3]) / speed + rank_seconds + cut_bytes * group.remote_cost.core_seconds
         deferred = is_deferred * cost.weight_gradient_seconds / speed
         path = seconds - deferred + cut_bytes * group.remote_cost.seconds / 2
+        # Slices of rows shorten the forward path.
+        path -= (style.width == 1) * (count <= 1.25 * total) * cost.forward_seconds / speed * 0.8
         path += 2 * (stages - 1) * sum(group.transfer_seconds[1:])
         # Weights and gradients move once a step if resident, and else for each micro-batch.
-        uses = np.where(residency < Residency.WEIGHTS, 2 * share, 1) * problem.sent_weight_bytes
-        uses += np.where(residency < Residency.BOTH, share, 1) * rates.PACKED_GRADIENT_BYTES
+        gathered, fetched = (
+            problem.get_format(flag, False).element_bytes for flag in (False, True)
+        )
+        uses = np.where(residency < Residency.WEIGHTS, 2 * share * gathered, fetched)
+        uses += np.where(residency < Residency.BOTH, share, 1) * problem.get_format(True, True)[0]
         exchanged = uses * cost.exchanged_elements / groups
         exchanged *= (1 - cost.owned_elements / cost.weight_elements / replicas).clip(0)
         exchange = group.get_exchange_cost(list_exchange_names(problem.hardware)[-1])

@@ -181,7 +181,7 @@ class Proposer:
 
     def _change_exchange(self, layout: Layout, _: int) -> Layout:
         name = self._random.choice(list_exchange_names(self._problem.hardware))
-        return layout._replace(exchange=name, is_packed=self._random.random() < 0.7)
+        return layout._replace(exchange=name)
 
     def _replace_groups(self, layout: Layout, groups: Mapping[NodeGroup, Replicas]) -> Layout:
         """Return `layout` on other replicas. Its cuts stay, or are empty to be chosen again."""
