@@ -2,10 +2,12 @@
 
 Integer dot products are exact, so every instruction set gives the same bits. `vpdpbusd` needs one
 unsigned operand: there the left bytes are offset by 128, and each sum starts at -128 times the sum
-of the right bytes. `vpmaddubsw` saturates with that offset, so it gets the right byte's magnitude
-and the left byte times the right one's sign.
+of the right bytes. `vpmaddubsw` would saturate with that offset. It gets the right byte's
+magnitude, and the left byte's complement if the right one is negative: there a * b is
+~a * |b| + |b|, and each sum starts at the total of those magnitudes.
 """
 
+import functools
 import itertools
 from typing import Any
 
@@ -25,12 +27,17 @@ from soapstone.kernels.simd.codegen import (
     emit_call,
     emit_math,
     emit_shuffle,
+    mangle_type,
 )
-from soapstone.kernels.simd.paths import emit_int8_dot_product, emit_signed_products, select_paths
+from soapstone.kernels.simd.paths import (
+    emit_byte_products,
+    emit_int8_dot_product,
+    get_byte_lane_count,
+    select_paths,
+)
 from soapstone.kernels.simd.tile import TILE, TILE_COLUMNS, TILE_ROWS, TILE_VECTORS
 
 HAS_DOT_PRODUCT = select_paths().int8_dot_product
-_HAS_WIDE_DOT_PRODUCT = HAS_DOT_PRODUCT and has_cpu_feature("avx512vnni")
 LEFT_OFFSET = 128 if HAS_DOT_PRODUCT else 0
 
 HEADER_WORDS = 2
@@ -39,9 +46,9 @@ HEADER_WORDS = 2
 ITERATION_WORDS = 4
 """The words of one iteration of the inner loop. A block has zeros up to a multiple of this."""
 
-_REGISTER_LANES = LANE_COUNT if _HAS_WIDE_DOT_PRODUCT else LANE_COUNT // 2
+_REGISTER_LANES = get_byte_lane_count()
 # The columns whose sums one loop keeps in registers. `vpmaddubsw` needs temporary registers.
-_LOOP_COLUMNS = TILE_COLUMNS if _HAS_WIDE_DOT_PRODUCT else _REGISTER_LANES << HAS_DOT_PRODUCT
+_LOOP_COLUMNS = (32 if _REGISTER_LANES == LANE_COUNT else 8) << HAS_DOT_PRODUCT
 _ROW_BYTES = 4 * TILE_COLUMNS
 
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
@@ -65,17 +72,30 @@ def _emit_load_at(builder: Any, llvm_type: Any, address: Any, *offsets: Any) -> 
     return builder.load(builder.bitcast(pointer, llvm_type.as_pointer()), align=1)
 
 
+def _emit_signed_bytes(builder: Any, words: Any) -> list[Any]:
+    """Emit the 4 bytes of each of `words` as int32 registers, with portable instructions."""
+    raised = (builder.shl(words, _REGISTER(shift)) for shift in (0, 8, 16, 24))
+    return [builder.ashr(shifted, _REGISTER(24)) for shifted in raised]
+
+
+def _emit_magnitudes(builder: Any, words: Any) -> tuple[Any, Any]:
+    """Emit the magnitudes of the bytes of `words`, and masks of the negative ones."""
+    values = builder.bitcast(words, _BYTES)
+    name = f"llvm.abs.{mangle_type(_BYTES)}"
+    magnitudes = emit_call(builder, name, _BYTES, [values, ir.IntType(1)(0)])
+    masks = builder.sext(builder.icmp_signed("<", values, _BYTES(None)), _BYTES)
+    return builder.bitcast(magnitudes, _REGISTER), builder.bitcast(masks, _REGISTER)
+
+
 def _emit_dot_product(builder: Any, addend: Any, left: Any, right: Any) -> Any:
-    """Emit `addend` plus the dot product of the 4 bytes in each lane of two registers."""
+    """Emit `addend` plus the dot product of the 4 bytes in each lane, without the start value."""
     if HAS_DOT_PRODUCT:
         return emit_int8_dot_product(builder, addend, left, right)
-    if not has_cpu_feature("avx2"):
-        for shift in (0, 8, 16, 24):
-            raised = (builder.shl(words, _REGISTER(shift)) for words in (left, right))
-            terms = (builder.ashr(words, _REGISTER(24)) for words in raised)
-            addend = builder.add(addend, builder.mul(*terms))
-        return addend
-    return emit_signed_products(builder, addend, left, right)
+    if has_cpu_feature("avx2"):
+        magnitudes, masks = _emit_magnitudes(builder, right)
+        return emit_byte_products(builder, addend, magnitudes, builder.xor(left, masks))
+    operands = (_emit_signed_bytes(builder, words) for words in (left, right))
+    return functools.reduce(builder.add, map(builder.mul, *operands), addend)
 
 
 def _emit_vectors(builder: Any, registers: list[Any]) -> list[Any]:
@@ -179,11 +199,12 @@ def add_scaled_tile(typing: Any, tile: Any, scales: Any, address: Any) -> Any:
 
 @intrinsic
 def add_offset_products(typing: Any, sums: Any, words: Any) -> Any:
-    """Return `sums` plus `LEFT_OFFSET` times the sum of the signed bytes in each of `words`."""
+    """Return `sums` plus what the right `words` add to the sums of a left row of zeros.
+
+    The negated total over a block's words is its start value.
+    """
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        if not LEFT_OFFSET:
-            return values[0]
         offsets = builder.bitcast(_BYTES(-LEFT_OFFSET), _REGISTER)
         registers = []
         for first in range(0, LANE_COUNT, _REGISTER_LANES):

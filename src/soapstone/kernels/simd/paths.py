@@ -23,9 +23,6 @@ _ITERATION_COUNT = 2048
 _TRIAL_COUNT = 15
 
 _FLOATS = ir.VectorType(ir.FloatType(), 16)
-_WORDS = ir.VectorType(INT32, 8)
-_BYTES = ir.VectorType(ir.IntType(8), 32)
-_HALVES = ir.VectorType(ir.IntType(16), 16)
 
 
 class BFloat16Type(ir.Type):
@@ -68,16 +65,33 @@ def emit_int8_dot_product(builder: Any, sums: Any, left: Any, right: Any) -> Any
     return emit_call(builder, name, sums.type, [sums, left, right])
 
 
-def emit_signed_products(builder: Any, sums: Any, left: Any, right: Any) -> Any:
-    """Like `emit_int8_dot_product` with AVX2, for 8 lanes of signed bytes other than -128."""
-    left, right = (builder.bitcast(words, _BYTES) for words in (left, right))
-    magnitudes = emit_call(builder, "llvm.abs.v32i8", _BYTES, [right, ir.IntType(1)(0)])
-    signed = emit_call(builder, "llvm.x86.avx2.psign.b", _BYTES, [left, right])
-    pairs = emit_call(builder, "llvm.x86.avx2.pmadd.ub.sw", _HALVES, [magnitudes, signed])
-    products = emit_call(builder, "llvm.x86.avx2.pmadd.wd", _WORDS, [pairs, _HALVES(1)])
+def emit_byte_products(builder: Any, sums: Any, unsigned: Any, signed: Any) -> Any:
+    """Like `emit_int8_dot_product` in plain instructions, if no `unsigned` byte exceeds 127."""
+    lane_count = sums.type.count
+    prefix, suffix = ("llvm.x86.avx2", "") if lane_count == 8 else ("llvm.x86.avx512", ".512")
+    names = ("pmadd.ub.sw", "pmadd.wd") if lane_count == 8 else ("pmaddubs.w", "pmaddw.d")
+    halves = ir.VectorType(ir.IntType(16), 2 * lane_count)
+    bytes_type = ir.VectorType(ir.IntType(8), 4 * lane_count)
+    operands = [builder.bitcast(operand, bytes_type) for operand in (unsigned, signed)]
+    pairs = emit_call(builder, f"{prefix}.{names[0]}{suffix}", halves, operands)
+    products = emit_call(builder, f"{prefix}.{names[1]}{suffix}", sums.type, [pairs, halves(1)])
     # Without this barrier, LLVM reassociates consecutive sums and runs out of registers.
-    barrier_type = ir.FunctionType(_WORDS, [_WORDS])
-    return builder.asm(barrier_type, "", "=x,0", [builder.add(sums, products)], False)
+    barrier_type = ir.FunctionType(sums.type, [sums.type])
+    return builder.asm(barrier_type, "", "=v,0", [builder.add(sums, products)], False)
+
+
+def _emit_int8_dot_product(builder: Any, sums: Any, operand: Any) -> Any:
+    return emit_int8_dot_product(builder, sums, operand, operand)
+
+
+def _emit_byte_products(builder: Any, sums: Any, operand: Any) -> Any:
+    # The sums are a factor too, or LLVM would compute the products before the loop.
+    return emit_byte_products(builder, sums, operand, builder.xor(sums, operand))
+
+
+def get_byte_lane_count() -> int:
+    """Return the 32-bit lanes of the widest register that multiplies bytes."""
+    return 16 if has_cpu_feature("avx512bw") else 8
 
 
 def _emit_loop(module: Any, name: str, path: _Path) -> None:
@@ -137,18 +151,11 @@ def select_paths() -> Paths:
     uses_bfloat16 = has_cpu_feature("avx512bf16") and _is_competitive(
         _Path(_emit_bfloat16_dot_product, _FLOATS, 32), _Path(_emit_fma, _FLOATS, 16)
     )
-    lane_count = 16 if has_cpu_feature("avx512vnni") else 8 * has_cpu_feature("avxvnni")
-    uses_int8 = lane_count > 0 and _is_competitive(
-        _Path(
-            lambda builder, sums, operand: emit_int8_dot_product(builder, sums, operand, operand),
-            ir.VectorType(INT32, lane_count),
-            4 * lane_count,
-        ),
-        # The sums are the left operand too, or LLVM would compute the products before the loop.
-        _Path(
-            lambda builder, sums, operand: emit_signed_products(builder, sums, sums, operand),
-            _WORDS,
-            32,
-        ),
+    lane_count = get_byte_lane_count()
+    words = ir.VectorType(INT32, lane_count)
+    has_int8 = has_cpu_feature("avx512vnni" if lane_count == 16 else "avxvnni")
+    uses_int8 = has_int8 and _is_competitive(
+        _Path(_emit_int8_dot_product, words, 4 * lane_count),
+        _Path(_emit_byte_products, words, 4 * lane_count),
     )
     return Paths(uses_bfloat16, uses_int8)
