@@ -7,11 +7,16 @@ import pytest
 
 from soapstone.kernels.attention import causal
 from soapstone.kernels.fused_checksums import STRIPE_COUNT, Offer, record_with_offers
-from soapstone.kernels.matmul.products import multiply
+from soapstone.kernels.int8.layout import GradientRounding
+from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
+from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix
 from soapstone.kernels.rowwise.narrowing import convert_matrix
+from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
 from soapstone.kernels.threadpool.pool import submit_launch
+from soapstone.spec.precision import Precision
 from tests.support.checksums import compute_view_checksum, run_with_checksums
+from tests.support.products import encode_bfloat16
 from tests.support.sharding import use_threads
 
 
@@ -30,6 +35,32 @@ def test_product_sums_its_output(shape):
     tree = np.array([0, 350, 700]), np.array([0, 1])
     call = partial(multiply, output, left, right, *tree, transpose_right=False)
     assert run_with_checksums(call, [output, left]) == [compute_view_checksum(output), None]
+
+
+@pytest.mark.parametrize("is_narrow", [False, True])
+def test_int8_products_sum_their_activations(is_narrow):
+    matrices = [draw_matrix(*shape) for shape in ((701, 333), (701, 131), (131, 333))]
+    source, output, weights = map(encode_bfloat16, matrices) if is_narrow else matrices
+    tree = np.array([0, 200, 333]), np.array([0, 1])
+    options = {"transpose_right": True, "wide_rows": np.array([0, 600])}
+    rounding = GradientRounding(np.ones(131, np.float32), 1, np.arange(2), 0, 0, 2**20, 2.0**60)
+    sums, blocks = np.zeros((131, 333), np.int32), np.array([0, 600, 701])
+    for call in (
+        partial(multiply_int8, output, source, weights, *tree, **options),
+        partial(accumulate_int8, sums, output, source, blocks, rounding, targets=np.arange(701)),
+    ):
+        checksums = run_with_checksums(call, [output, source])
+        assert checksums == [compute_view_checksum(output), compute_view_checksum(source)]
+
+
+@pytest.mark.skipif(not HAS_BFLOAT16_PAIRS, reason="only then is the left operand packed once")
+def test_a_wide_bfloat16_gradient_sums_its_left_operand():
+    left, right = draw_matrix(1100, 101), draw_matrix(1100, 2048)
+    sums, blocks = np.zeros((101, 2048), np.int64), np.array([0, 512, 1024, 1100])
+    call = partial(
+        accumulate_product, sums, left, right, blocks, 2.0**60, precision=Precision.BFLOAT16
+    )
+    assert run_with_checksums(call, [left, right]) == [compute_view_checksum(left), None]
 
 
 @pytest.mark.parametrize("column_count", [1, 31, 33, 48])

@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
+from soapstone.kernels import workspace
 from soapstone.kernels.checksums import track_accumulators
 from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK
-from soapstone.kernels.int8 import layout, products
+from soapstone.kernels.int8 import layout
 from soapstone.kernels.int8.layout import GradientRounding, Quantized, Side, get_quantized_bytes
 from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.int8.quantize import quantize
@@ -145,18 +146,20 @@ def test_the_right_operand_can_be_quantized_beforehand():
 
 
 def test_one_token_documents_stay_within_the_workspace_bounds(monkeypatch):
-    monkeypatch.setattr(products._workspace, "memory", np.empty(0, np.uint8))
+    monkeypatch.setattr(workspace._state, "memory", np.empty(0, np.uint8))
     left, right = create_matrix(1, 300, 70), create_matrix(2, 70, 90)
     tree, rows = build_tree(70, 70), np.arange(1, 300)
     actual = compute_product(left, right, tree, wide_rows=rows)
     assert_equal_bits(actual, model_int8_product(left, right, tree, wide_rows=rows))
-    assert len(products._workspace.memory) <= layout.get_product_workspace_bytes((300, 90), tree[0])
+    assert len(workspace.reserve_workspace(0)) <= layout.get_product_workspace_bytes(
+        (300, 90), tree[0]
+    )
     boundaries, rounding = np.arange(301), create_rounding(70, 300)
     targets = np.arange(300) % 80
     expected = model_int8_gradient(left, actual, boundaries, rounding, targets=targets)
     sums, _ = compute_gradient(left, actual, boundaries, rounding, targets=targets)
     np.testing.assert_array_equal(sums, expected)
-    assert len(products._workspace.memory) <= layout.get_gradient_workspace_bytes((70, 90), 300)
+    assert len(workspace.reserve_workspace(0)) <= layout.get_gradient_workspace_bytes((70, 90), 300)
 
 
 @pytest.mark.parametrize("thread_count", [1, 6])

@@ -1,13 +1,15 @@
 """Matrix products against float64 and against a slow, exact model of their order."""
 
 import itertools
+from functools import partial
 
 import numpy as np
 import pytest
 
-from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK
+from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK, get_packed_left_bytes
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.threadpool import pool
+from soapstone.kernels.workspace import reserve_workspace, use_workspace
 from soapstone.spec.precision import Precision
 from tests.support.products import (
     FLOAT_PRECISIONS,
@@ -114,6 +116,7 @@ def test_slices_tree_cuts_and_thread_counts_give_equal_bits(precision):
         ((53, 70), [3, 0, 1, 17, 512, 511, 2]),
         ((96, 320), [512, 100]),
         ((7, 33), [5, 1301, 600]),
+        ((51, 2049), [3, 0, 130]),
     ],
 )
 def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count, precision):
@@ -130,6 +133,22 @@ def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count,
     mask = accumulate_product(accumulator, left, right, boundaries, LIMIT, precision=precision)
     assert not mask & OVERFLOW_MASK
     np.testing.assert_array_equal(padded, expected)
+
+
+@pytest.mark.parametrize("block_lengths", [[512, 511, 2, 1400, 300], [1] * 300])
+def test_a_wide_gradient_has_the_bits_of_its_parts_and_fits_its_workspace(block_lengths):
+    pool.start_threads(3)
+    boundaries = np.cumsum([0, *block_lengths])
+    left, right = create_matrix(1, boundaries[-1], 101), create_matrix(2, boundaries[-1], 2050)
+    whole, parts = np.zeros((2, 101, 2050), np.int64)
+    accumulate = partial(accumulate_product, precision=Precision.BFLOAT16)
+    memory = np.empty(get_packed_left_bytes(whole.shape, len(left)), np.uint8)
+    with use_workspace(memory):
+        accumulate(whole, left, right, boundaries, LIMIT)
+        assert reserve_workspace(0) is memory
+    for columns in (slice(1000), slice(1000, None)):
+        accumulate(parts[:, columns], left, right[:, columns], boundaries, LIMIT)
+    np.testing.assert_array_equal(whole, parts)
 
 
 def test_accumulate_product_is_close_to_float64():

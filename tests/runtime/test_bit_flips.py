@@ -12,8 +12,8 @@ from soapstone.data.reader import SampleReader, SegmentCache
 from soapstone.failpoints import set_failpoint
 from soapstone.graph.operators import rotary
 from soapstone.graph.operators.rotary import list_rotary_tables
-from soapstone.kernels.int8 import products
 from soapstone.kernels.threadpool import pool
+from soapstone.kernels.workspace import reserve_workspace
 from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.plan import Phase
@@ -286,7 +286,7 @@ def test_no_packed_operand_rests_in_memory_between_passes(tmp_path, precision):
     overwritten_pools = set()
 
     def overwrite_scratch(**_):
-        products._workspace.memory.fill(0xFF)
+        reserve_workspace(0).fill(0xFF)
         for item in pool.list_pools():
             item._scratch_memory.fill(0xFF)
             overwritten_pools.add(item)

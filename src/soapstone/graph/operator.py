@@ -163,7 +163,7 @@ class Operator(ABC):
         return []
 
     def get_workspace_bytes(self, shard: Shard, row_count: int) -> int:
-        """Return the most memory that one int8 product of `shard` quantizes its operands into."""
+        """Return the most memory that one product of `shard` packs or quantizes operands into."""
         return 0
 
     def extend_shard(self, shard: Shard) -> Shard:

@@ -36,3 +36,12 @@ def get_max_packed_bytes(row_count: int, column_count: int, item_bytes: int = 8)
 def get_max_delta_bytes(row_count: int, column_count: int, item_bytes: int) -> int:
     """Return the buffer size that `deltas.pack_deltas` needs for weights of `item_bytes` each."""
     return row_count * (item_bytes * column_count - (-column_count // PACKED_BLOCK_SIZE))
+
+
+def get_packed_left_bytes(shape: tuple[int, int], token_count: int) -> int:
+    """Return the workspace in which a bfloat16 weight gradient of `shape` packs its left operand.
+
+    With fewer than 2,048 columns it has none, because each thread's own packing is faster there.
+    """
+    row_count, column_count = shape
+    return (row_count + 48) * (3 * token_count + 3072) if column_count >= 2048 else 0

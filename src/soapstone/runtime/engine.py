@@ -12,7 +12,7 @@ from soapstone.data.schedule import SampleSchedule
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import PassResults, get_block_limit
 from soapstone.graph.grid import GradientGrid
-from soapstone.kernels.int8.products import use_workspace
+from soapstone.kernels.workspace import use_workspace
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector
 from soapstone.optimizer.norms import sum_layer_squares

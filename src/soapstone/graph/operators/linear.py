@@ -16,6 +16,7 @@ from soapstone.graph.operator import (
     build_access,
 )
 from soapstone.graph.tensor import Parameter, Region, Tensor
+from soapstone.kernels.constants import get_packed_left_bytes
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
@@ -101,6 +102,12 @@ class Linear(Operator):
         rows, columns = shard.features if self.rows_are_outputs else shard.features[::-1]
         region = Region(rows.start, rows.stop, columns.start, columns.stop)
         return ParameterShard(self.parameters[0], region)
+
+    def get_workspace_bytes(self, shard: Shard, row_count: int) -> int:
+        if self._precision != Precision.BFLOAT16:
+            return 0
+        rows, columns = shard.features if self.rows_are_outputs else shard.features[::-1]
+        return get_packed_left_bytes((rows.size, columns.size), row_count)
 
     def multiply_weights(
         self, shard: Shard, is_forward: bool, context: PassContext, *arrays: Matrix

@@ -5,9 +5,6 @@ thread's workspace, whose size `layout` bounds. docs/int8.md defines the bits.
 """
 
 import itertools
-import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,7 +25,7 @@ from soapstone.kernels.int8.token_rows import (
 from soapstone.kernels.jit.compiler import Float32Matrix, FloatMatrix, Int32Matrix, Int64Array
 from soapstone.kernels.matmul import products, schedule
 from soapstone.kernels.matmul.queues import launch_queues
-from soapstone.kernels.threadpool.pool import allocate_huge_pages
+from soapstone.kernels.workspace import reserve_workspace
 from soapstone.spec.precision import Precision
 
 _NO_INDICES = np.empty(0, np.int64)
@@ -43,36 +40,15 @@ class _ExactTerms(NamedTuple):
     addend_table: Int32Matrix = np.empty((0, 0), np.int32)
 
 
-class _Workspace(threading.local):
-    """Memory that each product of a thread reuses, which is safe because launches run in order."""
-
-    memory: NDArray[np.uint8] = np.empty(0, np.uint8)
-
-    def allocate_operands(
-        self, shape: tuple[int, int], boundaries: Int64Array, block_length: int, extra_bytes: int
-    ) -> tuple[Quantized, Quantized, NDArray[np.uint8]]:
-        """Return the operands of an output of `shape` and `extra_bytes`, for one product."""
-        sizes = [layout.get_quantized_bytes(count, boundaries, block_length) for count in shape]
-        if len(self.memory) < sum(sizes) + extra_bytes:
-            self.memory = allocate_huge_pages(sum(sizes) + extra_bytes)
-        left = Quantized(self.memory[: sizes[0]], Side.LEFT, shape[0], boundaries, block_length)
-        right_memory = self.memory[sizes[0] : sum(sizes)]
-        right = Quantized(right_memory, Side.RIGHT, shape[1], boundaries, block_length)
-        return left, right, self.memory[sum(sizes) :]
-
-
-_workspace = _Workspace()
-
-
-@contextmanager
-def use_workspace(memory: NDArray[np.uint8]) -> Iterator[None]:
-    """Make the body's products on this thread use `memory`, unless it is too small."""
-    previous_memory = _workspace.memory
-    _workspace.memory = memory
-    try:
-        yield
-    finally:
-        _workspace.memory = previous_memory
+def _allocate_operands(
+    shape: tuple[int, int], boundaries: Int64Array, block_length: int, extra_bytes: int
+) -> tuple[Quantized, Quantized, NDArray[np.uint8]]:
+    """Return the operands of an output of `shape`, and `extra_bytes`, in the workspace."""
+    sizes = [layout.get_quantized_bytes(count, boundaries, block_length) for count in shape]
+    memory = reserve_workspace(sum(sizes) + extra_bytes)
+    left = Quantized(memory[: sizes[0]], Side.LEFT, shape[0], boundaries, block_length)
+    right = Quantized(memory[sizes[0] : sum(sizes)], Side.RIGHT, shape[1], boundaries, block_length)
+    return left, right, memory[sum(sizes) :]
 
 
 def _get_operand_arguments(left: Quantized, right: Quantized) -> tuple[Any, ...]:
@@ -178,9 +154,7 @@ def multiply_int8(
         part, shape = _get_rows(left, start, stop), (stop - start, column_count)
         exact_count = len(rows) if targets is None else len(part)
         extra_bytes = 4 * (exact_count * column_count + len(rows) * sum_length)
-        *operands, extra = _workspace.allocate_operands(
-            shape, boundaries, block_length, extra_bytes
-        )
+        *operands, extra = _allocate_operands(shape, boundaries, block_length, extra_bytes)
         exact = _ExactTerms()
         if targets is not None:
             starts = order.steps[:, schedule.START]
@@ -250,7 +224,7 @@ def accumulate_int8(
         start, stop = block_boundaries[first], block_boundaries[last]
         boundaries = block_boundaries[first : last + 1] - start
         order = products.schedule_blocks(boundaries, Precision.INT8, block_length)
-        *operands, _ = _workspace.allocate_operands(shape, boundaries, block_length, 0)
+        *operands, _ = _allocate_operands(shape, boundaries, block_length, 0)
         quantize(operands[1], _get_rows(right, start, stop), 0)
         quantize(operands[0], _get_rows(left, start, stop), 0, exclusions[start:stop])
         arguments = (
