@@ -55,11 +55,15 @@ class Preparation(NamedTuple):
 
 
 class Cost(NamedTuple):
-    """The work of a pass on a full micro-batch. Kernels of one `kind` run at similar rates."""
+    """The work of a pass on a full micro-batch. Kernels of one `kind` run at similar rates.
+
+    With `is_int8`, the pass has the kernels of an int8 job, which have rates of their own.
+    """
 
     kind: Literal["matmul", "accumulate", "attention", "rowwise"]
     flops: float
     memory_bytes: float
+    is_int8: bool = False
 
 
 @dataclass(frozen=True, eq=False)

@@ -85,7 +85,10 @@ class Attention(Operator):
             Phase.FORWARD,
             run,
             Cost(
-                "attention", 2 * self._get_product_flops(shard)[0], 16.0 * len(tokens) * heads.size
+                "attention",
+                2 * self._get_product_flops(shard)[0],
+                16.0 * len(tokens) * heads.size,
+                self._precision == Precision.INT8,
             ),
             reads=(
                 build_access(query, tokens, heads),
@@ -142,7 +145,12 @@ class Attention(Operator):
         return Pass(
             Phase.INPUT_GRADIENT,
             run,
-            Cost("attention", flops, 28.0 * len(tokens) * heads.size),
+            Cost(
+                "attention",
+                flops,
+                28.0 * len(tokens) * heads.size,
+                self._precision == Precision.INT8,
+            ),
             reads=(
                 build_access(query, later, heads),
                 self._build_group_access(key, earlier, heads),

@@ -259,10 +259,11 @@ class Experts(Operator):
         write = build_access(result, shard.tokens)
         weight_elements = len(pairs) * min(active_rows, features.size) * hidden.size
         memory_bytes = self.weight_bytes * weight_elements + _count_bytes(*reads, write, write)
+        flops = 2.0 * len(pairs) * active_rows * hidden.size
         return Pass(
             phase,
             run,
-            Cost("matmul", 2.0 * len(pairs) * active_rows * hidden.size, memory_bytes),
+            Cost("matmul", flops, memory_bytes, self._precision == Precision.INT8),
             reads=(self._build_gate_access(shard), *reads),
             weights=weights,
             writes=(write,),
@@ -364,7 +365,7 @@ class Experts(Operator):
         return Pass(
             Phase.WEIGHT_GRADIENT,
             lambda *arguments: run_many([arguments[:-1]], arguments[-1]),
-            Cost("accumulate", 2.0 * active_rows * columns.size, memory_bytes),
+            Cost("accumulate", 2.0 * active_rows * columns.size, memory_bytes, weight.is_quantized),
             reads=(self._build_gate_access(shard), *reads),
             accumulators=(target,),
             is_gradient=True,

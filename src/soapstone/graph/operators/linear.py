@@ -75,7 +75,9 @@ class Linear(Operator):
             return Pass(
                 phase,
                 partial(self.multiply_weights, shard, is_forward),
-                Cost("matmul", flops, activation_bytes + weight_bytes),
+                Cost(
+                    "matmul", flops, activation_bytes + weight_bytes, weight.parameter.is_quantized
+                ),
                 reads=(build_access(left, tokens, summed),),
                 weights=(weight,),
                 writes=(build_access(result, tokens, kept)._replace(path=summed.path),),
@@ -89,7 +91,12 @@ class Linear(Operator):
             Pass(
                 Phase.WEIGHT_GRADIENT,
                 partial(self.accumulate_gradient, shard),
-                Cost("accumulate", flops, activation_bytes + 2 * sum_bytes),
+                Cost(
+                    "accumulate",
+                    flops,
+                    activation_bytes + 2 * sum_bytes,
+                    weight.parameter.is_quantized,
+                ),
                 reads=(gradient, activation) if self.rows_are_outputs else (activation, gradient),
                 accumulators=(weight,),
                 is_gradient=True,

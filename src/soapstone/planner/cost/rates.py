@@ -86,6 +86,13 @@ _KIND_RATES = {
 part of its arithmetic time that bfloat16 shortens.
 """
 
+_INT8_KIND_RATES = {
+    "matmul": (1.02, 0.2, 1.0),
+    "accumulate": (1.0, 0.2, 1.0),
+    "attention": (1.12, 0.45, 0.9),
+}
+"""The same in int8, whose probe quantizes more for each FLOP than a layer (journal/experts.md)."""
+
 
 class ElementFormat(NamedTuple):
     """An element's bytes on the network, and its CPU time on each side besides the network's."""
@@ -155,7 +162,8 @@ class Work(NamedTuple):
 
 def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     """Return the work of one pass on a micro-batch that uses `fill` of its token budget."""
-    efficiency, exposed_fraction, product_fraction = _KIND_RATES[cost.kind]
+    kind_rates = _INT8_KIND_RATES if cost.is_int8 else _KIND_RATES
+    efficiency, exposed_fraction, product_fraction = kind_rates[cost.kind]
     seconds = fill * cost.flops / (efficiency * REFERENCE_GFLOPS * 1e9)
     memory_seconds = fill * exposed_fraction * cost.memory_bytes * MEMORY_SECONDS_PER_BYTE
     call_seconds = INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS
