@@ -10,6 +10,7 @@ from soapstone.graph import grid
 from soapstone.graph.batch import MicroBatch, Sample
 from soapstone.models.non_finite import PassInspector
 from soapstone.models.registry import FAMILIES
+from soapstone.optimizer.adamw import get_mean_loss
 from soapstone.optimizer.scale import StepScale
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import GradientOverflowError
@@ -79,6 +80,21 @@ def test_losses_follow_float32(tmp_path, family):
     assert [row.loss for row in rounded] == pytest.approx([row.loss for row in exact], rel=5e-3)
     assert rounded[-1].validation_loss == pytest.approx(exact[-1].validation_loss, rel=5e-3)
     assert rounded[0].gradient_norm == pytest.approx(exact[0].gradient_norm, rel=2e-2)
+
+
+def test_weights_alone_give_the_validation_loss_of_the_job(tmp_path):
+    """`soapstone eval` has neither moments nor a grid."""
+    job = build_int8_job(tmp_path, "gpt2", last_step=1, validation_token_count=200)
+    trainer = ReferenceTrainer(job, 1)
+    metrics, _ = trainer.run_step(1)
+
+    def load_weights(_, arrays):
+        for number, array in arrays.items():
+            array[:] = trainer.states[number].weights
+
+    evaluator = ReferenceTrainer(job, 1, load_weights=load_weights)
+    totals = evaluator.compute_validation_totals(1, StepScale(), 0)
+    assert get_mean_loss(totals.loss_sum, totals.target_tokens) == metrics.validation_loss
 
 
 def record_forward_outputs(job, tokens, monkeypatch):

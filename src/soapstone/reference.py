@@ -202,9 +202,13 @@ class _BufferMeter(_GraphWalker):
 
     def __init__(self, graph: Graph, max_rows: int) -> None:
         super().__init__(graph, {}, {}, max_rows)
+        self.workspace_bytes = 0
         self.used_bytes: dict[int, int] = defaultdict(int)
 
     def _run_call(self, call: _Call, context: PassContext, inspector: PassInspector | None) -> None:
+        shard = call.operator.get_whole_shard(self._max_rows)
+        workspace_bytes = call.operator.get_workspace_bytes(shard, len(call.tokens))
+        self.workspace_bytes = max(self.workspace_bytes, workspace_bytes)
         for read in call.work.reads:
             if len(self._terms[read.tensor]) > 1:
                 total = self._acquire_buffer(read.tensor)
@@ -230,6 +234,7 @@ def estimate_memory_bytes(
     return (
         parameter_count * _PARAMETER_BYTES[mode]
         + sum(map(_round_to_pages, meter.used_bytes.values()))
+        + _round_to_pages(meter.workspace_bytes)
         + _PROCESS_BYTES
         + thread_count * SCRATCH_BYTES_PER_THREAD
     )

@@ -55,9 +55,9 @@ def test_the_loss_and_the_gradient_match_transformers(tmp_path, masked_indices):
         assert (gradients[name] - parameter.grad).norm() < 1e-5 * parameter.grad.norm(), name
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(15))
 def test_random_plans_equal_the_reference(tmp_path, masked_indices, seed):
-    job, plan = draw_case(tmp_path, seed)
+    job, plan = draw_case(tmp_path, seed, precision="int8" if seed >= 12 else None)
     with use_one_cpu():
         assert run_engines(job, plan) == run_reference(job)
 
