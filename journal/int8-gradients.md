@@ -36,4 +36,23 @@ A term that saturates is thousands of times its row's expected magnitude. AdamW'
 the moment grows enough that the next grid fits. What is lost is the reported norm of such a spike, and the relative size of its largest elements.
 Clipping makes the moment smaller than the raw gradient, so a job that is always clipped by a factor of 100 has 100 times less room.
 
-A test gives a tiny job the limits of 32,768 blocks, and its gradient keeps every bit. No real step of 16M tokens was run.
+Two real steps of 16,777,216 tokens (one layer of width 64, a tied vocabulary of 256, real text) were each computed once. In the second, each matrix's gradient was
+within 0.9 to 1.6% of bfloat16's.
+
+### The head needed a floor
+
+That run has no rare tokens, and the guess that saturation is harmless was wrong for them. Step 9 of SmolLM2-135M (4 x 512 tokens, tied) was computed with its own limits and with
+those of 32,768 blocks:
+
+| | Changed elements | Change of the gradient |
+|---|---|---|
+| Layers | 0 of 106M | 0 |
+| Embedding and head | 25,419 of 28M | 31% |
+| Those, with the floor | 4 | 3% |
+
+This overstates the effect, because a real step of that size has seen far more tokens in its moments. But the mechanism remains. A token that occurs in a fraction f of the blocks
+adds `16 / sqrt(f)` to `32 / sqrt(f)` spacings times its features' peak ratio, which is above the tied limit of 16,383 for the tail of a vocabulary. Only the target's negative term is then
+clamped, and not the many small positive ones, so the error is a bias against rare tokens.
+
+A limit for each row, from the step's token counts, would be exact, but needs those counts in every pass. The target's term is a normalized activation, whose size is known. So from 1,024
+blocks on, the head's spacing has a floor that keeps its limit between 64 and 128. Smaller steps have at least 32 times the room, and keep their finer grid.

@@ -322,8 +322,10 @@ class ReferenceTrainer:
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
-        settings = build_grid_settings(self._job, step)
-        accumulators = [self._prepare_accumulator(chunk, settings) for chunk in self.graph.chunks]
+        settings = build_grid_settings(self._job, self.graph, step)
+        accumulators = [
+            self._prepare_accumulator(c, settings[c.parameter]) for c in self.graph.chunks
+        ]
         totals = self._run_batches(step, scale, [self._schedule.get_step(step)], Mode.TRAINING)
         chunks = []
         for chunk in self.graph.chunks:

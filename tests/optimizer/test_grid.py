@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soapstone.graph.grid import get_term_limit
 from soapstone.kernels.rowwise.grid import compute_multipliers
 from soapstone.models.build import build_graph
 from soapstone.optimizer.adamw import GridSums, convert_gradients
@@ -20,16 +21,17 @@ BLOCK_COUNT = 8 * 4
 def compute_spacings(tmp_path):
     """A function of the first rows' root mean squares. The other rows have the last one."""
     job = build_tiny_job(tmp_path, precision=Precision.INT8)
-    chunk = build_graph(job).chunks[0]
+    graph = build_graph(job)
 
-    def compute(*roots, batch_size=8):
+    def compute(*roots, batch_size=8, chunk_number=0):
+        chunk = graph.chunks[chunk_number]
         squares = np.full(chunk.region.row_count, roots[-1] ** 2)
         squares[: len(roots)] = np.square(roots)
         squares *= 1 - job.optimizer.betas[1] ** (STEP - 1)
         moment = np.repeat(squares, chunk.region.column_count).astype(np.float32)
         multipliers = np.empty(len(squares), np.float32)
-        settings = build_grid_settings(replace(job, global_batch_size=batch_size), STEP)
-        compute_multipliers(multipliers, moment, settings)
+        settings = build_grid_settings(replace(job, global_batch_size=batch_size), graph, STEP)
+        compute_multipliers(multipliers, moment, settings[chunk.parameter])
         return 1 / multipliers[: len(roots)]
 
     return compute
@@ -55,6 +57,14 @@ def test_an_idle_chunk_takes_a_floor_from_epsilon(compute_spacings):
 @pytest.mark.parametrize(("batch_size", "spacing"), [(8, 2.0**-13), (8192, 2.0**-7)])
 def test_a_chunk_without_a_moment_has_a_fixed_spacing(compute_spacings, batch_size, spacing):
     assert compute_spacings(0.0, batch_size=batch_size) == spacing
+
+
+def test_a_rare_target_fits_the_limit_of_the_head_in_a_large_step(compute_spacings):
+    (embedding,), (head,) = (
+        compute_spacings(1e-8, batch_size=8192, chunk_number=n) for n in (0, -1)
+    )
+    assert 64 < head * get_term_limit(2 * 32768) <= 128
+    assert embedding < head / 1000
 
 
 @pytest.mark.parametrize("shape", [(1, 1), (300, 37), (3, 5000)])

@@ -6,7 +6,9 @@ the root changes every update equally little. journal/int8-gradients.md has the 
 
 import math
 
+from soapstone.graph.graph import Graph
 from soapstone.graph.grid import get_term_limit
+from soapstone.graph.tensor import Parameter
 from soapstone.kernels.rowwise.grid import GridSettings
 from soapstone.optimizer.adamw import get_bias_correction
 from soapstone.spec.job import Job
@@ -24,9 +26,14 @@ _MAX_INITIAL_EXPONENT = 13
 _MIN_INITIAL_RANGE_BITS = 8
 """Without a moment, a block's gradient of the summed loss saturates no earlier than at 2 ** 8."""
 
+_LARGE_BLOCK_COUNT = 1024
+_HEAD_RANGE = 128.0
+"""A target adds a normalized activation to its row of the head, however rare the token is. From
+`_LARGE_BLOCK_COUNT` blocks on, that could saturate, so the limit stays above half of this range."""
 
-def build_grid_settings(job: Job, step: int) -> GridSettings:
-    """Return the scalars from which `compute_multipliers` derives each chunk's grid in `step`."""
+
+def build_grid_settings(job: Job, graph: Graph, step: int) -> dict[Parameter, GridSettings]:
+    """Return the scalars from which `compute_multipliers` derives each grid in `step`."""
     sample_count = max(1, len(job.get_positions(step)))
     sample_tokens = job.data.mean_sample_tokens
     block_count = sample_count * math.ceil(sample_tokens / job.token_block)
@@ -38,9 +45,14 @@ def build_grid_settings(job: Job, step: int) -> GridSettings:
     square_factor = spacing_factor * spacing_factor / block_count
     epsilon = job.optimizer.epsilon
     initial_exponent = get_term_limit(block_count).bit_length() - 1 - _MIN_INITIAL_RANGE_BITS
-    return GridSettings(
+    common = GridSettings(
         square_factor=square_factor / get_bias_correction(job.optimizer.betas[1], max(1, step - 1)),
         min_row_fraction=_MIN_ROW_FRACTION,
         min_square=square_factor * epsilon * epsilon,
         initial_multiplier=2.0 ** min(initial_exponent, _MAX_INITIAL_EXPONENT),
     )
+    settings = dict.fromkeys(graph.parameters, common)
+    for head in graph.operators[-1].parameters if block_count >= _LARGE_BLOCK_COUNT else ():
+        spacing = _HEAD_RANGE / get_term_limit(2 * graph.use_counts[head] * block_count)
+        settings[head] = common._replace(min_square=max(common.min_square, spacing * spacing))
+    return settings

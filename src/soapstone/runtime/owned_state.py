@@ -77,11 +77,12 @@ class OwnedState:
 
     def compute_multipliers(self, job: Job, step: int, targets: dict[int, Matrix]) -> None:
         """Write the row multipliers of `step` for the chunks in `targets`, from the step before."""
-        settings = build_grid_settings(job, step)
+        settings = build_grid_settings(job, self.graph, step)
         stream = LaunchStream()
         for number, target in targets.items():
             with stream.capture_launches():
-                compute_multipliers(target, self.chunks[number].second_moment, settings)
+                parameter = self.graph.chunks[number].parameter
+                compute_multipliers(target, self.chunks[number].second_moment, settings[parameter])
         stream.finish_launches()
 
     def apply_update(
@@ -118,11 +119,12 @@ class OwnedState:
         # Each computation of the update has its own coefficients, which checks those too.
         self.check.compute_expected_update(adamw.build_update(job, metrics))
         self.update = adamw.build_update(job, metrics)
-        settings = build_grid_settings(job, metrics.step + 1)
+        settings = build_grid_settings(job, self.graph, metrics.step + 1)
         stream = LaunchStream()
         for number in self.chunks:
             with stream.capture_launches():
-                encoding = self.graph.get_sent_encoding(self.graph.chunks[number].parameter)
+                parameter = self.graph.chunks[number].parameter
+                encoding = self.graph.get_sent_encoding(parameter)
                 self.check.update_chunk(
                     number,
                     self.update,
@@ -131,7 +133,7 @@ class OwnedState:
                 )
                 if number in self.multipliers:
                     moment = self.chunks[number].second_moment
-                    compute_multipliers(self.multipliers[number], moment, settings)
+                    compute_multipliers(self.multipliers[number], moment, settings[parameter])
             stream.add_callback(functools.partial(publish, number))
         has_non_finite_value = stream.pop_result()
         self.check.finish_update(self.update)
