@@ -13,6 +13,7 @@ from soapstone.graph.tensor import Parameter
 from soapstone.kernels.constants import get_max_delta_bytes, get_max_packed_bytes
 from soapstone.program.instructions import Compute, Template
 from soapstone.program.layout import align_size
+from soapstone.program.sparse_tables import measure_table_bytes, select_sparse_shards
 from soapstone.spec.plan import Phase
 
 SEND_BUFFER_COUNT = 3
@@ -92,11 +93,12 @@ class StateLayout(_Layout):
     a quantized parameter also has `multipliers`, one for each row.
     """
 
-    def __init__(self, owned: Sequence[Chunk], templates: Iterable[Template]) -> None:
+    def __init__(self, owned: Sequence[Chunk], templates: Collection[Template]) -> None:
         self.owned = owned
         resident = dict.fromkeys(s for template in templates for s in template.resident_weights)
+        sparse = select_sparse_shards(templates, attrgetter("resident_weights"))
         containing = _find_containing_shards(
-            owned, (shard for shard in resident if shard.parameter.encoding is FLOAT32)
+            owned, (s for s in resident if s.parameter.encoding is FLOAT32 and s not in sparse)
         )
         self.shards = self._reserve_shards(containing.values(), attrgetter("encoding"))
         self.multipliers = {
@@ -119,6 +121,9 @@ class ArenaLayout(_Layout):
     `resident_weights` are in order of use, and `weights` has those that `state` lacks.
     `multipliers` has two copies of the row multipliers of each quantized parameter in `templates`.
     With `has_deltas`, each owned chunk of a matrix has `symbols` (`kernels/deltas.py`).
+
+    `sparse_weights` and `sparse_accumulators` have the row limits of the resident shards that are
+    outside the arena (`sparse_tables.py`). They take at most `sparse_bytes`.
     """
 
     def __init__(
@@ -131,12 +136,25 @@ class ArenaLayout(_Layout):
     ) -> None:
         self._reserve(task_bytes)
         self.resident_weights = dict.fromkeys(s for t in templates for s in t.resident_weights)
+        sparse = select_sparse_shards(templates, attrgetter("resident_weights"))
+        self.sparse_weights = {s: count for s, count in sparse.items() if s not in state.shards}
+        self.sparse_accumulators = select_sparse_shards(
+            templates, attrgetter("resident_accumulators")
+        )
+        self.sparse_bytes = sum(
+            measure_table_bytes(shard, shard.parameter.encoding, count)
+            for shard, count in self.sparse_weights.items()
+        ) + sum(
+            measure_table_bytes(shard, shard.parameter.accumulator_encoding, count)
+            for shard, count in self.sparse_accumulators.items()
+        )
         self.weights = self._reserve_shards(
-            (shard for shard in self.resident_weights if shard not in state.shards),
+            (s for s in self.resident_weights if s not in state.shards and s not in sparse),
             attrgetter("encoding"),
         )
+        accumulators = chain(*(template.resident_accumulators for template in templates))
         self.accumulators = self._reserve_shards(
-            (shard for item in templates for shard in item.resident_accumulators),
+            (shard for shard in accumulators if shard not in self.sparse_accumulators),
             attrgetter("accumulator_encoding"),
         )
         self.preparations = {s: p for item in templates for s, p in item.preparations.items()}
@@ -191,11 +209,10 @@ def measure_worker_bytes(
     owned: Sequence[Chunk],
     has_deltas: bool,
 ) -> int:
-    """Return the size of a new worker's state and arena together."""
+    """Return the size of a new worker's state, arena and sparse tables together."""
     state = StateLayout(owned, templates)
-    return (
-        state.size_bytes + ArenaLayout(graph, templates, task_bytes, state, has_deltas).size_bytes
-    )
+    arena = ArenaLayout(graph, templates, task_bytes, state, has_deltas)
+    return state.size_bytes + arena.size_bytes + arena.sparse_bytes
 
 
 def _list_parameters(templates: Iterable[Template]) -> Collection[Parameter]:

@@ -1,12 +1,11 @@
 """The paths on which resident weights and accumulators travel from and to their owners."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from itertools import chain
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from soapstone.graph.operator import ParameterShard
-from soapstone.program.instructions import Compute, ParameterUse, Template
+from soapstone.program.instructions import find_whole_uses
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Strategy
 
@@ -40,20 +39,6 @@ def list_relay_levels(strategy: Strategy) -> list[Domains]:
         return []
     hosts = [list(zip(strategy.racks, strategy.hosts, strict=True))] if strategy.hosts else []
     return [*hosts, list(zip(strategy.racks))]
-
-
-def find_whole_uses(templates: Iterable[Template]) -> dict[ParameterUse, int]:
-    """Return the weights of which a pass may read any row, with the first such operator's number.
-
-    A node fetches only the rows that it looks up of all other weights.
-    """
-    operators: dict[ParameterUse, int] = {}
-    for template in templates:
-        for item in chain(*template.phases.values()):
-            if isinstance(item, Compute) and not item.work.get_parameter_rows:
-                for use in item.weights:
-                    operators[use] = min(item.operator, operators.get(use, item.operator))
-    return operators
 
 
 class ExchangeRoutes:

@@ -255,6 +255,7 @@ class Template:
     sent. `task_phases` are the phases that the stage runs.
 
     `preparations` are those of the resident weights, and `workspace_bytes` the most of any pass.
+    `sparse_tables` has the most rows that a batch uses of each shard of `sparse_tables.py`.
     Slices start at the `exact_rows`, which need not be token-block boundaries.
     `checksum_writers` has the instruction that wrote the view behind each of the template's sums.
     The row indices of the checksums' terms refer to the budget rows `checksum_rows`.
@@ -269,6 +270,7 @@ class Template:
     resident_accumulators: dict[ParameterShard, None] = field(default_factory=dict)
     preparations: dict[ParameterShard, Preparation] = field(default_factory=dict)
     workspace_bytes: int = 0
+    sparse_tables: dict[ParameterShard, int] = field(default_factory=dict)
     exact_rows: tuple[int, ...] = ()
     checksum_writers: list[Instruction | None] = field(default_factory=lambda: [None])
     checksum_rows: list[int] = field(default_factory=list)
@@ -299,6 +301,20 @@ class Template:
     def input_pieces(self) -> dict[int, int]:
         """The index of the piece that waits for each channel of `inbox`."""
         return {r.channel: index for index, piece in enumerate(self.pieces) for r in piece.inputs}
+
+
+def find_whole_uses(templates: Iterable[Template]) -> dict[ParameterUse, int]:
+    """Return the weights of which a pass may read any row, with the first such operator's number.
+
+    A node fetches only the rows that it looks up of all other weights.
+    """
+    operators: dict[ParameterUse, int] = {}
+    for template in templates:
+        for item in chain(*template.phases.values()):
+            if isinstance(item, Compute) and not item.work.get_parameter_rows:
+                for use in item.weights:
+                    operators[use] = min(item.operator, operators.get(use, item.operator))
+    return operators
 
 
 def split_instructions(instructions: Iterable[Instruction]) -> list[list[Instruction]]:

@@ -30,9 +30,11 @@ from soapstone.program.layout import lay_out_template
 from soapstone.program.preemption import select_yields
 from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
 from soapstone.program.slicing import list_slices, slice_forward_phase
+from soapstone.program.sparse_tables import find_sparse_tables
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase, Stage, Strategy
+from soapstone.spec.step_sizes import find_largest_size
 
 _Round = list[tuple[PlacedShard, Pass]]
 """The same pass of each shard of an operator."""
@@ -102,6 +104,7 @@ def _build_templates(
         for stage in strategy.stages
     ]
     budget = TokenBudget(job, strategy.micro_batch_tokens)
+    batch_tokens = find_largest_size(job).sample_count * job.max_sample_tokens
     _Lowerer(graph, strategy, budget, templates).run(mode)
     for stage_templates in templates:
         for template in stage_templates:
@@ -112,6 +115,7 @@ def _build_templates(
             if slices:
                 slice_forward_phase(graph, template, slices)
             lay_out_template(template)
+            template.sparse_tables = find_sparse_tables(template, batch_tokens)
     return templates
 
 

@@ -23,6 +23,9 @@ _STATE_BYTES_PER_ELEMENT = 16
 _RUNS_PER_NODE = 64
 """Shards are fetched and flushed in model order, so every part of it needs many owners."""
 
+_SPARSE_OWNER_COUNT = 32
+"""More owners would share a sparse table's memory further, and cost each micro-batch a request."""
+
 _KEPT_LOAD_FACTOR = 1.3
 """A previous owner keeps chunks up to this multiple of its fair share."""
 
@@ -39,7 +42,7 @@ class ChunkUsers(NamedTuple):
     """The nodes that should own a chunk, and each node's bytes per element if it owned it.
 
     They compute with it. Those that only look up its rows exchange little of it, so they count only
-    if no node uses it whole.
+    if no node uses it whole. A sparse table that no node uses whole is spread over more nodes.
     """
 
     nodes: NDArray[np.int64]
@@ -51,6 +54,7 @@ class _Role(NamedTuple):
 
     saved_bytes: int
     is_whole: bool
+    is_sparse: bool
 
 
 def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[ChunkUsers]:
@@ -59,14 +63,16 @@ def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[
     for stage, templates in enumerate(lowering.templates):
         options = lowering.strategy.stages[stage]
         for rank, template in enumerate(templates):
-            for (parameter, region), is_whole in _list_weight_shards(template).items():
+            for shard, is_whole in _list_weight_shards(template).items():
+                parameter, region = shard
+                is_sparse = shard in template.sparse_tables
                 saved_bytes = _get_sum_bytes(parameter) * options.resident_accumulators
                 saved_bytes += 4 * (options.resident_weights and not parameter.is_quantized)
                 for number, _, chunk_region in graph.chunks_by_parameter[parameter]:
-                    if region.contains(chunk_region):
-                        roles[number][stage, rank] = _Role(saved_bytes, is_whole)
+                    if region.contains(chunk_region) and not is_sparse:
+                        roles[number][stage, rank] = _Role(saved_bytes, is_whole, False)
                     elif region.intersect(chunk_region):
-                        roles[number].setdefault((stage, rank), _Role(0, is_whole))
+                        roles[number].setdefault((stage, rank), _Role(0, is_whole, is_sparse))
     state_bytes = _STATE_BYTES_PER_ELEMENT + lowering.strategy.has_weight_deltas
     keys = [
         (tuple(chunk_roles.items()), state_bytes + _get_sum_bytes(chunk.parameter))
@@ -97,10 +103,13 @@ def _build_users(
     element_bytes = np.full(node_count, owner_bytes)
     is_user = np.zeros(node_count, bool)
     has_whole_user = any(role.is_whole for role in roles.values())
-    for (stage, rank), (saved_bytes, is_whole) in roles.items():
+    for (stage, rank), (saved_bytes, is_whole, _) in roles.items():
         nodes = [replica[rank] for replica in lowering.strategy.stages[stage].replicas]
         element_bytes[nodes] = np.minimum(element_bytes[nodes], owner_bytes - saved_bytes)
         is_user[nodes] |= is_whole or not has_whole_user
+    if roles and all(role.is_sparse for role in roles.values()):
+        nodes = [node for node, stages in lowering.roles.items() if stages]  # In stage order.
+        is_user[nodes[:_SPARSE_OWNER_COUNT]] = True
     return ChunkUsers(np.flatnonzero(is_user), element_bytes)
 
 

@@ -3,11 +3,13 @@
 import mmap
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.tensor import Region
 from soapstone.kernels.threadpool.pool import allocate_huge_pages, get_thread_count
 from soapstone.runtime.reservation import Reservation
@@ -36,6 +38,21 @@ class Arena:
     def get_matrix(self, offset: int, region: Region, dtype: DTypeLike) -> NDArray[Any]:
         """Return the matrix for `region` that starts at `offset` bytes."""
         return self.get_array(offset, (region.row_count, region.column_count), dtype)
+
+
+class SparseTable:
+    """A zeroed `matrix` for `region`, of which only the pages that are written take memory."""
+
+    def __init__(self, region: Region, encoding: Encoding) -> None:
+        self._mapping = mmap.mmap(-1, region.get_size_bytes(encoding), flags=mmap.MAP_PRIVATE)
+        with suppress(OSError):  # Linux may be built without transparent huge pages.
+            self._mapping.madvise(mmap.MADV_NOHUGEPAGE)
+        shape = (region.row_count, region.column_count)
+        self.matrix: NDArray[Any] = np.ndarray(shape, encoding.dtype, self._mapping)
+
+    def release_pages(self) -> None:
+        """Zero the matrix, and return its memory to the operating system."""
+        self._mapping.madvise(mmap.MADV_DONTNEED)
 
 
 def touch_arenas(arenas: Iterable[Arena], reservation: Reservation | None) -> None:

@@ -342,7 +342,9 @@ class Engine:
                 for speed in self._host.speeds.groups.values():
                     speed.record_idle_step(*cpu_shares)
         with use_workspace(self._parameters.workspace):
-            return self._executor.finish_batch(batch, settings)
+            results = self._executor.finish_batch(batch, settings)
+        self._parameters.release_rows()
+        return results
 
     def _estimate_instructions(self, mode: Mode, micro_batch_count: int) -> float:
         """Return the node's instructions in a batch that is routed by the planned speeds."""

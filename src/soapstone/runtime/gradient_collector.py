@@ -83,14 +83,20 @@ class GradientCollector:
         peers.register(GradientData, self._handle_data, self._get_buffers)
 
     def add_local_piece(
-        self, step: int, chunk: int, shard: ParameterShard, piece: Accumulator, coverage: Coverage
+        self,
+        step: int,
+        chunk: int,
+        shard: ParameterShard,
+        piece: Accumulator,
+        coverage: Coverage,
+        rows: NDArray[np.bool_] | slice,
     ) -> None:
-        """Move this node's own `piece` of `shard` into the sum of `chunk`, leaving zeros."""
+        """Move this node's `piece` of `shard` into the sum of `chunk`. Only `rows` are nonzero."""
         owned = self._owned[chunk]
         if not np.may_share_memory(piece, owned.matrix):
             with owned.lock:
-                add_integers(self._get_piece(chunk, shard.region), piece)
-            piece.fill(0)
+                self._get_piece(chunk, shard.region)[rows] += piece[rows]
+            piece[rows] = 0
         self._record_coverage(step, chunk, coverage, piece.size)
 
     def wait_for_chunk(self, step: int, chunk: int, step_coverage: Coverage) -> Accumulator:

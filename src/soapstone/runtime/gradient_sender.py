@@ -130,7 +130,7 @@ class GradientSender:
         for target, chunks in chunks_by_target.items():
             if target == self._peers.node:
                 self._packer.submit(
-                    partial(self._move_pieces, flush, step, chunks, shard, coverage)
+                    partial(self._move_pieces, flush, step, chunks, shard, coverage, is_used)
                 )
                 continue
             offer = GradientOffer(flush, step, chunks, shard.region, *coverage)
@@ -196,11 +196,19 @@ class GradientSender:
             self._finish_piece(relay.flush, chunk)
 
     def _move_pieces(
-        self, flush: int, step: int, chunks: list[int], shard: ParameterShard, coverage: Coverage
+        self,
+        flush: int,
+        step: int,
+        chunks: list[int],
+        shard: ParameterShard,
+        coverage: Coverage,
+        is_used: NDArray[np.bool_] | None,
     ) -> None:
         for chunk in chunks:
+            span = self._ownership.get_shard_rows(chunk, shard.region)
+            rows = slice(None) if is_used is None else is_used[span]
             self._collector.add_local_piece(
-                step, chunk, shard, self._pieces[flush][chunk], coverage
+                step, chunk, shard, self._pieces[flush][chunk], coverage, rows
             )
             self._finish_piece(flush, chunk)
 

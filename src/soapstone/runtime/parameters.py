@@ -13,13 +13,14 @@ from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
 from soapstone.optimizer.state import ChunkState
 from soapstone.program.arena_layout import ArenaLayout
-from soapstone.program.exchange_routes import ExchangeRoutes, find_whole_uses
-from soapstone.program.instructions import Compute, ParameterUse, Template
-from soapstone.runtime.arena import Arena
+from soapstone.program.exchange_routes import ExchangeRoutes
+from soapstone.program.instructions import Compute, ParameterUse, Template, find_whole_uses
+from soapstone.runtime.arena import Arena, SparseTable
 from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumulator
 from soapstone.runtime.gradient_sender import GradientSender
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
+from soapstone.runtime.integrity.weight_copies import verify_copies
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership
@@ -63,7 +64,16 @@ class Parameters:
         self._step = 0
         self.scratch_offset = 0
         self.locks: dict[ParameterShard | None, threading.Lock] = defaultdict(threading.Lock)
-        self.locks.update({shard: threading.Lock() for shard in layout.accumulators})
+        accumulator_shards = [*layout.accumulators, *layout.sparse_accumulators]
+        self.locks.update({shard: threading.Lock() for shard in accumulator_shards})
+        self._sparse_weights = {
+            ParameterUse(shard, None): SparseTable(shard.region, shard.parameter.encoding)
+            for shard in layout.sparse_weights
+        }
+        self._sparse_accumulators = {
+            ParameterUse(s, None): SparseTable(s.region, s.parameter.accumulator_encoding)
+            for s in layout.sparse_accumulators
+        }
         all_templates = [item for stages in templates.values() for item in stages.values()]
         self._first_operators = find_whole_uses(all_templates)
         sums = {}
@@ -129,10 +139,10 @@ class Parameters:
         )
         self._row_accumulators = {
             shard
-            for shard in layout.accumulators
+            for shard in accumulator_shards
             if not routes.has_whole_shard(shard, peers.node, is_accumulator=True)
         }
-        accumulators = {s: self.get_accumulator(ParameterUse(s, None)) for s in layout.accumulators}
+        accumulators = {s: self.get_accumulator(ParameterUse(s, None)) for s in accumulator_shards}
         for shard, matrix in accumulators.items():
             self.sender.route_shard(shard, matrix, self.locks[shard])
         self.memory: dict[str, list[NDArray[Any]]] = {
@@ -212,6 +222,14 @@ class Parameters:
             if not compute.weights[0].buffer:
                 self.request_rows(compute, context)
 
+    def release_rows(self) -> None:
+        """Verify and drop the rows of sparse weights. Call this after the passes of each batch."""
+        for use, table in self._sparse_weights.items():
+            self.wait_for_weights(use)
+            verify_copies([(use, copy) for copy in self.list_weight_copies(use)])
+            table.release_pages()
+            self.gather_weights(use)
+
     def publish_chunks(self, step: int, last_chunk: int) -> None:
         """Declare that the owned chunks up to number `last_chunk` hold the update of `step`."""
         self._rows.publish_chunks(step, last_chunk)
@@ -228,6 +246,8 @@ class Parameters:
         """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""
         if not use.buffer and (offset := self._state.layout.shards.get(use.shard)) is not None:
             return self._state.memory.get_matrix(offset, use.shard.region, np.float32)
+        if table := self._sparse_weights.get(use):
+            return table.matrix
         offset = self._get_offset(use, self._layout.weights)
         return self._arena.get_matrix(offset, use.shard.region, use.shard.parameter.encoding.dtype)
 
@@ -250,6 +270,8 @@ class Parameters:
 
     def get_accumulator(self, use: ParameterUse) -> Accumulator:
         """Return the accumulator of `use`. Hold `locks[use.shard]` while adding to it."""
+        if table := self._sparse_accumulators.get(use):
+            return table.matrix
         offset = self._get_offset(use, self._layout.accumulators)
         parameter, region = use.shard
         return self._arena.get_matrix(offset, region, parameter.accumulator_encoding.dtype)
@@ -276,6 +298,8 @@ class Parameters:
         for use in (*self._fetches, *self._row_fetches):
             self.wait_for_weights(use)
         self.sender.wait_for_all_flushes()
+        for table in self._sparse_accumulators.values():
+            table.release_pages()
 
     def close(self) -> None:
         """End the threads that pack and unpack."""

@@ -16,6 +16,7 @@ from soapstone.planner.cost import rates
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill
 from soapstone.program.shards import TokenBudget
+from soapstone.program.sparse_tables import compute_table_share
 from soapstone.spec.plan import Phase, Split
 
 Array = NDArray[np.float64]
@@ -275,6 +276,13 @@ class OperatorCosts:
         )
         weights = {weight for work in passes for weight in work.weights}
         element_count = sum(weight.region.element_count for weight in weights)
+        share = 1.0
+        if passes[0].get_parameter_rows:
+            batch_tokens = (
+                self._problem.largest_step.sample_count * self._problem.job.max_sample_tokens
+            )
+            share = compute_table_share(passes[0].weights[0], batch_tokens)
+        owned_count = sum(p.region.element_count for p in operator.parameters)
         return StageCost(
             seconds[0],
             seconds[1],
@@ -284,9 +292,9 @@ class OperatorCosts:
             transfer_rounds=tile_count * round_count,
             saved_bytes=saved_bytes,
             kept_bytes=kept_bytes,
-            weight_elements=element_count,
+            weight_elements=share * element_count,
             exchanged_elements=element_count * bool(operator.inputs),
-            owned_elements=sum(p.region.element_count for p in operator.parameters) / self._width,
+            owned_elements=share * owned_count / self._width,
             weight_count=len(weights),
             scratch_bytes=sum(size for _, size in written.values()) / tile_count,
         )

@@ -44,20 +44,24 @@ class WeightCopyCheck(IntegrityCheck):
         self._verify_uses(use for use in self._last_users if not use.buffer)
 
     def _verify_uses(self, uses: Iterable[ParameterUse]) -> int:
-        copies = [(use, copy) for use in uses for copy in self._list_copies(use)]
-        checksums = np.zeros((len(copies), 1), np.int64)
-        stream = LaunchStream()
-        for (_, copy), checksum in zip(copies, checksums, strict=True):
-            if copy.rows is None:
-                with stream.capture_launches():
-                    add_checksum(checksum, copy.matrix)
-            else:
-                checksum[0] = compute_checksum(copy.matrix[copy.rows])
-        stream.finish_launches()
-        for (use, copy), checksum in zip(copies, checksums, strict=True):
-            if checksum.item() != copy.checksum:
-                raise CorruptionError(
-                    f"a {'gathered' if use.buffer else 'resident'} copy of"
-                    f" {use.shard.parameter.name} does not match its owner's checksum"
-                )
+        verify_copies([(use, copy) for use in uses for copy in self._list_copies(use)])
         return 0
+
+
+def verify_copies(copies: list[tuple[ParameterUse, WeightCopy]]) -> None:
+    """Raise CorruptionError unless each copy has its owner's checksum. This uses the pool."""
+    checksums = np.zeros((len(copies), 1), np.int64)
+    stream = LaunchStream()
+    for (_, copy), checksum in zip(copies, checksums, strict=True):
+        if copy.rows is None:
+            with stream.capture_launches():
+                add_checksum(checksum, copy.matrix)
+        else:
+            checksum[0] = compute_checksum(copy.matrix[copy.rows])
+    stream.finish_launches()
+    for (use, copy), checksum in zip(copies, checksums, strict=True):
+        if checksum.item() != copy.checksum:
+            raise CorruptionError(
+                f"a {'gathered' if use.buffer else 'resident'} copy of"
+                f" {use.shard.parameter.name} does not match its owner's checksum"
+            )
