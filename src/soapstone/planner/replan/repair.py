@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import accumulate, islice, pairwise
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple
 
 from soapstone.planner.assembly import Assembler, Assembly
@@ -17,6 +17,7 @@ from soapstone.planner.search.shapes import LayoutBuilder, Shape
 from soapstone.spec.plan import Plan, Stage
 
 _MAX_SEARCH_SECONDS = 3.0
+_TOLERATED_SLOWDOWN = 1.1
 _LARGE_NODE_COUNT = 64
 
 _RECUT_PENALTY, _RESHAPE_PENALTY = 1.02, 1.15
@@ -41,8 +42,8 @@ def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
 def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
     """Return the best estimated layout that fits, or raise InputError.
 
-    Variants of `previous` compete with what a search finds in a quarter of a step. Nothing is
-    simulated: that would take two thirds of the time (journal/recovery.md).
+    Variants of `previous` that are much slower than the node count allows compete with a search of
+    a quarter of a step. Nothing is simulated, which would triple the time (journal/recovery.md).
     """
     node_count, sample_count = len(problem.hardware), problem.job.global_batch_size
     if name == "fsdp" and problem.job.data.packing == "concatenate":
@@ -56,10 +57,12 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
         shape = Shape(first.style, len(groups), len(groups), len(layout.stages))
         if candidate := explorer.add_layout(layout, shape, penalty / _RESHAPE_PENALTY):
             kept.add(candidate.layout)
-    seconds = min((c.estimate.step_seconds for c in explorer.candidates.values()), default=0.0)
-    explorer.explore(
-        explorer.effort + min(_MAX_SEARCH_SECONDS, max(seconds / 4, MIN_SEARCH_SECONDS / 3))
-    )
+    fitting = (c.estimate for c in explorer.candidates.values() if c.estimate.memory_ratio < 1)
+    seconds = min((estimate.step_seconds for estimate in fitting), default=inf)
+    expected_seconds = previous.predicted.step_seconds * previous.node_count / node_count
+    if seconds * previous.estimate_scale > _TOLERATED_SLOWDOWN * expected_seconds:
+        seconds = max(previous.predicted.step_seconds / 4, MIN_SEARCH_SECONDS / 3)
+        explorer.explore(explorer.effort + min(seconds, _MAX_SEARCH_SECONDS))
     owners = list_remaining_owners(problem, previous)
     errors: dict[Layout, DoesNotFitError] = {}
     for layout, _, estimate, *_ in iterate_attempts(explorer, errors):

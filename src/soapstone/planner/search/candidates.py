@@ -27,7 +27,7 @@ _TIE_MARGIN = 0.004
 
 _FAMILY_PENALTY = 0.015
 _MAX_FUTILE_DRAW_COUNT = 50
-_QUICK_SECONDS_PER_NODE = 2e-3
+_QUICK_SECONDS_PER_NODE = 1.5e-3
 
 
 class Candidate(NamedTuple):
@@ -70,7 +70,7 @@ class Explorer:
 
     @property
     def effort(self) -> float:
-        """About the seconds that the candidates have taken."""
+        """About the seconds that the candidates have taken, after the narrowest styles."""
         return self.builder.effort + self._estimate_effort
 
     def explore(self, effort: float) -> bool:
@@ -78,7 +78,9 @@ class Explorer:
 
         Their sources get equal parts of the effort, until none has anything left to try.
         """
-        count = len(self.candidates)
+        count, listing_effort = len(self.candidates), self.builder.effort
+        self._enumerator.list_narrowest()
+        self.builder.effort = listing_effort
         while (self.effort < effort or not self.candidates) and self._advance():
             pass
         return len(self.candidates) > count
@@ -195,7 +197,7 @@ def estimate_best(problem: Problem, name: SearchName) -> Candidate | None:
     """Return the best of the first few regular layouts, for a caller whose user waits."""
     explorer = Explorer(problem, name)
     explorer.has_walk = False
-    explorer.explore(seconds := _QUICK_SECONDS_PER_NODE * len(problem.hardware))
+    explorer.explore(seconds := _QUICK_SECONDS_PER_NODE * (len(problem.hardware) + 20))
     while (ranked := explorer.list_ranked()) and ranked[0].estimate.memory_ratio > 1:
         if not explorer.explore(min(2 * explorer.effort, 50 * seconds)):
             break

@@ -3,7 +3,7 @@
 import heapq
 from collections.abc import Iterator, Sequence
 from itertools import count, product
-from math import lcm, prod
+from math import inf, lcm, prod
 from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
@@ -105,6 +105,11 @@ class Enumerator:
         self._least_cut_bytes = np.cumsum([0.0, *sorted(self._problem.structure.live_bytes[1:-1])])
         self._speed_sums = np.cumsum([0.0, *speeds])
 
+    def list_narrowest(self) -> None:
+        """Add the shapes of the first width, for every token budget."""
+        while self._unlisted and not self._unlisted[0][1]:
+            self.list_next_width(inf)
+
     def list_next_width(self, best_seconds: float) -> bool:
         """Add the shapes of another width and budget, unless none can beat `best_seconds`."""
         if not self._unlisted or self._unlisted[0][0] >= best_seconds:
@@ -141,7 +146,7 @@ class Enumerator:
                 self._iterate_family(styles, np.array(bounds)[:, members], rows[members])
             )
         if index + 1 < len(self._space.widths):
-            heapq.heappush(self._unlisted, (least_seconds, index + 1, tokens))
+            heapq.heappush(self._unlisted, (least_seconds + 1e-9, index + 1, tokens))
         return True
 
     def pop_shape(self, best_seconds: float) -> Shape | None:
@@ -161,8 +166,8 @@ class Enumerator:
     def _add_family(self, family: Iterator[tuple[float, Shape]], seconds: float = 0.0) -> None:
         for bound, shape in family:
             priority = (bound + min(max(bound, seconds), 2 * bound)) / 2
-            # Resident data parallelism is estimated first: it wins ties and the smallest jobs.
-            priority *= bool(seconds) or shape.style.width * shape.group_count > 1
+            # Resident data parallelism is estimated early: it wins ties and the smallest jobs.
+            priority *= 1 if seconds or shape.style.width * shape.group_count > 1 else 0.5
             return heapq.heappush(
                 self._families, (priority, next(self._order), bound, shape, family)
             )

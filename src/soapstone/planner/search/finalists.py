@@ -21,7 +21,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import PlanConstraints
 from soapstone.spec.plan import Stage, Strategy
 
-MIN_SEARCH_SECONDS, MAX_DEFAULT_SEARCH_SECONDS = 0.2, 45.0
+MIN_SEARCH_SECONDS, MAX_DEFAULT_SEARCH_SECONDS = 0.3, 45.0
 _BASELINE_SEARCH_SECONDS = 2.0
 _HOPELESS_RATIO = 1.3
 _MAX_FAILURE_COUNT = 6
@@ -118,12 +118,12 @@ class _Search:
 
     def run(self, seconds: float | None) -> None:
         explorer, problem = self._explorer, self._problem
-        default_seconds = MIN_SEARCH_SECONDS
+        default_seconds = MIN_SEARCH_SECONDS / 4
         while explorer.explore(min(default_seconds / 3, 0.05 + 2 * explorer.effort)):
             first = explorer.list_ranked()[0]
             default_seconds = get_default_seconds(problem, first.estimate.step_seconds)
             if explorer.builder.is_baseline:
-                default_seconds = min(default_seconds, _BASELINE_SEARCH_SECONDS)
+                default_seconds = min(default_seconds / 4, _BASELINE_SEARCH_SECONDS)
         for candidate in iterate_attempts(explorer, self._errors):
             if self._simulate_candidate(candidate):
                 break
