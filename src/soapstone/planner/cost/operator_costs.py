@@ -258,9 +258,7 @@ class OperatorCosts:
         last_reads = {read.tensor: work.phase for work in passes for read in work.reads}
         for work in passes:
             if not work.is_identity:
-                seconds[work.phase] += self._get_seconds(
-                    rates.get_kernel_work(work.cost, self._fill)
-                )
+                seconds[work.phase] += self._get_seconds(rates.get_pass_work(work, self._fill))
             for tensor, region, path in work.writes:
                 if tensor not in edges:
                     written[tensor] = (work.phase, region.get_size_bytes(tensor.encoding))

@@ -7,7 +7,7 @@ from math import log2
 from operator import add
 from typing import NamedTuple
 
-from soapstone.graph.operator import Cost
+from soapstone.graph.operator import Cost, Pass
 from soapstone.spec.cluster import Node
 from soapstone.spec.precision import Precision
 
@@ -72,6 +72,9 @@ STEP_SECONDS = 1e-3
 
 TASK_ROWS = 26
 """A forward task takes as long as this many further rows, because it reads all its weights."""
+
+JOINT_COUNT = 4
+"""The mean number of micro-batches whose deferred weight gradients an expert adds in one pass."""
 
 TASK_JITTER = 0.02
 """Relative standard deviation of a task's time around the node's lasting speed."""
@@ -170,6 +173,16 @@ def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     shortened = product_fraction * seconds
     parts = (0.0, shortened) if cost.kind == "attention" else (shortened, 0.0)
     return Work(seconds + memory_seconds, call_seconds, 1, *parts, fill * cost.memory_bytes)
+
+
+def get_pass_work(work: Pass, fill: float = 1.0) -> Work:
+    """Return `get_kernel_work` of a pass, which may share its accumulators' traffic with others."""
+    sums = work.accumulators if work.run_many else ()
+    sum_bytes = sum(region.get_size_bytes(p.accumulator_encoding) for p, region in sums)
+    saved_bytes = min(2 * sum_bytes, work.cost.memory_bytes) * (1 - 1 / JOINT_COUNT)
+    return get_kernel_work(
+        work.cost._replace(memory_bytes=work.cost.memory_bytes - saved_bytes), fill
+    )
 
 
 def get_memory_work(byte_count: float, kernel_count: int = 1) -> Work:

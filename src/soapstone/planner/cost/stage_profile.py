@@ -109,6 +109,8 @@ class PhaseProfile:
     def _record_work(self, instruction: Instruction) -> Work:
         if isinstance(instruction, Compute):
             work = rates.get_kernel_work(instruction.work.cost, self._fill)
+            if self._phase == Phase.WEIGHT_GRADIENT:
+                work = rates.get_pass_work(instruction.work, self._fill)
             is_repeated = instruction.work.phase == Phase.FORWARD and self._phase != Phase.FORWARD
             kernel_work = work._replace(serial_seconds=0.0, kernel_count=0)
             if is_repeated:

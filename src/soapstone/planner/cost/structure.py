@@ -6,7 +6,7 @@ from itertools import accumulate
 from soapstone.graph.encoding import FLOAT32
 from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Tensor
-from soapstone.planner.cost.rates import Work, get_kernel_work
+from soapstone.planner.cost.rates import Work, get_pass_work
 from soapstone.spec.plan import Phase
 
 
@@ -40,7 +40,7 @@ class GraphStructure:
             self.is_attention.append(any(work.cost.kind == "attention" for work in passes))
             self.works.append([Work() for _ in Phase])
             for work in (work for work in passes if not work.is_identity):
-                kernel = get_kernel_work(work.cost)._replace(serial_seconds=0.0, kernel_count=0)
+                kernel = get_pass_work(work)._replace(serial_seconds=0.0, kernel_count=0)
                 self.works[-1][work.phase] = self.works[-1][work.phase].add(kernel)
             forward = (work for work in passes if work.phase == Phase.FORWARD)
             results = {write.tensor for work in forward for write in work.writes}
