@@ -122,7 +122,8 @@ def _has_excessive_wear(job: Job, work: ModelWork, hardware: Hardware) -> bool:
     step_count = job.last_step - job.start_step
     step_bytes = 2 * work.parameter_count * rates.STATE_BYTES_PER_ELEMENT
     drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
-    job_days = step_count * _estimate_step_seconds(work, hardware) / 86400
+    speedup = min(node.get_product_speedup(job.precision) for node in hardware.nodes)
+    job_days = step_count * _estimate_step_seconds(work, hardware) / speedup / 86400
     return drive_writes > max(_DRIVE_WRITES_PER_DAY * job_days, _NEGLIGIBLE_DRIVE_WRITES)
 
 
