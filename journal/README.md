@@ -14,6 +14,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [matmul](matmul.md) | Matrix products with a fixed order of sums, against the FMA roofline |
 | [attention](attention.md) | An order of sums that no cut of tokens or heads changes |
 | [experts](experts.md) | Experts as one sum tree, slots that hold any routing, the balancing loss, and their checks |
+| [grouped-products](grouped-products.md) | The experts' kernels in all three precisions, for small and uneven experts |
 | [tiled-loss](tiled-loss.md) | The head and the loss on one tile of logits at a time |
 | [totals-and-masks](totals-and-masks.md) | Sums that operators declare, the divisor of a masked loss, a step without targets, and norms by layer |
 | [document-attention](document-attention.md) | Concatenated documents that do not attend to each other, and finding their ends |
