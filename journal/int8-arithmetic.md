@@ -50,6 +50,8 @@ The KL divergence from the bfloat16 products' predictions is the expected change
 The error is spread evenly, and after a rotation of 64 the block length hardly matters. Blocks of 128 cost about 8% of a product's time, so the head has 512 like
 all others. The whole gradient then has a cosine of 0.9960, 0.9954 and 0.9952 on three batches of 4 x 512 (`benchmarks/gradient_error.py`, with attention still in bfloat16).
 
+Continuing the model for 300 steps ended 0.11% above bfloat16 ([figures](../docs/int8.md#quality)). Training did not remove the forward pass's error, and added nothing to it.
+
 ## Where values are rounded
 
 A plan may cut the graph at any tensor, so a narrow message needs a rounding that happens with or without the cut. The rule is that a *complete* value of a
@@ -62,6 +64,9 @@ tree does.
 | Narrow the tensors over the hidden and intermediate dimensions | The saved bytes of a 1.1B layer fall from 119 to 69 KB a token (counted). This came first, while attention's kernels took only float32. |
 | Narrow attention's too (chosen) | 59 KB, and one rule |
 | Compile each kernel for each mix of types | Up to 32 variants of one kernel. A flag that is read at run time is a predictable branch in a kernel that waits for memory. |
+
+The price of unrounded partial sums is that a plan which cuts features sends 98% of bfloat16's bytes. Narrow partial sums would need a rounding at every node of the
+feature tree, also on one node, which adds an error for each level.
 
 A pass declares `supports_bfloat16`. For any other, lowering converts before and after, so every operator of every family worked in int8 on the first run, and
 only the frequent kernels were changed. The reference keeps all buffers in float32 and rounds them in place. That makes the equality tests a check of the
@@ -89,3 +94,24 @@ The bfloat16 copy must stay, for first tokens, targets and relays. With int32 su
 a layer keeps the transposing layout, except in attention's output projection. The other layout would save a further 6% of the products' time at 512 tokens
 a micro-batch, and 1% at 4,096. An expert has too few rows to pay for either, and the head runs in tiles of 1,024 tokens, so those keep both.
 A prepared copy changes no bit. It has a checksum from its computation to the end of each batch.
+
+## The rest of a step
+
+One node on two Zen 5 cores, with three layers of the 1.1B model and 4,096 tokens (`benchmarks/step.py`):
+
+| Part | Milliseconds a layer | Share |
+|---|---|---|
+| Products, with quantization | 2,010 | 88% |
+| Attention | 151 | 7% |
+| Activation function; norms; sums at fan-outs; residual additions; rotary | 36; 31; 27; 7; 8 | 5% |
+
+The optimizer took another 7.9 core nanoseconds a parameter, which is 2% of the whole model's step of 16,384 tokens.
+
+- **A serial conversion hid in that.** A node rounded its own weights to bfloat16, and summed them, on the executor's thread: 1.1 ns a parameter, or 1.1 s a step
+  at 1.1B on any number of cores. It now runs on the pool.
+- The grid's second kernel had one item, so it ran on the caller's serial pool. That made the update wait for the pool after every chunk.
+- Row-wise kernels take 3.5 to 9 ns for 16 elements from memory in bfloat16, and 4.2 to 12 in float32. On one core most are now limited by arithmetic, so halving
+  the bytes gains mainly when cores share the bandwidth.
+- First tokens read the bfloat16 weights once more: 1.6 to 3.1 ms beside a forward product of 22 ms, at 512 tokens on one core. At 4,096 tokens it was not measurable.
+- Not built: adding a fan-out's earlier term in the store of a product or a norm. It would remove most of the 27 ms, or 1%.
+- Python takes 7 ms a layer to record a micro-batch's launches, against 3 ms in bfloat16. It overlaps the kernels.
