@@ -33,8 +33,11 @@ int32 halves the memory and the traffic of the sums. A rule for overflow may not
 | Clamp each term to 2^31 / terms (chosen) | No test, no repeat and no state |
 
 A term that saturates is thousands of times its row's expected magnitude. AdamW's update for it is then close to its bound whatever the exact value is, and
-the moment grows enough that the next grid fits. What is lost is the reported norm of such a spike, and the relative size of its largest elements.
-Clipping makes the moment smaller than the raw gradient, so a job that is always clipped by a factor of 100 has 100 times less room.
+the moment grows enough that the next grid fits. What is lost is the relative size of a spike's largest elements.
+
+Saturation alone has one trap. The moment is that of the *clipped* gradient. If a job is always clipped by a huge factor, the matrices saturate while the int64 vectors still set the
+norm. The clipped matrices then shrink the moment, which shrinks the limit, and they stop learning without a message. So a step whose norm exceeds the clipping norm by 1/256 of the
+limit is repeated on a grid that is coarser by that ratio. After clipping, that grid is as accurate as the usual one. The rule needs only the exact norm, and no state: such a job repeats every step.
 
 Two real steps of 16,777,216 tokens (one layer of width 64, a tied vocabulary of 256, real text) were each computed once. In the second, each matrix's gradient was
 within 0.9 to 1.6% of bfloat16's.

@@ -19,7 +19,7 @@ from soapstone.spec.precision import Precision
 from tests.support import transformers_peer as peer
 from tests.support.engines import run_reference
 from tests.support.jobs import build_tiny_job
-from tests.support.large_gradients import NON_FINITE_CONFIG, build_padded_job
+from tests.support.large_gradients import NON_FINITE_CONFIG, SPIKE_CONFIG, build_padded_job
 
 WIDE_CONFIG = {
     "hidden_size": 200,
@@ -143,7 +143,7 @@ def set_block_count(monkeypatch, block_count):
     get_block_limit = reference.get_block_limit
     monkeypatch.setattr(reference, "get_block_limit", lambda _, n: get_block_limit(block_count, n))
     monkeypatch.setattr(
-        reference, "GradientGrid", lambda m, n, _: grid.GradientGrid(m, n, block_count)
+        reference, "GradientGrid", lambda m, n, _, bits: grid.GradientGrid(m, n, block_count, bits)
     )
 
 
@@ -188,6 +188,25 @@ def test_a_gradient_far_above_its_moment_saturates_with_its_sign(tmp_path):
             assert np.array_equal(
                 np.sign(actual[is_resolved]), np.sign(expected[chunk.number][is_resolved])
             )
+
+
+@pytest.mark.parametrize("is_spike", [False, True])
+def test_a_gradient_that_is_clipped_by_a_huge_factor_keeps_its_direction(tmp_path, is_spike):
+    if is_spike:
+        job, _ = build_padded_job(tmp_path, SPIKE_CONFIG, 2, precision=Precision.INT8)
+    else:
+        job = build_int8_job(tmp_path, optimizer=Optimizer(learning_rate=0.0))
+    trainers = [ReferenceTrainer(replace(job, precision=item), 1) for item in ("fp32", "int8")]
+    for trainer in () if is_spike else trainers:
+        for chunk in trainer.graph.chunks:
+            if chunk.parameter.name == "final_norm.weight":
+                trainer.states[chunk.number].weights.fill(1e9)
+    for step in (1, 2):
+        exact, rounded = (trainer.run_step(step)[0] for trainer in trainers)
+        assert rounded.gradient_norm == pytest.approx(exact.gradient_norm, rel=0.1)
+    assert exact.gradient_norm > 1e6
+    expected, actual = (np.concatenate(t.gradients).astype(np.float64) for t in trainers)
+    assert expected @ actual > 0.95 * np.linalg.norm(expected) * np.linalg.norm(actual)
 
 
 @pytest.mark.parametrize("exponent", [-32, 40])

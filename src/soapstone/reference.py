@@ -324,7 +324,7 @@ class ReferenceTrainer:
         """Leave the mean gradient of `step` in `gradients`."""
         settings = build_grid_settings(self._job, self.graph, step)
         accumulators = [
-            self._prepare_accumulator(c, settings[c.parameter]) for c in self.graph.chunks
+            self._prepare_accumulator(c, settings[c.parameter], scale) for c in self.graph.chunks
         ]
         totals = self._run_batches(step, scale, [self._schedule.get_step(step)], Mode.TRAINING)
         chunks = []
@@ -370,7 +370,7 @@ class ReferenceTrainer:
             return format_digest(sum(executor.map(hash_states, range(self._thread_count))))
 
     def _prepare_accumulator(
-        self, chunk: Chunk, settings: GridSettings
+        self, chunk: Chunk, settings: GridSettings, scale: StepScale
     ) -> NDArray[Any] | adamw.GridSums:
         """Return the accumulator of `chunk`, with its new multipliers if it has any."""
         number, parameter, region = chunk
@@ -378,7 +378,7 @@ class ReferenceTrainer:
             return self._accumulators[number]
         multipliers = self._multipliers[parameter][region.row_start : region.row_stop]
         compute_multipliers(multipliers, self.states[number].second_moment, settings)
-        return adamw.GridSums(self._accumulators[number], multipliers)
+        return adamw.GridSums(self._accumulators[number], multipliers, scale.grid_bits)
 
     def _fill_states(self, sources: Iterable[ChunkState] | None) -> None:
         if sources is None:
@@ -407,7 +407,9 @@ class ReferenceTrainer:
             lengths = reader.get_input_counts(sample_ids)
             block_count = sum(-(-length // job.token_block) for length in lengths)
             block_limit = get_block_limit(block_count, self.graph.max_use_count)
-            grid = GradientGrid(self._multipliers, self.graph.use_counts, block_count)
+            grid = GradientGrid(
+                self._multipliers, self.graph.use_counts, block_count, scale.grid_bits
+            )
             for group in _group_samples(lengths, self._max_rows):
                 batch = MicroBatch(reader.read_samples(sample_ids[group]), job.token_block)
                 context = PassContext(batch, job.seed, mode, block_limit, scale.factor, grid)

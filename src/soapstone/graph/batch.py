@@ -222,7 +222,7 @@ class PassContext(PassResults):
         key = derive_stream_key(self.seed, f"{operator_name}/{parameter.name}")
         return GradientRounding(
             multipliers=self.grid.multipliers[parameter][region.row_start : region.row_stop],
-            factor=1 / self.gradient_scale,
+            factor=2.0**-self.grid.grid_bits / self.gradient_scale,
             block_keys=self.batch.get_block_keys(tokens) ^ key,
             first_row=region.row_start,
             first_column=region.column_start,

@@ -17,12 +17,14 @@ class GradientGrid(NamedTuple):
 
     `multipliers` has one power of two for each row of each quantized parameter
     (`optimizer/grid.py`). Like weights, they are valid only once a pass's kernels run, and only in
-    the rows of its shard. `use_counts` are the graph's.
+    the rows of its shard. `use_counts` are the graph's. Each multiplier is divided by
+    2 ** `grid_bits`.
     """
 
     multipliers: Mapping[Parameter, NDArray[np.float32]]
     use_counts: Mapping[Parameter, int]
     block_count: int
+    grid_bits: int = 0
 
     def get_term_limit(self, parameter: Parameter, block_term_count: int = 1) -> int:
         """Return the limit of an operator that adds `block_term_count` terms for each block."""

@@ -45,10 +45,11 @@ class Update(NamedTuple):
 
 
 class GridSums(NamedTuple):
-    """The flat accumulator of a chunk of a quantized parameter, and the multiplier of each row."""
+    """The flat accumulator of a chunk of a quantized parameter, and its `GradientGrid`."""
 
     integers: NDArray[np.int32]
     multipliers: NDArray[np.float32]
+    grid_bits: int = 0
 
 
 def convert_gradients(
@@ -70,7 +71,9 @@ def convert_gradients(
     for gradient, accumulator, *checksums in chunks:
         with stream.capture_launches():
             if type(accumulator) is GridSums:
-                sums.append(convert_grid_sums(gradient, *accumulator, mean_scale, *checksums))
+                integers, multipliers, grid_bits = accumulator
+                arguments = integers, multipliers, math.ldexp(mean_scale, grid_bits)
+                sums.append(convert_grid_sums(gradient, *arguments, *checksums))
             else:
                 sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
     stream.finish_launches()

@@ -12,6 +12,7 @@ from soapstone.graph.tensor import Parameter
 from soapstone.kernels.rowwise.grid import GridSettings
 from soapstone.optimizer.adamw import get_bias_correction
 from soapstone.spec.job import Job
+from soapstone.spec.precision import Precision
 
 _RELATIVE_SPACING = 1 / 16
 """The largest spacing of a row's grid, over the root mean square of its blocks' gradients."""
@@ -31,13 +32,37 @@ _HEAD_RANGE = 128.0
 """A target adds a normalized activation to its row of the head, however rare the token is. From
 `_LARGE_BLOCK_COUNT` blocks on, that could saturate, so the limit stays above half of this range."""
 
+_MIN_ROOM = 256
+"""A step is repeated on a coarser grid if the limit is below this multiple of its clipping."""
+
+_MAX_GRID_BITS = 96
+
+
+def choose_grid_bits(job: Job, step: int, gradient_norm: float, grid_bits: int) -> int:
+    """Return the `StepScale.grid_bits` for a step that had `gradient_norm` with `grid_bits`.
+
+    The second moment is that of clipped gradients. A gradient that is clipped by a huge factor
+    would saturate everywhere. After the clipping, a grid coarser by that factor is as accurate.
+    """
+    if job.precision != Precision.INT8 or not job.optimizer.max_gradient_norm:
+        return 0
+    excess = gradient_norm / max(job.optimizer.max_gradient_norm, 1.0)
+    _, block_count = _estimate_step_size(job, step)
+    if excess <= math.ldexp(max(get_term_limit(block_count) / _MIN_ROOM, 2.0), grid_bits):
+        return grid_bits
+    return min(int(excess).bit_length() - 1, _MAX_GRID_BITS)
+
+
+def _estimate_step_size(job: Job, step: int) -> tuple[float, int]:
+    """Return the tokens and the token blocks of `step`, at the mean sample length."""
+    sample_count = max(1, len(job.get_positions(step)))
+    sample_tokens = job.data.mean_sample_tokens
+    return sample_count * sample_tokens, sample_count * math.ceil(sample_tokens / job.token_block)
+
 
 def build_grid_settings(job: Job, graph: Graph, step: int) -> dict[Parameter, GridSettings]:
     """Return the scalars from which `compute_multipliers` derives each grid in `step`."""
-    sample_count = max(1, len(job.get_positions(step)))
-    sample_tokens = job.data.mean_sample_tokens
-    block_count = sample_count * math.ceil(sample_tokens / job.token_block)
-    target_count = sample_count * sample_tokens
+    target_count, block_count = _estimate_step_size(job, step)
     if job.data.has_masks:
         target_count *= _MASKED_TARGET_FRACTION
     # The moment is that of the mean over the targets of a sum of independent blocks.

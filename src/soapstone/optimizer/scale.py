@@ -28,6 +28,8 @@ class StepScale(NamedTuple):
     raises GradientOverflowError. With `is_final` too, so does a gradient that overflows.
     `final_parameters` is set in a refinement. These may overflow, so they keep the gradient of an
     earlier computation, except in elements that change by at most `tolerance`.
+    The grids of quantized parameters do not depend on `exponent`, but are 2 ** `grid_bits` times
+    coarser than usual.
     """
 
     exponent: int = 0
@@ -35,6 +37,7 @@ class StepScale(NamedTuple):
     is_final: bool = False
     final_parameters: frozenset[Parameter] | None = None
     tolerance: float = 0.0
+    grid_bits: int = 0
 
     @property
     def factor(self) -> float:

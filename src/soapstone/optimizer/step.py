@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Parameter
 from soapstone.optimizer import adamw
+from soapstone.optimizer.grid import choose_grid_bits
 from soapstone.optimizer.resolution import (
     changes_updates,
     compute_refinement_tolerance,
@@ -79,10 +80,11 @@ def _compute_metrics(job: Job, backend: StepBackend, step: int, start_exponent: 
     )
     if step in job.skip_steps or not backend.has_samples(step):
         return skipped
-    exponent, totals = _compute_scaled_gradients(job, backend, step, start_exponent)
+    scale, totals = _compute_unsaturated_gradients(job, backend, step, start_exponent)
     if not totals.target_tokens:
         return replace(skipped, masked_tokens=totals.masked_tokens)
-    refined = _refine_gradients(job, backend, step, exponent, totals)
+    exponent = scale.exponent
+    refined = _refine_gradients(job, backend, step, scale, totals)
     resolution = _get_resolution(job, exponent, totals)
     return replace(
         adamw.build_metrics(job, step, totals.loss_sum, refined.square_sum, totals.target_tokens),
@@ -112,8 +114,22 @@ def _choose_exponent(exponent: int, totals: StepTotals, resolution: float) -> in
     return find_lowest_exponent(exponent, totals.headroom, minimum, MARGIN_BITS)
 
 
+def _compute_unsaturated_gradients(
+    job: Job, backend: StepBackend, step: int, exponent: int
+) -> tuple[StepScale, StepTotals]:
+    """Compute the gradient of `step` on a grid that fits its norm, and return scale and totals."""
+    grid_bits = 0
+    while True:
+        exponent, totals = _compute_scaled_gradients(job, backend, step, exponent, grid_bits)
+        needed_bits = choose_grid_bits(job, step, adamw.get_norm(totals.square_sum), grid_bits)
+        if needed_bits == grid_bits:
+            return StepScale(exponent, grid_bits=grid_bits), totals
+        grid_bits = needed_bits
+        logger.warning("step %d saturated; repeating it with a grid of 2^%d", step, grid_bits)
+
+
 def _compute_scaled_gradients(
-    job: Job, backend: StepBackend, step: int, start_exponent: int
+    job: Job, backend: StepBackend, step: int, start_exponent: int, grid_bits: int
 ) -> tuple[int, StepTotals]:
     """Compute the gradient of `step`, and return its exponent and totals.
 
@@ -122,7 +138,7 @@ def _compute_scaled_gradients(
     smallest gradients need that.
     """
     while True:
-        exponent, totals = _compute_without_overflow(backend, step, start_exponent)
+        exponent, totals = _compute_without_overflow(backend, step, start_exponent, grid_bits)
         if not totals.target_tokens:
             return exponent, totals
         resolution = _get_resolution(job, exponent, totals)
@@ -134,20 +150,21 @@ def _compute_scaled_gradients(
 
 
 def _refine_gradients(
-    job: Job, backend: StepBackend, step: int, exponent: int, totals: StepTotals
+    job: Job, backend: StepBackend, step: int, start: StepScale, totals: StepTotals
 ) -> StepTotals:
     """Compute the small gradients again at lower exponents, while rounding changes their updates.
 
-    The first computation, at `exponent`, finds the parameters that fit no lower one. Headroom
+    The first computation, at `start`, finds the parameters that fit no lower one. Headroom
     does not show that an activation's gradient will leave the range of float32, so an overflow
     that recurs ends the refinement at the previous exponent. Each computation builds on the
     gradients of the previous one, so all are repeated after a failed one.
     """
+    exponent = start.exponent
     if not _needs_refinement(job, exponent, totals):
         return totals
     graph = backend.graph
     final_parameters: frozenset[Parameter] = frozenset()
-    scales = [StepScale(exponent, True, True, final_parameters)]
+    scales = [StepScale(exponent, True, True, final_parameters, 0.0, start.grid_bits)]
     failed_exponents = set()
     totals = backend.compute_gradients(step, scales[0])
     while _needs_refinement(job, exponent, totals):
@@ -156,7 +173,7 @@ def _refine_gradients(
         tolerance = compute_refinement_tolerance(
             job, graph, totals.tokens, exponent, lower_exponent
         )
-        scale = StepScale(lower_exponent, True, False, final_parameters, tolerance)
+        scale = StepScale(lower_exponent, True, False, final_parameters, tolerance, start.grid_bits)
         totals = backend.compute_gradients(step, scale)
         if not totals.failed_refinement_count:
             scales.append(scale._replace(is_final=True))
@@ -178,7 +195,7 @@ def _needs_refinement(job: Job, exponent: int, totals: StepTotals) -> bool:
 
 
 def _compute_without_overflow(
-    backend: StepBackend, step: int, start_exponent: int
+    backend: StepBackend, step: int, start_exponent: int, grid_bits: int
 ) -> tuple[int, StepTotals]:
     """Compute the gradient at the lowest exponent from `start_exponent` on that does not overflow.
 
@@ -188,7 +205,7 @@ def _compute_without_overflow(
     """
     scale = StepScale(start_exponent)
     while True:
-        totals = backend.compute_gradients(step, scale)
+        totals = backend.compute_gradients(step, scale._replace(grid_bits=grid_bits))
         if totals.has_overflow:
             exponent = min(scale.exponent + EXPONENT_INCREMENT, MAX_EXPONENT)
             is_final = exponent == MAX_EXPONENT

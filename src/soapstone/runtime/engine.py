@@ -333,6 +333,7 @@ class Engine:
                 self._parameters.multipliers.values,
                 self.graph.use_counts,
                 batch.coverage.block_count,
+                scale.grid_bits,
             ),
         )
         self._expected_instruction_count = self._estimate_instructions(mode, len(batch.filled))

@@ -103,7 +103,7 @@ class OwnedChunkCheck(IntegrityCheck):
                 numbers.append(number)
                 integers: Any = accumulator.reshape(-1)
                 if number in self._multipliers:
-                    integers = adamw.GridSums(integers, self._multipliers[number])
+                    integers = adamw.GridSums(integers, self._multipliers[number], scale.grid_bits)
                 arrays = integers, checksums[self._rows[number]]
                 if scale.keeps_gradient(self._chunks[number].parameter):
                     kept[number] = arrays
