@@ -9,20 +9,28 @@ from soapstone.runtime.commit_pacer import CommitPacer
 
 
 @pytest.mark.parametrize(
-    ("step_seconds", "busy_seconds", "expected_seconds"),
-    [(10, 0, 0), (10, 1, 1), (10, 100, 2), (100, 100, 5)],
+    ("step_seconds", "commit_seconds", "busy_seconds", "expected_seconds"),
+    [
+        (10, 1, 0, 0),
+        (10, 1, 1, 1),
+        (10, 1, 9, 2),
+        (10, 4, 9, 1),
+        (10, 6, 9, 0),
+        (100, 1, 90, 5),
+    ],
 )
 def test_a_commit_waits_while_the_node_is_busy_up_to_a_deadline(
-    monkeypatch, step_seconds, busy_seconds, expected_seconds
+    monkeypatch, step_seconds, commit_seconds, busy_seconds, expected_seconds
 ):
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     clock.sleep = lambda seconds: setattr(clock, "now", clock.now + seconds)
     monkeypatch.setattr(commit_pacer, "time", clock)
-    pacer = CommitPacer(lambda: clock.now < step_seconds + busy_seconds, max_seconds=5)
-    pacer.start_commit()
-    pacer.wait_for_turn()
-    assert clock.now == 0
-    clock.now = step_seconds
-    pacer.start_commit()
-    pacer.wait_for_turn()
-    assert clock.now - step_seconds == pytest.approx(expected_seconds, abs=0.01)
+    pacer = CommitPacer(lambda: clock.now % step_seconds < busy_seconds, max_seconds=5)
+    delays = []
+    for step in range(3):
+        clock.now = step * step_seconds
+        with pacer.pace_commit():
+            pacer.wait_for_turn()
+            delays.append(clock.now - step * step_seconds)
+            clock.sleep(commit_seconds)
+    assert delays == pytest.approx([0, expected_seconds, expected_seconds], abs=0.01)

@@ -1,10 +1,14 @@
 """Delays the storing of a step while that would slow the start of the next one."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
-_MAX_STEP_FRACTION = 0.2
+_MAX_DELAY_FRACTION = 0.2
 """A fault before a commit loses two steps, so the delay is at most this part of a step."""
+
+_MAX_COMMIT_FRACTION = 0.5
+"""Nor may a delay make the commit take more than this part, since the next update waits for it."""
 
 _POLL_SECONDS = 0.005
 
@@ -12,23 +16,34 @@ _POLL_SECONDS = 0.005
 class CommitPacer:
     """Lets a commit proceed when `is_busy` is false, and always after a deadline.
 
-    The deadline is at most `max_seconds` after the update (journal/step-ends.md).
+    The deadline follows from the durations of the previous step and commit, and is at most
+    `max_seconds` away. The first commit has no delay (journal/step-ends.md).
     """
 
     def __init__(self, is_busy: Callable[[], bool], max_seconds: float) -> None:
         self._is_busy = is_busy
         self._max_seconds = max_seconds
-        self._update_time: float | None = None
+        self._start_time: float | None = None
         self._deadline = 0.0
+        self._paused_seconds = 0.0
+        self._work_seconds = 0.0
 
-    def start_commit(self) -> None:
-        """Record that a step's update has just ended. The first commit is not delayed."""
+    @contextmanager
+    def pace_commit(self) -> Iterator[None]:
+        """Time the body, which stores the step whose update has just ended."""
         now = time.monotonic()
-        step_seconds = 0.0 if self._update_time is None else now - self._update_time
-        self._update_time = now
-        self._deadline = now + min(_MAX_STEP_FRACTION * step_seconds, self._max_seconds)
+        step_seconds = 0.0 if self._start_time is None else now - self._start_time
+        spare_seconds = _MAX_COMMIT_FRACTION * step_seconds - self._work_seconds
+        delay_seconds = min(_MAX_DELAY_FRACTION * step_seconds, spare_seconds, self._max_seconds)
+        self._start_time = now
+        self._deadline = now + delay_seconds
+        self._paused_seconds = 0.0
+        yield
+        self._work_seconds = time.monotonic() - now - self._paused_seconds
 
     def wait_for_turn(self) -> None:
         """Block until the next piece of the commit may be processed."""
+        start_time = time.monotonic()
         while (remaining_seconds := self._deadline - time.monotonic()) > 0 and self._is_busy():
             time.sleep(min(remaining_seconds, _POLL_SECONDS))
+        self._paused_seconds += time.monotonic() - start_time

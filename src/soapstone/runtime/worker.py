@@ -223,7 +223,6 @@ class _Worker:
         final_metrics: Future[StepMetrics] = Future()
 
         def start_storing(metrics: StepMetrics) -> None:
-            self._pacer.start_commit()
             write_state = functools.partial(
                 writer.write_state,
                 StateKey(self._step, self._start.generation),
@@ -264,7 +263,8 @@ class _Worker:
         work: messages.StepWork,
     ) -> None:
         try:
-            partial_digest, holders = write_state()
+            with self._pacer.pace_commit():
+                partial_digest, holders = write_state()
             self._link.send_report(
                 messages.StepStored,
                 metrics=metrics.result(),
