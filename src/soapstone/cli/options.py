@@ -86,7 +86,7 @@ SearchSeconds = Annotated[
     typer.Option(
         "--search-seconds",
         metavar="N",
-        help="About how long the search takes. Default: one step, from 0.3 to 45 s.",
+        help="About how long the search takes. Default: 1 to 3 steps, from 0.3 to 45 s.",
     ),
 ]
 PlanPath = Annotated[

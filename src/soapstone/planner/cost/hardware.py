@@ -31,7 +31,8 @@ Usage = defaultdict[int, float]
 ResourceKind = Literal[
     "cores", "I/O thread", "packer", "adder", "NIC out", "NIC in", "uplink out", "uplink in", "disk"
 ]
-LINK_KINDS = ("NIC out", "NIC in", "uplink out", "uplink in")
+UPLINK_KINDS = ("uplink out", "uplink in")
+LINK_KINDS = ("NIC out", "NIC in", *UPLINK_KINDS)
 
 
 class Resource(NamedTuple):

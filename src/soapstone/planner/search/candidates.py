@@ -18,6 +18,7 @@ from soapstone.planner.search.enumeration import (
 )
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.planner.simulator.folding import get_fold_factor
 from soapstone.planner.workload import get_micro_batch_count
 
 SearchName = BaselineName | Literal["search"]
@@ -31,7 +32,10 @@ _QUICK_SECONDS_PER_NODE = 1.5e-3
 
 
 class Candidate(NamedTuple):
-    """A layout, the `shape` that it came from, and its estimate. `penalty` is a factor on that."""
+    """A layout, the `shape` that it came from, and its estimate. `penalty` is a factor on that.
+
+    Its simulation runs `task_count` tasks.
+    """
 
     layout: Layout
     shape: Shape
@@ -114,7 +118,10 @@ class Explorer:
         problem, stages, groups = self.problem, layout.stages, layout.list_groups()
         count = get_micro_batch_count(problem.job, layout.tokens)
         task_count = count * sum(2 + stage.is_deferred for stage in stages)
-        is_too_long = task_count > MAX_TASK_COUNT and len(stages) > shape.group_count
+        simulated_count = task_count // get_fold_factor(
+            problem.hardware, [g.replicas for g in groups], task_count
+        )
+        is_too_long = simulated_count > MAX_TASK_COUNT and len(stages) > len(groups)
         is_redundant = (
             any(first == second for first, second in pairwise(stages)) and shape.is_looped
         )
@@ -138,7 +145,7 @@ class Explorer:
         )
         family = (width, len(groups), round(len(stages) / len(groups)), residency, layout.tokens)
         candidate = self.candidates[layout] = Candidate(
-            layout, shape, estimate, penalty, task_count, family
+            layout, shape, estimate, penalty, simulated_count, family
         )
         self._leaders[family] = min(
             self._leaders.get(family, candidate), candidate, key=self.get_cost

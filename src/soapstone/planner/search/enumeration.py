@@ -12,6 +12,7 @@ from soapstone.planner.cost.operator_costs import Array
 from soapstone.planner.layout import Recomputation, Residency, Style, list_exchange_names
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.planner.simulator.folding import MIN_SAMPLED_REPLICAS
 from soapstone.planner.workload import get_fill, get_micro_batch_count, list_token_budgets
 from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
 from soapstone.spec.job import PlanConstraints
@@ -21,7 +22,7 @@ Ratio = TypeVar("Ratio", float, Array)
 BaselineName = Literal["data", "fsdp", "pipeline", "tensor", "3d"]
 BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor", "3d")
 
-MAX_TASK_COUNT = 150_000
+MAX_TASK_COUNT = 120_000
 """Longer steps take too long to simulate."""
 
 MAX_GROUP_COUNT = MAX_WIDTH = 64
@@ -123,9 +124,8 @@ class Enumerator:
         task_counts = (
             get_micro_batch_count(self._problem.job, tokens) * rows[:, 2] * (2 + rows[:, 4])
         )
-        rows = rows[
-            (task_counts <= MAX_TASK_COUNT) | (task_counts == task_counts.min(initial=1 << 62))
-        ]
+        factors = (rows[:, 0] // width // rows[:, 1] // MIN_SAMPLED_REPLICAS).clip(1)
+        rows = rows[(task_counts <= MAX_TASK_COUNT * factors) | (rows[:, 1] == rows[:, 2])]
         styles: list[Style] = []
         bounds: list[Array] = []
         for recomputation in Recomputation if len(rows) else ():

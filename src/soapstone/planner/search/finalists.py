@@ -57,9 +57,10 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
 
 
 def get_default_seconds(problem: Problem, step_seconds: float) -> float:
-    """Return the time of a search: one step, or less if ten ideal steps could not repay it."""
+    """Return the time of a search: one to three steps, unless ten ideal steps save less."""
     gain_seconds = step_seconds - compute_lower_bound(problem).seconds
-    seconds = min(step_seconds, 10 * gain_seconds, MAX_DEFAULT_SEARCH_SECONDS)
+    step_count = min(3, max(1, (problem.job.last_step - problem.job.start_step) / 100))
+    seconds = min(step_count * step_seconds, 10 * gain_seconds, MAX_DEFAULT_SEARCH_SECONDS)
     return max(MIN_SEARCH_SECONDS, seconds)
 
 

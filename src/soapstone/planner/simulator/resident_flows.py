@@ -25,12 +25,19 @@ class ResidentFlows:
     """One flow for each of the `segment_counts[stage][phase]` parts of a task that has shards.
 
     `fetches[replica][segment]` precedes that segment of the replica's forward tasks. `flushes` wait
-    for `release_flushes`. A replica without micro-batches has both, since it may relay them.
+    for `release_flushes`. A replica without micro-batches has both, since it may relay them. The
+    number of a replica is that of its class in `classes[stage]`.
     """
 
     def __init__(
-        self, problem: Problem, assembly: Assembly, graph: ActivityGraph, exchange: ExchangeModel
+        self,
+        problem: Problem,
+        assembly: Assembly,
+        graph: ActivityGraph,
+        exchange: ExchangeModel,
+        classes: list[list[range]],
     ) -> None:
+        self._classes = classes
         self._problem = problem
         self._stages = stages = assembly.strategy.stages
         self._profiles = assembly.profiles
@@ -74,7 +81,8 @@ class ResidentFlows:
         count = self.segment_counts[stage][phase]
         uses = [use for use in self._profiles[stage][phase].uses if use.kind == kind]
         requests: dict[tuple[int, tuple[ShardUse, ...]], list[int]] = defaultdict(list)
-        for replica, nodes in enumerate(self._stages[stage].replicas if uses else ()):
+        for replica, members in enumerate(self._classes[stage] if uses else ()):
+            nodes = self._stages[stage].replicas[members[0]]
             segments = defaultdict(list)
             for use in uses:
                 if (key := (kind, nodes[use.rank], use.shard)) not in self._seen:
@@ -92,7 +100,9 @@ class ResidentFlows:
     ) -> None:
         """A node's fetches run in order."""
         graph, options, round_trip = self._graph, self._stages[stage], self.round_trips[stage]
-        replicas = [options.replicas[replica] for replica in bundle]
+        replicas = [
+            options.replicas[member] for index in bundle for member in self._classes[stage][index]
+        ]
         nodes = list(chain(*replicas))
         tokens = get_step_tokens(self._problem.job) / len(options.replicas)
         load = self._exchange.build_load(uses, replicas, tokens)

@@ -11,6 +11,7 @@ from soapstone.planner.cost.drift import get_drift_seconds
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator.events import ActivityGraph, Load, Span, Timeline
 from soapstone.planner.simulator.exchange import ExchangeModel
+from soapstone.planner.simulator.folding import Folding
 from soapstone.planner.simulator.resident_flows import ResidentFlows
 from soapstone.planner.simulator.tasks import TaskSimulation
 
@@ -30,7 +31,7 @@ class Simulation:
     timeline: Timeline
     executor_spans: list[Span]
     background_spans: list[Span]
-    shares: list[list[int]]
+    shares: list[list[float]]
     barrier: int
 
     @property
@@ -48,7 +49,8 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     hardware, schedule = problem.hardware, assembly.schedule
     graph = ActivityGraph(len(hardware.resources))
     exchange = ExchangeModel(problem, assembly.owners, assembly.lowering)
-    flows = ResidentFlows(problem, assembly, graph, exchange)
+    folding = Folding(hardware, assembly)
+    flows = ResidentFlows(problem, assembly, graph, exchange, folding.classes)
     updates = _add_owner_work(problem, assembly, graph, rates.UPDATE_BYTES_PER_ELEMENT)
     converts = _add_owner_work(problem, assembly, graph, rates.CONVERT_BYTES_PER_ELEMENT, updates)
     spans = [Span("AdamW", [node], a, a) for node, a in enumerate(updates)]
@@ -62,7 +64,7 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
             background_spans.append(Span("store state", [node], store, store))
     barrier_load = Load({}, _get_barrier_seconds(problem, assembly, exchange))
     barrier = graph.add_activity(barrier_load, flows.flushes + converts)
-    tasks = TaskSimulation(problem, assembly, graph, exchange, flows, updates, converts)
+    tasks = TaskSimulation(problem, folding, graph, exchange, flows, updates, converts)
     count = schedule.micro_batch_count
     task_seconds = np.zeros(len(hardware))
     for stage, row in zip(assembly.strategy.stages, schedule.micro_batch_seconds, strict=True):
@@ -70,7 +72,16 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     least_seconds = float(max(task_seconds.max(), graph.sum_busy_seconds().max()))
     solve_count = min(1000, 100 + len(graph.loads) // 4 + count * len(assembly.profiles))
     timeline = graph.run(least_seconds / solve_count, contention)
-    busy_seconds, shares = graph.sum_busy_seconds().tolist(), tasks.list_shares()
+    busy_seconds, shares = graph.sum_busy_seconds().tolist(), list[list[float]]()
+    stages = zip(assembly.strategy.stages, folding.classes, tasks.list_shares(), strict=True)
+    for stage, classes, row in stages:
+        shares.append([share for members, share in zip(classes, row, strict=True) for _ in members])
+        shares[-1] = [share * count / total for total in [sum(shares[-1])] for share in shares[-1]]
+        for members in classes:
+            for ranks in zip(*(stage.replicas[member] for member in members), strict=True):
+                cores = [hardware.node_resources[node].cores for node in ranks]
+                for resource in cores:
+                    busy_seconds[resource] = busy_seconds[cores[len(cores) // 2]]
     step_seconds = max(timeline.ends) + get_drift_seconds(hardware, assembly, busy_seconds)
     spans += tasks.spans
     return Simulation(

@@ -9,10 +9,12 @@ from typing import NamedTuple
 
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.stage_profile import UseKind, get_traffic_usage
+from soapstone.planner.cost.hardware import UPLINK_KINDS, Usage
+from soapstone.planner.cost.stage_profile import Traffic, UseKind, get_traffic_usage
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator.events import ActivityGraph, Load, Span
 from soapstone.planner.simulator.exchange import ExchangeModel
+from soapstone.planner.simulator.folding import Folding
 from soapstone.planner.simulator.resident_flows import ResidentFlows
 from soapstone.planner.workload import get_step_tokens
 from soapstone.program.policy.messages import (
@@ -82,14 +84,16 @@ class TaskSimulation:
     def __init__(
         self,
         problem: Problem,
-        assembly: Assembly,
+        folding: Folding,
         graph: ActivityGraph,
         exchange: ExchangeModel,
         flows: ResidentFlows,
         starts: Sequence[int],
         ends: Sequence[int],
     ) -> None:
+        assembly = folding.sample
         self.spans: list[Span] = []
+        self._folding = folding
         self._hardware = problem.hardware
         self._profiles = assembly.profiles
         self._schedule = schedule = assembly.schedule
@@ -98,7 +102,9 @@ class TaskSimulation:
         self._flows = flows
         self._starts = starts
         self._ends = ends
-        self._batch_tokens = get_step_tokens(problem.job) / schedule.micro_batch_count
+        self._batch_tokens = get_step_tokens(problem.job) / (
+            schedule.micro_batch_count * folding.factor
+        )
         self._task_counts = [0] * len(self._hardware)
         self._units: dict[tuple[int, int], _Unit] = {}
         self._unsent: dict[tuple[int, int], list[tuple[_Unit, _Part]]] = {}
@@ -207,7 +213,7 @@ class TaskSimulation:
         nodes, (load, exchange_load) = replica.nodes, self._get_loads(replica, part.phase)
         self._task_counts[nodes[0]] = count = self._task_counts[nodes[0]] + 1
         scale = _list_jitter(len(nodes))[(nodes[0] * 131 + count) % _JITTER_COUNT]
-        scale *= part.fraction
+        scale *= part.fraction * self._folding.scales[replica.stage]
         on_end = partial(self._end_piece, unit, part, command.lane)
         fetches = self._flows.fetches[replica.stage, replica.index] if not part.phase else {}
         is_fetching = bool(fetches) and not graph.has_ended(fetches[max(fetches)])
@@ -281,7 +287,7 @@ class TaskSimulation:
         source, target, hardware = sender.replica, receiver.replica, self._hardware
         if (key := (source, part.phase, target)) not in self._transfer_loads:
             traffic = self._profiles[source.stage][part.phase].outbound[target.stage]
-            usage = get_traffic_usage(hardware, traffic, source.nodes, target.nodes)
+            usage = self._get_usage(traffic, source.nodes, target.nodes)
             round_trip = hardware.get_round_trip_seconds((source.nodes[0], target.nodes[0]))
             self._transfer_loads[key] = Load(usage), round_trip / 2
         load, latency = self._transfer_loads[key]
@@ -311,6 +317,14 @@ class TaskSimulation:
         for node in replica.nodes if replica.is_closed and not replica.slot_count else ():
             self._graph.release_hold(self._ends[node])
 
+    def _get_usage(self, traffic: Traffic, senders: Group, receivers: Group) -> Usage:
+        """Return the usage of `traffic`. Uplinks also carry that of the replicas not simulated."""
+        usage = get_traffic_usage(self._hardware, traffic, senders, receivers)
+        for resource in usage:
+            if self._hardware.resources[resource].kind in UPLINK_KINDS:
+                usage[resource] *= self._folding.factor
+        return usage
+
     def _get_loads(self, replica: _Replica, phase: Phase) -> tuple[Load, Load | None]:
         """Return a task with its transfers between ranks, and its gathers and flushes.
 
@@ -319,7 +333,7 @@ class TaskSimulation:
         if phase not in replica.loads:
             hardware, nodes = self._hardware, replica.nodes
             profile = self._profiles[replica.stage][phase]
-            usage = get_traffic_usage(hardware, profile.traffic, nodes, nodes)
+            usage = self._get_usage(profile.traffic, nodes, nodes)
             for node, work in zip(nodes, profile.work, strict=True):
                 cores = hardware.node_resources[node].cores
                 usage[cores] = usage[cores] / BACKGROUND_COST_RATIO + hardware.get_seconds(

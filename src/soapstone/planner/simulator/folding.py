@@ -1,0 +1,77 @@
+"""A long step is simulated on a sample of each stage's replicas (journal/slots.md).
+
+All nodes still exchange weights and gradients, each when the replica that stands for it does.
+"""
+
+import dataclasses
+from collections.abc import Collection
+from math import ceil
+
+from msgspec.structs import replace
+
+from soapstone.planner.assembly import Assembly
+from soapstone.planner.cost.hardware import Hardware
+from soapstone.planner.cost.node_groups import Replicas, get_makespan
+
+_SAMPLED_TASK_COUNT = 30_000
+MIN_SAMPLED_REPLICAS = 6
+
+
+def get_fold_factor(hardware: Hardware, groups: Collection[Replicas], task_count: int) -> int:
+    """Return how many replicas each simulated one stands for.
+
+    That is 1 if nodes share a host or are in several of the `groups`, since a sample would miss
+    their contention.
+    """
+    hosts = [hardware.host_numbers[n] for replicas in groups for nodes in replicas for n in nodes]
+    limit = min(map(len, groups)) // MIN_SAMPLED_REPLICAS * (len(set(hosts)) == len(hosts))
+    return max(1, min(limit, round(task_count / _SAMPLED_TASK_COUNT)))
+
+
+class Folding:
+    """`sample` has a replica for each of the `classes[stage]` of neighbouring replicas.
+
+    Its tasks take `scales[stage]` times as long, so that its stages are as busy as the real ones.
+    """
+
+    def __init__(self, hardware: Hardware, assembly: Assembly) -> None:
+        stages, schedule = assembly.strategy.stages, assembly.schedule
+        count, groups = schedule.micro_batch_count, [stage.replicas for stage in stages]
+        task_count = count * sum(2 + stage.defer_weight_gradients for stage in stages)
+        self.factor = factor = get_fold_factor(hardware, set(groups), task_count)
+        self.classes = [
+            [range(len(group) * i // size, len(group) * (i + 1) // size) for i in range(size)]
+            for group in groups
+            for size in [round(len(group) / factor)]
+        ]
+        slots, seconds, replicas = (
+            tuple(
+                tuple(row[c[len(c) // 2]] for c in classes)
+                for row, classes in zip(rows, self.classes, strict=True)
+            )
+            for rows in (schedule.slots, schedule.micro_batch_seconds, groups)
+        )
+        sampled_count = round(count / factor)
+        self.scales = [
+            get_makespan([1 / s for s in real], laps * count)
+            / get_makespan([1 / s for s in sampled], laps * sampled_count)
+            for real, sampled, laps in zip(
+                schedule.micro_batch_seconds, seconds, map(groups.count, groups), strict=True
+            )
+        ]
+        stages = tuple(
+            replace(stage, replicas=r) for stage, r in zip(stages, replicas, strict=True)
+        )
+        self.sample = dataclasses.replace(
+            assembly,
+            lowering=dataclasses.replace(
+                assembly.lowering, strategy=replace(assembly.strategy, stages=stages)
+            ),
+            schedule=replace(
+                schedule,
+                micro_batch_count=sampled_count,
+                slots=slots,
+                micro_batch_seconds=seconds,
+                sliced_count=ceil(schedule.sliced_count / factor),
+            ),
+        )
