@@ -13,11 +13,11 @@ from contextlib import closing
 from pathlib import Path
 from statistics import median
 
+import numpy as np
+
 from benchmarks.step import Profile, create_engine, create_job, start_pool
 from soapstone.kernels import peak
 from soapstone.kernels.threadpool import pool
-from soapstone.planner.cost import rates
-from soapstone.program.instructions import Compute
 from soapstone.spec.precision import Precision
 from tests.support.planning import describe_cluster
 
@@ -32,20 +32,6 @@ CASES = [  # (model, layers, sequence length, tokens of a micro-batch)
 ]
 
 
-class KindProfile(Profile):
-    """Sums the seconds and the modelled work of the passes, by kind."""
-
-    def clear_totals(self) -> None:
-        self.seconds.clear()
-        self.work = defaultdict(rates.Work)
-
-    def _record_instruction(self, instruction, seconds: float) -> None:
-        if isinstance(instruction, Compute):
-            cost = instruction.work.cost
-            self.seconds[cost.kind] += seconds
-            self.work[cost.kind] = self.work[cost.kind].add(rates.get_kernel_work(cost))
-
-
 def probe_node():
     """Return a node with the rates of this process's threads."""
     fp32, bf16, int8 = (peak.measure_matmul_gflops(0.1, precision=item) for item in Precision)
@@ -54,7 +40,7 @@ def probe_node():
     return describe_cluster(1, cores=cores, gflops_per_core=fp32 / cores, **speedups).nodes[0]
 
 
-def measure_case(profile: KindProfile, case: tuple, precision: Precision, step_count: int) -> dict:
+def measure_case(profile: Profile, case: tuple, precision: Precision, step_count: int) -> dict:
     """Return the median of the measured over the predicted time, for each kind and for "all"."""
     model, layer_count, length, tokens = case
     options = argparse.Namespace(
@@ -65,6 +51,7 @@ def measure_case(profile: KindProfile, case: tuple, precision: Precision, step_c
         precision=precision,
         tokens=tokens,
         micro_batches=1,
+        slots=1,
         steps=step_count + 1,
     )
     ratios = defaultdict(list)
@@ -72,13 +59,16 @@ def measure_case(profile: KindProfile, case: tuple, precision: Precision, step_c
         job = create_job(options, Path(directory) / "tokens.bin")
         with closing(create_engine(job, options)) as engine:
             for step in range(1, step_count + 2):
-                profile.clear_totals()
+                profile.reset(engine.graph)
                 engine.run_step(step)
                 node = probe_node()
-                predicted = {k: w.get_seconds(node, precision) for k, w in profile.work.items()}
-                for kind, seconds in predicted.items():
-                    ratios[kind].append(profile.seconds[kind] / seconds)
-                ratios["all"].append(sum(profile.seconds.values()) / sum(predicted.values()))
+                totals = defaultdict(lambda: np.zeros(2))
+                for name, works in profile.works.items():
+                    predicted = sum(work.get_seconds(node, precision) for work in works)
+                    for kind in (name.split()[-1], "all"):
+                        totals[kind] += profile.seconds[name], predicted
+                for kind, (seconds, predicted) in totals.items():
+                    ratios[kind].append(seconds / predicted)
     return {kind: median(values[1:]) for kind, values in sorted(ratios.items())}
 
 
@@ -87,7 +77,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=5)
     step_count = parser.parse_args().steps
     start_pool()
-    profile = KindProfile(None)
+    profile = Profile(None)
     for precision in Precision:
         for case in CASES:
             ratios = measure_case(profile, case, precision, step_count)

@@ -47,10 +47,7 @@ class Profile:
     """
 
     def __init__(self, graph: Graph) -> None:
-        self.seconds: dict[str, float] = defaultdict(float)
-        self.flops: dict[str, float] = defaultdict(float)
-        self.works: dict[str, list[rates.Work]] = defaultdict(list)
-        self._graph = graph
+        self.reset(graph)
         execute = Interpreter._execute
 
         def execute_timed(interpreter: Interpreter, *arguments: Any) -> None:
@@ -60,6 +57,13 @@ class Profile:
             self._record_instruction(arguments[1], len(arguments[0]), time.perf_counter() - start)
 
         Interpreter._execute = execute_timed
+
+    def reset(self, graph: Graph) -> None:
+        """Forget all figures, and profile an engine of `graph` from now on."""
+        self.seconds: dict[str, float] = defaultdict(float)
+        self.flops: dict[str, float] = defaultdict(float)
+        self.works: dict[str, list[rates.Work]] = defaultdict(list)
+        self._graph = graph
 
     def _record_instruction(self, instruction: Any, batch_count: int, seconds: float) -> None:
         kind = type(instruction).__name__

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from soapstone.planner.cost import rates
 from soapstone.planner.cost.hardware import Resource
 from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
+from soapstone.planner.simulator import folding
 from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 
 
@@ -132,3 +133,22 @@ def test_the_delay_between_racks_applies_only_to_replicas_that_span_them():
     )
     assert together == plan.predicted.step_seconds
     assert apart > together + 6 * 4 * 0.02
+
+
+def test_a_sample_of_the_replicas_predicts_the_whole_step(monkeypatch):
+    job = describe_job(256, 2, batch_size=390)
+    cluster = describe_cluster(26, nodes_per_rack=13, uplink_gbit_s=10.0)
+    strategy = plan_job(job, describe_cluster(2), "pipeline").strategy
+    stages = tuple(
+        replace(stage, replicas=tuple((13 * index + offset,) for offset in range(13)))
+        for index, stage in enumerate(strategy.stages)
+    )
+    plan = build_plan(job, cluster, replace(strategy, stages=stages, micro_batch_tokens=256))
+    whole = simulate_plan(job, cluster, plan)
+    monkeypatch.setattr(folding, "_SAMPLED_TASK_COUNT", 100)
+    sampled = simulate_plan(job, cluster, plan)
+    assert len(sampled.simulation.executor_spans) < 0.6 * len(whole.simulation.executor_spans)
+    assert sampled.simulation.step_seconds == pytest.approx(plan.predicted.step_seconds, rel=0.03)
+    assert sum(sampled.simulation.shares[0]) == pytest.approx(390)
+    uplinks = (get_link_bytes(item, "uplink out", "rack0", 10) for item in (sampled, whole))
+    assert next(uplinks) == pytest.approx(next(uplinks), rel=0.02)

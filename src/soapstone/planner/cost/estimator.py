@@ -36,6 +36,9 @@ _BOUND_WEIGHT = 0.9
 
 # These were fitted to the simulator (journal/search.md).
 _LINK_NORM = 3
+_CONTENDED_SLOWDOWN = 2
+"""The weights of a group's later stages compete with the activations of its first."""
+
 _QUEUEING_FRACTION, _LANE_FRACTION = 0.15, 0.5
 """How much later a task ends if it may share a replica with another, or a lane's cores."""
 
@@ -115,8 +118,12 @@ class Estimator:
         cost = group.get_exchange_cost(layout.exchange if is_resident else "direct")
         message_seconds = elements / self._chunk_elements * group.message_seconds
         pack_seconds = elements * element_seconds * group.thread_scale
+        # Some owners have one chunk more than others, and exchange it with every replica.
+        skew = 1 + min(
+            1.0, self._chunk_elements * (len(group.replicas) - 1) / 2 / max(1.0, elements)
+        )
         return Traffic(
-            max(elements * element_bytes * cost.seconds + message_seconds, pack_seconds),
+            skew * max(elements * element_bytes * cost.seconds + message_seconds, pack_seconds),
             elements * element_bytes * cost.core_seconds
             + (message_seconds + 2 * pack_seconds) * group.core_share,
         )
@@ -399,7 +406,7 @@ def _run_lane(
     for stage, load, slot_count in zip(layout.stages, loads, slot_counts, strict=True):
         number, scale = numbers[stage.group], shares[stage.group] / total
         forward, backward, deferred = load.busy_seconds
-        clocks[number] += load.fetch.seconds
+        clocks[number] += load.fetch.seconds * (_CONTENDED_SLOWDOWN if clocks[number] else 1)
         # The first task needs the weights of its last operator only near its end.
         fetch_time = clocks[number] - min(load.fetch.seconds, forward) / 2
         stages.append(

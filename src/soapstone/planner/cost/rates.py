@@ -34,6 +34,9 @@ POST_SECONDS = 130e-6
 MEMORY_SECONDS_PER_BYTE = 0.1e-9
 """Time of a core's share of the memory bandwidth."""
 
+CHECKSUM_SECONDS_PER_BYTE = 0.08e-9
+"""What the checksums of activations add to a row-wise kernel. Products hide theirs."""
+
 PACKED_GRADIENT_BYTES = 3.7
 """Bytes that one int64 gradient element takes on the network."""
 
@@ -80,9 +83,9 @@ TASK_JITTER = 0.02
 """Relative standard deviation of a task's time around the node's lasting speed."""
 
 _KIND_RATES = {
-    "matmul": (0.9, 0.2, 1.0),
-    "accumulate": (0.89, 0.2, 0.9),
-    "attention": (0.82, 0.9, 0.7),
+    "matmul": (1.0, 0.2, 1.0),
+    "accumulate": (1.0, 0.2, 1.0),
+    "attention": (0.95, 0.9, 1.0),
     "rowwise": (2.4, 0.75, 0.0),
 }
 """For each kind: its multiple of the matmul rate, the unhidden part of its memory time, and the
@@ -168,7 +171,9 @@ def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     kind_rates = _INT8_KIND_RATES if cost.is_int8 else _KIND_RATES
     efficiency, exposed_fraction, product_fraction = kind_rates[cost.kind]
     seconds = fill * cost.flops / (efficiency * REFERENCE_GFLOPS * 1e9)
-    memory_seconds = fill * exposed_fraction * cost.memory_bytes * MEMORY_SECONDS_PER_BYTE
+    byte_seconds = exposed_fraction * MEMORY_SECONDS_PER_BYTE
+    byte_seconds += CHECKSUM_SECONDS_PER_BYTE * (cost.kind == "rowwise")
+    memory_seconds = fill * cost.memory_bytes * byte_seconds
     call_seconds = INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS
     shortened = product_fraction * seconds
     parts = (0.0, shortened) if cost.kind == "attention" else (shortened, 0.0)

@@ -127,7 +127,7 @@ def _place_stage(
 
 
 def _iterate_groups(builder: LayoutBuilder, previous: Plan) -> Iterator[dict[Replicas, Replicas]]:
-    """Yield new replicas for each previous group: with all that survive, then with some moved.
+    """Yield new replicas for each previous group: with spare nodes, all nodes, or moved ones.
 
     A node that was in several groups, which the estimator does not model, stays in the first.
     """
@@ -137,10 +137,15 @@ def _iterate_groups(builder: LayoutBuilder, previous: Plan) -> Iterator[dict[Rep
         whole = (tuple(map(indices.__getitem__, r)) for r in old if indices.keys() >= set(r))
         survivors[old] = tuple(nodes for nodes in whole if used.isdisjoint(nodes))
         used.update(node for nodes in survivors[old] for node in nodes)
-    for sizes in ({old: len(kept) for old, kept in survivors.items()}, dict.fromkeys(survivors, 0)):
+    for may_move, may_grow in ((False, False), (False, True), (True, True)):
+        sizes = {old: 0 if may_move else len(kept) for old, kept in survivors.items()}
         free_count = len(builder.node_order) - sum(n * len(old[0]) for old, n in sizes.items())
         # Each further replica goes to the group that has the smallest part of its previous ones.
-        while fitting := [old for old in sizes if len(old[0]) <= free_count]:
+        while fitting := [
+            old
+            for old in sizes
+            if len(old[0]) <= free_count and (may_grow or sizes[old] < len(old))
+        ]:
             old = min(
                 fitting, key=lambda old: (sizes[old] / len(old), sizes[old] >= len(survivors[old]))
             )

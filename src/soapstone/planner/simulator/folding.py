@@ -4,14 +4,17 @@ All nodes still exchange weights and gradients, each when the replica that stand
 """
 
 import dataclasses
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from math import ceil
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.node_groups import Replicas, get_makespan
+
+Item = TypeVar("Item")
 
 _SAMPLED_TASK_COUNT = 30_000
 MIN_SAMPLED_REPLICAS = 6
@@ -44,13 +47,9 @@ class Folding:
             for group in groups
             for size in [round(len(group) / factor)]
         ]
-        slots, seconds, replicas = (
-            tuple(
-                tuple(row[c[len(c) // 2]] for c in classes)
-                for row, classes in zip(rows, self.classes, strict=True)
-            )
-            for rows in (schedule.slots, schedule.micro_batch_seconds, groups)
-        )
+        slots = self._select_middles(schedule.slots)
+        seconds = self._select_middles(schedule.micro_batch_seconds)
+        replicas = self._select_middles(groups)
         sampled_count = round(count / factor)
         self.scales = [
             get_makespan([1 / s for s in real], laps * count)
@@ -75,3 +74,7 @@ class Folding:
                 sliced_count=ceil(schedule.sliced_count / factor),
             ),
         )
+
+    def _select_middles(self, rows: Sequence[Sequence[Item]]) -> tuple[tuple[Item, ...], ...]:
+        pairs = zip(rows, self.classes, strict=True)
+        return tuple(tuple(row[c[len(c) // 2]] for c in classes) for row, classes in pairs)

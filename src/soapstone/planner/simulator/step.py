@@ -74,9 +74,9 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     timeline = graph.run(least_seconds / solve_count, contention)
     busy_seconds, shares = graph.sum_busy_seconds().tolist(), list[list[float]]()
     stages = zip(assembly.strategy.stages, folding.classes, tasks.list_shares(), strict=True)
-    for stage, classes, row in stages:
-        shares.append([share for members, share in zip(classes, row, strict=True) for _ in members])
-        shares[-1] = [share * count / total for total in [sum(shares[-1])] for share in shares[-1]]
+    for stage, classes, counts in stages:
+        repeated = np.repeat(counts, [len(members) for members in classes])
+        shares.append((repeated * count / repeated.sum()).tolist())
         for members in classes:
             for ranks in zip(*(stage.replicas[member] for member in members), strict=True):
                 cores = [hardware.node_resources[node].cores for node in ranks]
