@@ -13,6 +13,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [gradient-scale](gradient-scale.md) | Scaling large gradients, confirming an overflow, leading padding and skipped steps |
 | [matmul](matmul.md) | Matrix products with a fixed order of sums, against the FMA roofline |
 | [attention](attention.md) | An order of sums that no cut of tokens or heads changes |
+| [int8-attention](int8-attention.md) | Four backward products in int8 with scales that no cut changes, and bfloat16 operands |
 | [experts](experts.md) | Experts as one sum tree, slots that hold any routing, the balancing loss, and their checks |
 | [grouped-products](grouped-products.md) | The experts' kernels in all three precisions, for small and uneven experts |
 | [tiled-loss](tiled-loss.md) | The head and the loss on one tile of logits at a time |
@@ -29,6 +30,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 
 | Entry | Topic |
 |---|---|
+| [fused-checksums](fused-checksums.md) | Checksums that kernels compute from their caches, claims that lapse, and what all checks cost |
 | [checksum-instructions](checksum-instructions.md) | Activation checksums as the last pass of lowering, and resetting a check |
 | [owned-state](owned-state.md) | Owned chunks that outlive an engine, within the same memory |
 | [task-policy](task-policy.md) | The interface between task policies, the executor and the simulator |

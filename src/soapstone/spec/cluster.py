@@ -59,7 +59,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
         return speedups.get(precision, self.int8_speedup)
 
     def get_attention_speedup(self, precision: Precision) -> float:
-        """Return the same for attention, whose products are never narrower than bfloat16."""
+        """Return the same for attention, which takes about as long in int8 as in bfloat16."""
         return 1.0 if precision == Precision.FLOAT32 else self.bfloat16_speedup
 
 
