@@ -71,15 +71,16 @@ def get_checksum_terms(values: Any, index: int, count: int) -> Any:
 
 
 @inline_function
-def sum_row_terms(address: int, byte_count: int, index: int) -> Any:
+def sum_row_terms(address: int, byte_count: int, index: int, prefetch_offset: int = 0) -> Any:
     """Return the int64 terms of the bytes at `address`, as 32-bit words from number `index` on.
 
-    An incomplete last word is padded with zeros.
+    An incomplete last word is padded with zeros. The bytes `prefetch_offset` further are prefetched.
     """
     terms = simd.broadcast(np.int64, 0)
     factors = simd.get_lane_indices(np.uint32) * 2 + (2 * index + 1)
     stop = address + (byte_count & -4 * LANE_COUNT)
     while address < stop:
+        simd.prefetch(address + prefetch_offset)
         terms += multiply_widening(simd.load(np.uint32, address), factors)
         factors += 2 * LANE_COUNT
         address += 4 * LANE_COUNT
