@@ -74,7 +74,7 @@ def get_checksum_terms(values: Any, index: int, count: int) -> Any:
 def sum_row_terms(address: int, byte_count: int, index: int, prefetch_offset: int = 0) -> Any:
     """Return the int64 terms of the bytes at `address`, as 32-bit words from number `index` on.
 
-    An incomplete last word is padded with zeros. The bytes `prefetch_offset` further are prefetched.
+    An incomplete last word is padded with zeros. Each load prefetches `prefetch_offset` ahead.
     """
     terms = simd.broadcast(np.int64, 0)
     factors = simd.get_lane_indices(np.uint32) * 2 + (2 * index + 1)
