@@ -33,7 +33,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [fused-checksums](fused-checksums.md) | Checksums that kernels compute from their caches, claims that lapse, and what all checks cost |
 | [checksum-instructions](checksum-instructions.md) | Activation checksums as the last pass of lowering, and resetting a check |
 | [owned-state](owned-state.md) | Owned chunks that outlive an engine, within the same memory |
-| [task-policy](task-policy.md) | The interface between task policies, the executor and the simulator |
+| [task-policy](task-policy.md) | The first interface between task policies, the executor and the simulator |
+| [routing](routing.md) | Slots, priorities, lanes and routing at run time, which replaced stored orders |
+| [token-slices](token-slices.md) | Forward tasks in slices of rows, to shorten a pipeline's fill |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | The tiers of the search, and the repair of a plan after a loss |
 | [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |
