@@ -110,8 +110,9 @@ class Assembler:
         return assembly
 
     def measure(self, schedule: Schedule, owners: list[int]) -> Assembly:
-        """Return the needs of a given schedule and owners, and the speeds of these nodes."""
-        schedule = replace(schedule, micro_batch_seconds=self._micro_batch_seconds)
+        """Return the needs of a given schedule and owners, for this job and these nodes."""
+        seconds = self._micro_batch_seconds
+        schedule = replace(schedule, micro_batch_count=self._count, micro_batch_seconds=seconds)
         return self._build_assembly(schedule, self._measure_tasks(schedule), owners)
 
     def _build_demand(self, stage: int) -> SlotDemand:

@@ -16,6 +16,7 @@ ExchangeName = Literal["direct", "ring", "host", "rack"]
 
 MAX_MICRO_BATCH_TOKENS = 1 << 24
 MAX_LANE_COUNT = 8
+MAX_SLOT_COUNT = 1 << 16
 
 
 class Phase(IntEnum):
@@ -103,11 +104,12 @@ class Schedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     `lane_count` tasks at once, so that one computes while another transfers. The first
     `sliced_count` micro-batches run forward in slices of rows, which shortens the pipeline's fill.
 
+    The planner recomputes `micro_batch_count` and `micro_batch_seconds` for a user's plan.
     Only plans of version 1 have `routes` and `order`, and decoding converts them.
     """
 
     micro_batch_count: Annotated[int, msgspec.Meta(ge=1)] = 1
-    slots: tuple[tuple[Annotated[int, msgspec.Meta(ge=1)], ...], ...] = ()
+    slots: tuple[tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_SLOT_COUNT)], ...], ...] = ()
     micro_batch_seconds: tuple[tuple[Annotated[float, msgspec.Meta(gt=0)], ...], ...] = ()
     lane_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_LANE_COUNT)] = 1
     sliced_count: Annotated[int, msgspec.Meta(ge=0)] = 0

@@ -29,7 +29,7 @@ def test_a_pipeline_has_one_box_per_shard_and_task():
         search_seconds=0.0,
     )
     expected = [(0, 1), (1, 2), (1, 2), (2, 4), (4, 6), (4, 5), (5, 7), (7, 9)]
-    assert sorted(time_tasks(plan)[1].values()) == sorted(expected)
+    assert sorted(time_tasks(plan).values()) == sorted(expected)
     names = ["layers.1.mlp.up", "layers.1.mlp.down", "layers.10.mlp.up", "layers.10.mlp.down"]
     svg = draw_plan(plan, names)
     counts = count_boxes(svg)

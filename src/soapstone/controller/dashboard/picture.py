@@ -1,14 +1,14 @@
 """Draws a plan as SVG: one row per stage, with its layers, nodes, splits and order of tasks."""
 
 import re
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from html import escape
-from itertools import accumulate, groupby
-from math import prod
+from itertools import accumulate, groupby, product
+from math import ceil, prod
 
 from soapstone.models.build import build_graph
-from soapstone.program.schedule import Routes, StageTiming, assign_routes, order_tasks
+from soapstone.program.policy.replica import PHASE_PRIORITIES
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase, Plan, Split, Stage, Task
 
@@ -85,31 +85,47 @@ def draw_plan(plan: Plan, operator_names: Sequence[str]) -> str:
     )
 
 
-def time_tasks(plan: Plan) -> tuple[Routes, dict[Task, tuple[int, int]]]:
-    """Return likely routes, and each task's start and end if all stages had the same throughput."""
+def time_tasks(plan: Plan) -> dict[Task, tuple[int, int]]:
+    """Return each task's start and end on the first replicas, if all phases took equally long."""
     stages, schedule = plan.strategy.stages, plan.schedule
-    timings = [
-        StageTiming([[seconds / 3, seconds / 3 * n, seconds / 3] for seconds in row], 0.0)
-        for stage, row in zip(stages, schedule.micro_batch_seconds, strict=True)
-        for n in [1 if stage.defer_weight_gradients else 2]
-    ]
-    routes = assign_routes(stages, timings, schedule.micro_batch_count)
-    node_times: dict[int, int] = defaultdict(int)
-    micro_batch_times: dict[int, int] = defaultdict(int)
-    spans = {}
-    for task in order_tasks(stages, timings, routes, schedule.slots):
-        stage = stages[task.stage]
-        nodes = stage.replicas[routes[task.stage][task.micro_batch]]
-        is_combined = task.phase == Phase.INPUT_GRADIENT and not stage.defer_weight_gradients
-        is_chained = task.phase != Phase.WEIGHT_GRADIENT
-        ready_time = micro_batch_times[task.micro_batch] if is_chained else 0
-        start = max(ready_time, *(node_times[node] for node in nodes))
-        end = start + len(stage.replicas) * (2 if is_combined else 1)
-        node_times.update(dict.fromkeys(nodes, end))
-        if is_chained:
-            micro_batch_times[task.micro_batch] = end
-        spans[task] = (start, end)
-    return routes, spans
+    count = ceil(schedule.micro_batch_count / max(len(stage.replicas) for stage in stages))
+    phase_counts = [2 + stage.defer_weight_gradients for stage in stages]
+    spans: dict[Task, tuple[int, int]] = {}
+    started_counts: Counter[tuple[int, Phase]] = Counter()
+    node_times: Counter[int] = Counter()
+    now = 0
+    while len(spans) < count * sum(phase_counts):
+        for phase, index in product(PHASE_PRIORITIES, range(len(stages))):
+            task = Task(index, started_counts[index, phase], phase)
+            nodes = stages[index].replicas[0]
+            if (
+                task.micro_batch < count
+                and phase < phase_counts[index]
+                and all(node_times[node] <= now for node in nodes)
+                and all(t in spans and spans[t][1] <= now for t in _list_predecessors(plan, task))
+            ):
+                is_combined = phase == Phase.INPUT_GRADIENT and phase_counts[index] == 2
+                spans[task] = (now, end := now + 1 + is_combined)
+                started_counts[index, phase] += 1
+                for node in nodes:
+                    node_times[node] = end
+        now += 1
+    return spans
+
+
+def _list_predecessors(plan: Plan, task: Task) -> list[Task]:
+    """Return the tasks that give `task` its inputs, and the one that frees its slot."""
+    stage, number, stages = task.stage, task.micro_batch, plan.strategy.stages
+    if task.phase == Phase.FORWARD:
+        last_phase = Phase(Phase.INPUT_GRADIENT + stages[stage].defer_weight_gradients)
+        tasks = [
+            Task(stage - 1, number, task.phase),
+            Task(stage, number - plan.schedule.slots[stage][0], last_phase),
+        ]
+    else:
+        tasks = [Task(stage, number, Phase(task.phase - 1))]
+        tasks += [Task(stage + 1, number, task.phase)] * (task.phase == Phase.INPUT_GRADIENT)
+    return [item for item in tasks if 0 <= item.stage < len(stages) and item.micro_batch >= 0]
 
 
 def _describe_plan(plan: Plan) -> str:
@@ -176,17 +192,14 @@ def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]
 
 def _build_task_boxes(plan: Plan, tops: range, height: float) -> Iterator[Box]:
     """A stage's row has all tasks of one of its nodes, which may be in other stages too."""
-    routes, spans = time_tasks(plan)
-    kinds, stages = list(PHASE_KINDS), plan.strategy.stages
-    drawn = [stage.replicas[route[0]][0] for stage, route in zip(stages, routes, strict=True)]
-    rows = {
-        nodes: [row for row, node in enumerate(drawn) if node in nodes]
+    spans, kinds, stages = time_tasks(plan), list(PHASE_KINDS), plan.strategy.stages
+    rows = [
+        [row for row, other in enumerate(stages) if other.replicas[0][0] in stage.replicas[0]]
         for stage in stages
-        for nodes in stage.replicas
-    }
+    ]
     scale = TASKS_WIDTH / max(end for _, end in spans.values())
     for task, (start, end) in spans.items():
-        for row in rows[stages[task.stage].replicas[routes[task.stage][task.micro_batch]]]:
+        for row in rows[task.stage]:
             kind = kinds[task.phase] if row == task.stage else "other"
             width = (end - start) * scale
             width -= 1 if width > 4 else 0
