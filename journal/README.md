@@ -122,6 +122,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [cluster-efficiency](cluster-efficiency.md) | What each wait was for, the stand-alone rate, and naming the cause of a slow step |
 | [placement](placement.md) | Nodes by socket, cache and SMT sibling, and one node of 32 cores |
 | [separate-machines](separate-machines.md) | Runs on clusters of separate machines |
+| [cluster-runs](cluster-runs.md) | The quality of int8, and the task executor on 32 machines |
 
 ## Bugs
 
