@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from soapstone.graph.operators import cross_entropy
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import build_plan, plan_job
 from soapstone.program import preemption, slicing
@@ -123,6 +124,22 @@ def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, seed):
         results = run_engines(job, plan, before_step=record_fractions, delivery_seed=seed)
     assert results == run_reference(job)
     assert min(forward_fractions) < 1
+
+
+@pytest.mark.parametrize("operator_count", [1, 2, 3])
+@pytest.mark.parametrize("precision", ["fp32", "int8"])
+def test_a_short_last_stage_with_a_tiled_loss_equals_the_reference(
+    tmp_path, monkeypatch, precision, operator_count
+):
+    monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", 16)
+    monkeypatch.setattr(cross_entropy, "_MIN_TILE_TOKENS", 16)
+    job = build_tiny_job(tmp_path, precision=precision, last_step=2)
+    splits = (Split(),) * len(build_graph(job).operators)
+    stages = Stage(splits[:-operator_count], ((0,),)), Stage(splits[-operator_count:], ((1,),))
+    plan = build_plan(job, build_cluster(2), Strategy(stages, 2 * job.max_sample_tokens))
+    plan = replace(plan, schedule=replace(plan.schedule, sliced_count=2))
+    with use_one_cpu():
+        assert run_engines(job, plan) == run_reference(job)
 
 
 @pytest.mark.parametrize(

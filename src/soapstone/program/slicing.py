@@ -39,7 +39,8 @@ def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
     """Return the rows of each slice, or no slice if `strategy` is not a pipeline of width 1.
 
     Slices have exact rows. With samples of varying length, other cuts of the rows move to the next
-    token block, and the two kinds cannot be mixed.
+    token block, and the two kinds cannot be mixed. A stage that has only the loss receives its
+    input in tiles, which are not slices.
     """
     tokens, stages = strategy.micro_batch_tokens, strategy.stages
     count = min(MAX_SLICE_COUNT, tokens // MIN_SLICE_ROWS)
@@ -49,7 +50,7 @@ def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
         or any(stage.width > 1 or not stage.resident_weights for stage in stages)
         or any(split.token_degree > 1 for stage in stages for split in stage.splits)
         or not all(operator.allows_row_slices for operator in graph.operators[:-1])
-        or (has_tiles and job.data.packing != "concatenate")
+        or (has_tiles and (job.data.packing != "concatenate" or len(stages[-1].splits) == 1))
     ):
         return []
     return [range(*ends) for ends in pairwise(tokens * n // count for n in range(count + 1))]
