@@ -40,6 +40,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [search](search.md) | The tiers of the search, and the repair of a plan after a loss |
 | [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |
 | [relays](relays.md) | Weights and gradients through hosts and racks, packed or as bfloat16 |
+| [step-ends](step-ends.md) | Embedding rows on demand, commits that yield, the packed log, and why there are no twin owners |
+| [weight-deltas](weight-deltas.md) | Weights as packed differences from the previous step |
 | [simulator](simulator.md) | The contention model and its calibration |
 | [scheduler](scheduler.md) | The task order, micro-batches in flight and the assignment of owners |
 | [link-measurement](link-measurement.md) | Measuring link rates and their CPU cost when nodes join |

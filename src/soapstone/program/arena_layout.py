@@ -28,6 +28,9 @@ _MIN_DELTA_BUFFER_COUNT = 3
 _MAX_DELTA_BUFFER_COUNT = 32
 """A node requests as many chunks of packed weights at a time as fit those bytes, in this range."""
 
+_TEMPORARY_ROW_COPIES = 4
+"""The packer and the unpacker each allocate up to two chunks of an embedding's gradient rows."""
+
 _MIN_RECOMPUTATION_BYTES = 256 << 10
 _MAX_RECOMPUTATION_BYTES = 8 << 20
 
@@ -209,10 +212,11 @@ def measure_worker_bytes(
     owned: Sequence[Chunk],
     has_deltas: bool,
 ) -> int:
-    """Return the size of a new worker's state, arena and sparse tables together."""
+    """Return the size of a new worker's state, arena, sparse tables and copies of their rows."""
     state = StateLayout(owned, templates)
     arena = ArenaLayout(graph, templates, task_bytes, state, has_deltas)
-    return state.size_bytes + arena.size_bytes + arena.sparse_bytes
+    outside_bytes = arena.sparse_bytes + _TEMPORARY_ROW_COPIES * arena.message_bytes
+    return state.size_bytes + arena.size_bytes + outside_bytes
 
 
 def _list_parameters(templates: Iterable[Template]) -> Collection[Parameter]:
