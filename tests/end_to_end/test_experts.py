@@ -33,7 +33,8 @@ def test_a_resumed_run_equals_the_reference(tmp_path):
     assert lengths == {"balancing_loss": 1, "expert_load": 2}
 
 
-def test_no_node_exceeds_its_memory_when_its_experts_get_every_token(tmp_path):
+@pytest.mark.parametrize("precision", ["fp32", "int8"])
+def test_no_node_exceeds_its_memory_when_its_experts_get_every_token(tmp_path, precision):
     """The first of two nodes has 8 of 16 experts, and so twice its mean load."""
     config = {"num_experts": 16, "num_experts_per_tok": 8, "intermediate_size": 512}
     job_path = write_job_file(
@@ -42,7 +43,12 @@ def test_no_node_exceeds_its_memory_when_its_experts_get_every_token(tmp_path):
         config=config | {"num_hidden_layers": 1},
         steps=2,
         data={"sequence_length": 2048},
-        training={"global_batch_size": 2, "token_block": 2048, "feature_block": 512},
+        training={
+            "global_batch_size": 2,
+            "token_block": 2048,
+            "feature_block": 512,
+            "precision": precision,
+        },
         optimizer={"learning_rate": 0.0},
     )
     write_collapsed_model(resolve_job(job_path), tmp_path / "model")

@@ -71,10 +71,11 @@ class Int8Experts(Experts):
                 precision=Precision.BFLOAT16,
                 skipped_rows=~is_leading,
             )
+        copies = [context.prepared[shard] for shard in product.weights if shard in context.prepared]
         multiply_slots_int8(
             *operands,
             transpose_weights=product.sums_hidden,
-            prepared=[context.prepared[s] for s in product.weights if s in context.prepared],
+            prepared=copies if len(copies) == len(pairs) else (),
             skipped_rows=is_leading,
         )
 
