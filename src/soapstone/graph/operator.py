@@ -18,6 +18,9 @@ from soapstone.spec.plan import Phase
 Matrix = NDArray[np.float32]
 Accumulator = NDArray[np.int64]
 
+MAX_JOINT_COUNT = 8
+"""The most micro-batches for which a pass with `run_many` accesses its accumulators once."""
+
 
 class Shard(NamedTuple):
     """The rows `tokens` of a budget of `batch_tokens`, and one subtree for each dimension."""
@@ -167,7 +170,7 @@ class Operator(ABC):
         return []
 
     def get_workspace_bytes(self, shard: Shard, row_count: int) -> int:
-        """Return the most memory that one product of `shard` packs or quantizes operands into."""
+        """Return the most memory that one product of `shard` packs, quantizes or sorts into."""
         return 0
 
     def extend_shard(self, shard: Shard) -> Shard:

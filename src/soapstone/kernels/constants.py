@@ -21,6 +21,9 @@ SCRATCH_BYTES_PER_THREAD = 4 * 2**20
 EXPERT_BLOCK_ROWS = 512
 """The most tokens of one expert whose weight gradient is summed in float32."""
 
+EXPERT_ENTRY_BYTES = 12
+"""The workspace that sorting takes for each slot of a grouped product."""
+
 MAX_EXPERT_COUNT = 4096
 """The most experts of one layer. A router's row must fit a thread's scratch memory."""
 

@@ -11,6 +11,7 @@ from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.dimension import Subtree, build_uncut_dimension, count_merges
 from soapstone.graph.encoding import FLOAT32, OPERAND_ENCODINGS
 from soapstone.graph.operator import (
+    MAX_JOINT_COUNT,
     Access,
     Cost,
     Matrix,
@@ -22,7 +23,7 @@ from soapstone.graph.operator import (
 )
 from soapstone.graph.operators.activation import FLOPS_PER_ELEMENT, ActivationFunction
 from soapstone.graph.tensor import Parameter, Region, Tensor
-from soapstone.kernels.constants import EXPERT_BLOCK_ROWS
+from soapstone.kernels.constants import EXPERT_BLOCK_ROWS, EXPERT_ENTRY_BYTES
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
@@ -142,6 +143,10 @@ class Experts(Operator):
         """Append the rows and the columns of the weight gradients."""
         (features,) = shard.features
         return shard._replace(features=(features, features, self.output.features.root))
+
+    def get_workspace_bytes(self, shard: Shard, row_count: int) -> int:
+        slot_count = self._get_group(shard.features[0]).slot_count
+        return EXPERT_ENTRY_BYTES * MAX_JOINT_COUNT * row_count * slot_count
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the products, activations and sums of both directions, and weight gradients."""

@@ -1,7 +1,7 @@
 """The used slots in the order of their experts, and the work items of a grouped product.
 
-Kernels fill both tables from the gates, so only later kernels may read them. No choice of items
-alters a bit.
+Kernels fill both tables from the gates, so only later kernels may read them, and the entries only
+until the next product. No choice of items alters a bit.
 """
 
 from collections.abc import Sequence
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.kernels import simd
+from soapstone.kernels.constants import EXPERT_ENTRY_BYTES
 from soapstone.kernels.experts.operands import BATCH, ROW, SLOT
 from soapstone.kernels.experts.slots import get_selected_expert, list_row_experts
 from soapstone.kernels.jit.compiler import (
@@ -23,6 +24,7 @@ from soapstone.kernels.jit.compiler import (
 )
 from soapstone.kernels.threadpool import pool
 from soapstone.kernels.threadpool.pool import kernel
+from soapstone.kernels.workspace import reserve_workspace
 
 _MIN_PIECE_ROWS = 128
 _MAX_PIECE_COUNT = 64
@@ -79,7 +81,7 @@ def build_assignments(
     entry_count = (row_count - int(np.count_nonzero(is_skipped))) * slot_count
     band_count = entry_count // shape.max_rows + shape.stop_expert - shape.first_expert
     assignments = Assignments(
-        np.zeros((entry_count, 3), np.int32),
+        np.ndarray((entry_count, 3), np.int32, reserve_workspace(EXPERT_ENTRY_BYTES * entry_count)),
         np.empty(
             (min(band_count, entry_count) + _MAX_ITEMS_PER_THREAD * thread_count, 5), np.int64
         ),
@@ -91,7 +93,7 @@ def build_assignments(
         counts,
         slot_count,
     )
-    _count_piece.run_on(pool.get_pool(), len(pieces), arguments)
+    _count_piece.run_on(pool.get_pool(), len(pieces), (*arguments, assignments.entries))
     limits = np.array(shape, np.int64)
     _sort_piece.run(len(pieces) + 1, *arguments, *assignments, limits, thread_count)
     return assignments
@@ -117,8 +119,14 @@ def _count_piece(
     is_skipped: UInt8Array,
     counts: Int32Matrix,
     slot_count: int,
+    entries: Int32Matrix,
 ) -> None:
     address, stride, first_row, stop_row, _ = pieces[item]
+    # If a gate flips before the sort, an entry that it leaves unwritten must still be a valid slot.
+    for entry in range(
+        len(entries) * item // len(pieces), len(entries) * (item + 1) // len(pieces)
+    ):
+        entries[entry, ROW] = entries[entry, SLOT] = entries[entry, BATCH] = 0
     for expert in range(counts.shape[1]):
         counts[item, expert] = 0
     for row in range(first_row, stop_row):

@@ -3,12 +3,10 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from soapstone.graph.operator import MAX_JOINT_COUNT
 from soapstone.program.instructions import Compute, Piece
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Phase
-
-MAX_JOINT_COUNT = 8
-"""The most micro-batches for which a pass with `run_many` accesses its accumulators once."""
 
 
 class PieceShape(NamedTuple):
