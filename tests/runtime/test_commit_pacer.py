@@ -4,8 +4,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from soapstone.runtime import commit_pacer
+from soapstone.runtime import commit_pacer, holder_probe
 from soapstone.runtime.commit_pacer import CommitPacer
+from soapstone.runtime.holder_probe import QUERY_SECONDS, HolderProbe
+from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.peers import Peers
+from tests.support.memory_mesh import MemoryNetwork
 
 
 @pytest.mark.parametrize(
@@ -17,6 +21,7 @@ from soapstone.runtime.commit_pacer import CommitPacer
         (10, 4, 9, 1),
         (10, 6, 9, 0),
         (100, 1, 90, 5),
+        (0.5, 0, 0.4, 0),
     ],
 )
 def test_a_commit_waits_while_the_node_is_busy_up_to_a_deadline(
@@ -34,3 +39,20 @@ def test_a_commit_waits_while_the_node_is_busy_up_to_a_deadline(
             delays.append(clock.now - step * step_seconds)
             clock.sleep(commit_seconds)
     assert delays == pytest.approx([0, expected_seconds, expected_seconds], abs=0.01)
+
+
+def test_an_owner_follows_its_holder_with_one_query_at_a_time(monkeypatch):
+    clock = SimpleNamespace(now=1.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(holder_probe, "time", clock)
+    network = MemoryNetwork(2, seed=0)
+    answers = iter([True, False])
+    probes = []
+    for node, factory in enumerate(network.factories):
+        peers = Peers(node, Monitor())
+        probes.append(HolderProbe(peers, answers.__next__))
+        peers.connect(factory)
+    for previous, expected in [(False, True), (True, False)]:
+        assert [probes[0].poll_holder(1) for _ in range(3)] == [previous] * 3
+        assert [network.deliver_message() for _ in range(3)] == [True, True, False]
+        assert probes[0].poll_holder(1) == expected and not network.deliver_message()
+        clock.now += 2 * QUERY_SECONDS

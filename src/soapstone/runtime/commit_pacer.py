@@ -10,6 +10,9 @@ _MAX_DELAY_FRACTION = 0.2
 _MAX_COMMIT_FRACTION = 0.5
 """Nor may a delay make the commit take more than this part, since the next update waits for it."""
 
+_MIN_DELAY_SECONDS = 0.2
+"""A shorter delay would gain less than the polling costs."""
+
 _POLL_SECONDS = 0.005
 
 
@@ -36,7 +39,7 @@ class CommitPacer:
         spare_seconds = _MAX_COMMIT_FRACTION * step_seconds - self._work_seconds
         delay_seconds = min(_MAX_DELAY_FRACTION * step_seconds, spare_seconds, self._max_seconds)
         self._start_time = now
-        self._deadline = now + delay_seconds
+        self._deadline = now + delay_seconds * (delay_seconds >= _MIN_DELAY_SECONDS)
         self._paused_seconds = 0.0
         yield
         self._work_seconds = time.monotonic() - now - self._paused_seconds

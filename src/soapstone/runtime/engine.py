@@ -30,6 +30,7 @@ from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.arena import Arena, touch_arenas
 from soapstone.runtime.batches import Batch, BatchLoader, PendingBatch
 from soapstone.runtime.executor import Executor, PassSettings
+from soapstone.runtime.holder_probe import HolderProbe
 from soapstone.runtime.import_exchange import ImportExchange
 from soapstone.runtime.integrity.activations import ActivationCheck
 from soapstone.runtime.integrity.recomputation import RecomputationCheck
@@ -111,6 +112,7 @@ class Engine:
             self._monitor,
             plan.has_limited_uplinks,
         )
+        self._holder_probe = HolderProbe(self._peers, self._parameters.is_starting_step)
         self._all_reduce = AllReduce(self._peers, self._monitor, len(plan.nodes))
         self._create_checks(layout)
         self._host = PolicyHost(
@@ -169,9 +171,10 @@ class Engine:
             1.0, self._executor.interpreter.instruction_count / self._expected_instruction_count
         )
 
-    def is_starting_step(self) -> bool:
-        """Return whether other work on the node would delay the pipeline's fill."""
-        return self._parameters.is_starting_step()
+    def is_starting_step(self, holder: int | None) -> bool:
+        """Return whether other work on this node or on `holder` would delay the pipeline's fill."""
+        is_holder_starting = holder is not None and self._holder_probe.poll_holder(holder)
+        return is_holder_starting or self._parameters.is_starting_step()
 
     def start(self, step: int, gradient_exponent: int = 0) -> None:
         """Declare that `state` holds the update of `step`, which left `gradient_exponent`."""

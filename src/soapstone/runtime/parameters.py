@@ -181,7 +181,8 @@ class Parameters:
         with self._monitor.lock:
             fetches = [fetch for fetch in self._resident_fetches if not fetch.is_complete]
             is_idle = self._monitor.is_waiting and all(map(self._weights.has_arrived, fetches))
-            return bool(fetches) and (self._server.is_sending or not is_idle)
+            is_serving = bool(self._resident_fetches) and self._server.is_sending
+            return is_serving or bool(fetches and not is_idle)
 
     def fetch_resident_weights(self, step: int) -> None:
         """Switch to the weights of `step`, and start fetching the resident ones in order of use."""

@@ -150,6 +150,16 @@ class PolicyData(_Message):
     message: PolicyMessage | Command
 
 
+class StartQuery(_Message):
+    """Asks whether the bytes of a commit would now delay the receiver's start of a step."""
+
+
+class StartAnswer(_Message):
+    """The answer to a `StartQuery`."""
+
+    is_starting: bool
+
+
 class PartialSums(_Message):
     """Integer sums over the sender's subtree of nodes, in hexadecimal."""
 
@@ -192,6 +202,8 @@ Message = (
     | GradientCredit
     | GradientData
     | PolicyData
+    | StartQuery
+    | StartAnswer
     | PartialSums
     | TotalSums
     | GatheredParts

@@ -103,7 +103,10 @@ class _Worker:
         )
         partial_digest = self._load_state(job, engine)
         own_name = self._plan.nodes[start.node_index]
-        self._pacer = CommitPacer(engine.is_starting_step, settings.peer_timeout_seconds / 2)
+        partners = (start.holders.keys() - {own_name}) & set(self._plan.nodes)
+        partner = self._plan.nodes.index(partners.pop()) if partners else None
+        is_busy = functools.partial(engine.is_starting_step, partner)
+        self._pacer = CommitPacer(is_busy, settings.peer_timeout_seconds / 2)
         writer = self._writer = StateWriter(
             start.job_id,
             engine.state.chunks,
