@@ -21,12 +21,13 @@ def test_a_model_of_30b_parameters_has_a_few_thousand_chunks(name):
     assert len(graph.chunks) < 8192
 
 
-def test_the_short_steps_of_int8_get_a_redo_log():
-    """Full state would write the drives 0.7 times a day in float32, and over twice in int8."""
+@pytest.mark.parametrize(
+    ("precision", "batch_size", "expected"),
+    [("fp32", 4096, 1), ("int8", 4096, 4), ("int8", 2048, 8)],
+)
+def test_shorter_steps_get_a_longer_redo_log(precision, batch_size, expected):
+    """Each shorter interval would write the drives more than once a day."""
     cluster = read_cluster(EXAMPLES / "cluster_480_zen5.toml")
-    path = EXAMPLES / "qwen3_30b_a3b/job.toml"
-    exact, rounded = (
-        Problem(resolve_job(path, [f'training.precision="{precision}"']), cluster)
-        for precision in ("fp32", "int8")
-    )
-    assert exact.snapshot_interval == 1 < rounded.snapshot_interval
+    settings = [f'training.precision="{precision}"', f"training.global_batch_size={batch_size}"]
+    job = resolve_job(EXAMPLES / "qwen3_30b_a3b/job.toml", settings)
+    assert Problem(job, cluster).snapshot_interval == expected

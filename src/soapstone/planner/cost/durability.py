@@ -82,7 +82,7 @@ def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
 def choose_snapshot_interval(job: Job, work: ModelWork, hardware: Hardware) -> int:
     """Return the shortest interval that is cheap in time, or else the cheapest that fits.
 
-    Full state is considered only if it causes little wear, or if no log fits.
+    An interval is considered only if it causes little wear, or if no longer one fits.
     """
     if not hardware.nodes:
         return 1
@@ -91,8 +91,9 @@ def choose_snapshot_interval(job: Job, work: ModelWork, hardware: Hardware) -> i
         return 1
     disk_bytes = min(node.disk_bytes for node in hardware.nodes) / node_elements
     fitting = _list_fitting_intervals(job, disk_bytes, len(hardware))
-    if _has_excessive_wear(job, work, hardware):
-        fitting = fitting[1:] or fitting
+    fitting = [i for i in fitting if not _has_excessive_wear(job, work, hardware, i)] or fitting[
+        -1:
+    ]
     return min(fitting, key=lambda i: max(1.0, _compute_time_ratio(job, work, hardware, i)))
 
 
@@ -117,10 +118,10 @@ def _estimate_step_seconds(work: ModelWork, hardware: Hardware) -> float:
     return work.step_flops / (gflops * 1e9)
 
 
-def _has_excessive_wear(job: Job, work: ModelWork, hardware: Hardware) -> bool:
-    """Return whether storing the full state in every step exceeds the limit on wear."""
+def _has_excessive_wear(job: Job, work: ModelWork, hardware: Hardware, interval: int) -> bool:
+    """Return whether a snapshot every `interval` steps, with its log, exceeds the limit on wear."""
     step_count = job.last_step - job.start_step
-    step_bytes = 2 * work.parameter_count * rates.STATE_BYTES_PER_ELEMENT
+    step_bytes = 2 * work.parameter_count * get_written_bytes_per_element(job, interval)
     drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
     speedup = min(node.get_product_speedup(job.precision) for node in hardware.nodes)
     job_days = step_count * _estimate_step_seconds(work, hardware) / speedup / 86400
