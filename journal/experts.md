@@ -31,11 +31,11 @@ A feasibility study rounded each expert's output to bfloat16 before the sum. Tha
 
 Private tensors keep a row for each token, with `min(top_k, the shard's experts)` slots in the order of the experts' indices.
 Sorting rows by expert would make operands contiguous, but a row's position would depend on other tokens, which excludes token
-cuts, regions and slices. The input and the output gradient must be gathered anyway. So every operand is gathered, 16 rows at a time,
+cuts, regions and slices. The input and the output gradient must be gathered anyway. So every operand is gathered,
 and goes through the dense kernel's own packing and tiles. A new precision therefore needs its tile only once.
 
 The routing itself is an ordinary tensor of gates, with 0 for an unselected expert, so the activation checksums cover it. Each
-product sorts it again in one serial kernel. A saved table would have been a private tensor without rows of tokens.
+product sorts it again. A saved table would have been a private tensor without rows of tokens.
 
 The cost is that a shard of 16 of 128 experts has 8 slots and uses one on average, and that unused slots are written and summed by the checksums.
 
@@ -49,7 +49,7 @@ move only to token-block boundaries. Instead **`token_block` defaults to 2,048 i
 a job can still set 512. The price is that a plan cannot cut a sample of 2,048 tokens. A chain has at most 512 rows, which fits the
 packing buffers and the scale blocks planned for int8.
 
-A work item of the weight gradient adds all of its expert's chains to one rectangle. Chains from further micro-batches can join that
+A work item of the weight gradient adds all of its expert's chains to one rectangle. Chains from further micro-batches join that
 loop without changing a bit.
 
 ## The balancing loss
@@ -98,29 +98,43 @@ With `--families qwen3_moe olmoe mixtral`, 6 clusters of the fault campaign (64 
 They ran without the final loss of two hosts, which needs idle cores. In 6 cases of `benchmarks.memory_prediction --family mixtral`, predictions exceeded
 the peaks by 1.5 to 4.3%.
 
-These are untuned first figures: one step of 4 x 2,048 tokens on three cores of a Zen 5 virtual machine whose other 29 cores were overloaded,
-with random routers and Zipf-distributed tokens, and without commits. Percentages are of the float32 FMA peak, counting active FLOPs.
+The first kernels ran a bfloat16 step of the 1.1B sparse model at 49 to 60% of the float32 peak, on overloaded cores. [Grouped products](grouped-products.md) has what followed.
 
-```sh
-python -m benchmarks.step benchmarks/models/sparse_1b.json --sequence-length 2048 --micro-batches 4 --steps 1 --precision bf16
-```
+## The cost model
 
-| Model | Precision | Tokens/s | Whole step | Experts: forward / input gradient / weight gradient |
-|---|---|---|---|---|
-| 1.1B, 8 of 64 experts | bfloat16 | 228, 236, 200 | 49 to 60% | 62 to 76% / 65 to 81% / 39 to 49% |
-| The same | float32 | 180 | 46% | 54% / 56% / 39% |
-| Three of its layers, minutes earlier | bfloat16 | 863 | 85% | 107% / 98% / 62% |
-| One layer of the 30B model, vocabulary 1,024 | bfloat16 | 742 | 63% | 82% / 80% / 47% |
-| The same in one micro-batch | bfloat16 | 954 | 71% | 158% / 129% / 42% |
-| Three layers of the dense 1.1B model | bfloat16 | 458 | 109% | Its linear layers: 137% / 131% / 108% |
+`benchmarks/step.py` prints the model's time beside each measured one. For sparse steps in float32 and bfloat16 the sums agreed within 15%, which is the noise of the
+speed probe on these cores. In int8 the model was 35% too slow for a layer of the 30B model:
 
-What remains, by reading these figures and not by experiment:
+| Kind | Measured over predicted | Cause |
+|---|---|---|
+| Products | 0.70 to 0.78 | The probe quantizes both operands of a small product, and the model took another tenth off |
+| Weight gradients | 0.59 to 0.74 | A tenth of their float32 time counted as not shortened, which in int8 is a quarter of the result |
+| Attention | 0.51 to 0.59 | Its rates were those of float32 operands and bfloat16 products |
+| Row-wise kernels | About 2.3 | In every precision. They are 7% of the layer, and were left alone. |
 
-- Weights are packed from DRAM before their products, not during them. Four times the tokens in a call nearly doubled the forward rate.
-- The weight gradient gained nothing from the larger call, so it is not bound by the accumulator's DRAM traffic here. It gathers and packs
-  both operands again for each rectangle of 192 x 256, and reads the slots 192 bytes at a time.
-- The down product's slots, `top_k x hidden` floats a token, are written, checksummed twice and read.
-- Recomputing `Experts` repeats the down product and the sum, which the backward pass does not need.
+int8 passes now have rates of their own. On the 1.1B model, which was part of the fit, the sum is within 5%. With the probe's own noisy rates, two later runs of the 30B
+layer were predicted 10 and 20% too slow. Quantizing the weights once a step is not modelled: 1.8 ns a weight, or 18 ms on a server of the plan below.
 
-`examples/qwen3_30b_a3b` on `examples/cluster_480_zen5.toml` is simulated at 52 s a step of 8M tokens in bfloat16, which is 291B tokens in three weeks. That uses the dense
-kernels' rates and even routing, and a third of the core time is idle. The cost model has not been compared with a measured sparse step.
+## 480 servers
+
+All of these are simulated steps of 8M tokens, against a bound of 15.5 to 15.9 s. [docs/scaling.md](../docs/scaling.md) has the result.
+
+| Plan | Accumulators charged once for | Seconds |
+|---|---|---|
+| Searched, with micro-batches of 8,192 | 1 micro-batch | 32.1 |
+| The study's: two stages of two layers in each rack, and the head on every server | 1 / 8 | 28.4 / 23.5 |
+| Stages of one layer, twice round 24 groups, and the head on every server | 8 / 4 | 21.8 / 22.1 |
+| The same with the head on 32 servers of its own | 1 | 25.7 |
+| Searched, among plans of at most 150,000 tasks | 4 | 30.5, and 29.4 after six minutes |
+| Searched, once it could simulate micro-batches of one sample | 4 | 22.4 |
+
+The first plans stored full state, at 1.3 drive writes a day. The choice of the format estimated the step at float32's rate, and tested only full state for wear. It now uses the
+job's precision, and tests every interval.
+
+Rates with 32 threads are missing. The only whole machines at hand were Zen 3, without VNNI or bfloat16 instructions.
+
+## The PyTorch peer
+
+gloo would take seconds to add 4.4 GB of gradients, so the peer's processes add theirs to one shared file, in locked parts, and each updates a part of shared bfloat16 weights.
+Its scatter and combination are each other's gradients, which avoids the atomic additions of `index_add`. Three processes of one thread gave 1,312 tokens/s on two layers, and one process
+of three threads 1,099, with equal gradient norms. The eight processes in `torch_setups.toml` are a guess for 32 cores.
