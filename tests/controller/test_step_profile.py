@@ -79,6 +79,13 @@ def test_a_slow_node_is_named_unless_the_plan_expected_it():
     )
 
 
+def test_a_node_at_its_planned_speed_is_not_named_if_the_others_are_faster():
+    reports = build_reports(13.0)
+    for name in list(reports)[1:]:
+        replace_work(reports, name, busy_seconds=4.0)
+    assert profile_step(reports).slowdown.startswith("nodes wait 5s for their first input")
+
+
 def test_no_node_is_named_if_all_are_slow():
     reports = build_reports(18.0)
     for name in reports:

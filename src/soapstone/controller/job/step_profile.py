@@ -128,7 +128,7 @@ def _list_compute_causes(works: Mapping[str, StepWork], nodes: Mapping[str, Node
     }
     if not rates:
         return []
-    median_rate = median_high(rates.values())
+    median_rate = min(1.0, median_high(rates.values()))  # Exceeding the plan delays nothing.
     causes = [
         _Cause(
             works[name].busy_seconds * (1 - rate / median_rate),
