@@ -71,6 +71,27 @@ Tasks ran 6 to 28% slower than alone, mostly with the machine's load, which hide
 The 1.1B model at batch 64 on 16 two-core nodes ran once on a quiet Zen 3, with a searched plan. In step 2 the mean node spent 112 s of 119 s in tasks, and every node had begun after 2.5 s.
 That run timed out before its second stand-alone rate, and its digests were not compared, so it gives no efficiency.
 
+On 32 two-core Zen 5 machines, the same job reached 53% with a searched plan of 7 stages (one run; steps of 41.1, 43.8 and 42.2 s). The mean node waited 2.6 s for other stages, against 9.3 s in the first release.
+It still lost 6.1 s to slower tasks, 4.8 s to the fill, which was mostly the first two stages' weights, and 5.0 s to the drain.
+
+Replicas of one stage ended up to 7 s apart there, because all routes were fixed by the middle of the step. I expected fewer slots, or a limit on deferred weight gradients, to help by routing later.
+In the model above, with speeds that drift by 15% within the step, 9, 12, 15 and 20 slots gave 21.5, 20.3, 20.1 and 20.4 micro-batch times, and no limit gained anything. The first stages must run forward
+during the fill anyway.
+
+## Lanes
+
+Two engines ran a tensor split, with each product replaced by a sleep of 10 ms and each transfer delayed by 12 ms, so the machine's load does not matter. Compute alone takes 4.17 s. Two runs each agreed within 0.1 s.
+
+| Lanes | 1 | 2 | 3 |
+|---|---|---|---|
+| A lane runs until its own next wait | 6.88 s | 5.11 | 4.81 |
+| **A lane whose transfer has ended interrupts another between two passes** | 6.89 s | 4.76 | 4.38 |
+
+Transfers come in pairs around a short pass. Without the interruption, the second of a pair is posted only when the other lane waits too. A third lane costs one more scratch.
+
+With real kernels on two one-core nodes and a loopback limited to 3 Gb/s, the waits for a rank were 18.1 s with one lane, 9.9 s with two, and 8.3 s with interruptions, beside 36 to 37 s of tasks.
+That is one run each on an overloaded Zen 5, without a comparison of digests.
+
 ## What went wrong on the way
 
 - **A route requested at the start of the forward task**, to hide its round trip. Six slow replicas then used up the next stage's limits while they still computed, and the

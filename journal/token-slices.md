@@ -16,6 +16,7 @@ A pipeline's last stage starts after one micro-batch has passed all the others. 
 The loss sums over tokens, so it runs whole after the last slice. An operator must declare `allows_row_slices`. Experts cannot: their private tensors are sorted by expert.
 Slices end at exact rows, so the receiver knows each offset without the tokens. All 18 random pipelines in float32, bfloat16 and int8 gave the reference's digests at the first attempt,
 because the check of recomputed slices had already made each pass independent of its row range.
+Those pipelines had no tiled loss, and a real plan then crashed: a stage with only the loss receives tiles. Such plans are not sliced. 160 further pipelines with tiles found nothing more.
 
 ## How many micro-batches
 

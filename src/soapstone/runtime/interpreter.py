@@ -53,6 +53,8 @@ class Binding(NamedTuple):
     checksums: SlotChecksums
 
 
+Condition = Callable[[], bool] | None
+
 _Call = tuple[Sequence[Binding], Instruction]
 """An instruction on one micro-batch, or a pass with `run_many` on several."""
 
@@ -87,10 +89,13 @@ class Interpreter:
         self._slots = slots
         self.instruction_count = 0
 
-    def run_piece(self, bindings: Sequence[Binding], piece: Piece) -> Iterator[Callable[[], bool]]:
+    def run_piece(
+        self, bindings: Sequence[Binding], piece: Piece, should_pause: Callable[[], bool]
+    ) -> Iterator[Condition]:
         """Run `piece` on each of `bindings`. For each wait for a rank, yield a test of its end.
 
-        Launches may outlast the last instruction, so the caller finishes `stream`.
+        Before a pass, yield None if it `should_pause`. Launches may outlast the last instruction,
+        so the caller finishes `stream`.
         """
         for call, launches in self._record_kernels(_list_calls(bindings, piece)):
             (binding, *_), instruction = call
@@ -100,6 +105,8 @@ class Interpreter:
                 has_ended = functools.partial(self._has_ended, binding.slot, instruction.transfer)
                 if not has_ended():
                     yield has_ended
+            elif type(instruction) is Compute and should_pause():
+                yield None
             self._execute(*call, launches)
             self._monitor.progress_count += 1
             self.instruction_count += len(call[0])
