@@ -44,7 +44,8 @@ Each node's speed follows an autoregressive process from step to step. Cells are
 - I expected pieces of weight gradients to gain 4 to 5%, as the planner's simulator had suggested for the stored order. Here they gain nothing. They stay because
   the last accumulators then leave matrix by matrix, which this model leaves out. That gain was not measured alone.
 - The second unstarted micro-batch hides a transfer, which this model nearly omits.
-- The weight on latency matters in short pipelines. With 6 stages of 16 replicas, 52 micro-batches and one node at a third of its speed, it cut the loss from 18% to 7% in the planner's simulator.
+- The weight on latency matters in short pipelines. With 6 stages of 16 replicas, 52 micro-batches and one node at a third of its speed, the loss fell from 18% to 7% in the planner's simulator.
+  That change also made backlogs age, so the figure is for both.
   The controller's new schedules had lost under 5% there.
 
 One stage of 32 nodes, as time over that of divisible work (`benchmarks/drifting_speeds.py`, speeds that jitter by 10% and drift):
@@ -71,7 +72,8 @@ Tasks ran 6 to 28% slower than alone, mostly with the machine's load, which hide
 The 1.1B model at batch 64 on 16 two-core nodes ran once on a quiet Zen 3, with a searched plan. In step 2 the mean node spent 112 s of 119 s in tasks, and every node had begun after 2.5 s.
 That run timed out before its second stand-alone rate, and its digests were not compared, so it gives no efficiency.
 
-On 32 two-core Zen 5 machines, the same job reached 53% with a searched plan of 7 stages (one run; steps of 41.1, 43.8 and 42.2 s). The mean node waited 2.6 s for other stages, against 9.3 s in the first release.
+On 32 two-core Zen 5 machines, the same job reached 53% with a searched plan of 7 stages (steps of 41.1, 43.8 and 42.2 s), and the third release 48%, in one run each. That misses the target of 65%.
+The mean node waited 2.6 s for other stages, against 9.3 s in the first release on other such machines.
 It still lost 6.1 s to slower tasks, 4.8 s to the fill, which was mostly the first two stages' weights, and 5.0 s to the drain.
 
 Replicas of one stage ended up to 7 s apart there, because all routes were fixed by the middle of the step. I expected fewer slots, or a limit on deferred weight gradients, to help by routing later.

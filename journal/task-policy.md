@@ -1,5 +1,7 @@
 # One executor, and policies that choose its tasks
 
+The policies below were later replaced by [one that routes at run time](routing.md).
+
 ## Problem
 
 Routes and order were plan data, and three patches changed them at run time: a second executor loop for claimed micro-batches,

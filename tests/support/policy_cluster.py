@@ -27,7 +27,9 @@ class PolicyCluster:
         self, replicas, slots, *, links=None, phases=tuple(Phase), lane_count=1, get_delay=float
     ):
         self._links = links or [(stage, 0, stage + 1, 0) for stage in range(len(replicas) - 1)]
-        self._replicas, self._phases, self._get_delay = replicas, phases, get_delay
+        self._replicas = replicas
+        self._phases = phases
+        self._get_delay = get_delay
         self._schedule = Schedule(1, slots, tuple((1.0,) * len(row) for row in slots))
         self._lane_counts = defaultdict(lambda: lane_count)
         self._shapes = [self._build_shape(stage) for stage in range(len(replicas))]
@@ -40,10 +42,17 @@ class PolicyCluster:
 
     def run_step(self, micro_batch_count, get_seconds=lambda node, stage: 3.0):
         """Return the time of the step. `log` lists each (node, stage, micro-batch, piece)."""
-        self._get_seconds, self.log, self._now = get_seconds, [], 0.0
-        self._events, self._order, self._link_times = [], count(), defaultdict(float)
-        self._slots, self._lanes, self._closed = {}, defaultdict(deque), set()
-        self._transfers, self._started_counts = defaultdict(list), Counter()
+        self._get_seconds = get_seconds
+        self.log = []
+        self._now = 0.0
+        self._events = []
+        self._order = count()
+        self._link_times = defaultdict(float)
+        self._slots = {}
+        self._lanes = defaultdict(deque)
+        self._closed = set()
+        self._transfers = defaultdict(list)
+        self._started_counts = Counter()
         self._policies = {
             node: NodePolicy(
                 self._shapes,
@@ -106,17 +115,20 @@ class PolicyCluster:
             self._send_message(sender, node, command)
 
     def _deliver(self, node, message):
-        stage, (replica, rank) = message.stage, self._roles[node][message.stage]
+        stage = message.stage
+        replica, rank = self._roles[node][message.stage]
         match message:
             case messages.OpenSlot(_, micro_batch, index, route):
                 assert index < self._schedule.slots[stage][replica]
                 taken = [s.index for (n, t, _), s in self._slots.items() if (n, t) == (node, stage)]
                 assert index not in taken
-                nodes, held_count = self._replicas[stage][replica], len(self._phases)
+                nodes = self._replicas[stage][replica]
+                held_count = len(self._phases)
                 self._slots[node, stage, micro_batch] = slot = SimpleNamespace(
                     key=(node, stage, micro_batch), index=index, nodes=nodes, rank=rank
                 )
-                slot.held_count, slot.input_counts = held_count, Counter()
+                slot.held_count = held_count
+                slot.input_counts = Counter()
                 self._open_inboxes(slot, FORWARD, dict(enumerate(route)))
             case messages.OpenGradientInbox(_, micro_batch, source_stage, source):
                 slot = self._slots[node, stage, micro_batch]
@@ -155,7 +167,8 @@ class PolicyCluster:
             self._send_message(slot.key[0], slot.nodes[0], arrival)
 
     def _start_piece(self, slot, piece, lane):
-        phase, (_, stage, micro_batch) = self._phases[piece], slot.key
+        phase = self._phases[piece]
+        _, stage, micro_batch = slot.key
         assert slot.input_counts[phase] == self._count_inputs(slot, phase)
         self._started_counts[stage, micro_batch, piece] += 1
         if self._started_counts[stage, micro_batch, piece] == len(slot.nodes):

@@ -31,7 +31,8 @@ def select_yields(templates: Sequence[Template]) -> None:
     works = [max(map(estimate_work, parts)) for parts in zip(*parts_by_rank, strict=True)]
     remaining_work = sum(works)
     min_work = max(MIN_PIECE_FLOPS, remaining_work / MAX_PIECE_COUNT)
-    ends, piece_work = set(), 0.0
+    ends = set()
+    piece_work = 0.0
     for index, work in enumerate(works[:-1]):
         piece_work += work
         remaining_work -= work

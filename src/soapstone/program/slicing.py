@@ -42,7 +42,8 @@ def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
     token block, and the two kinds cannot be mixed. A stage that has only the loss receives its
     input in tiles, which are not slices.
     """
-    tokens, stages = strategy.micro_batch_tokens, strategy.stages
+    tokens = strategy.micro_batch_tokens
+    stages = strategy.stages
     count = min(MAX_SLICE_COUNT, tokens // MIN_SLICE_ROWS)
     has_tiles = any(tokens > (operator.tile_tokens or tokens) for operator in graph.operators)
     if (
@@ -63,7 +64,8 @@ def slice_forward_phase(graph: Graph, template: Template, slices: Sequence[range
     """
     forward = template.phases[Phase.FORWARD]
     stop = next((n for n, item in enumerate(forward) if not _is_sliceable(graph, item)), None)
-    head, tail = forward[:stop], forward[len(forward) if stop is None else stop :]
+    head = forward[:stop]
+    tail = forward[len(forward) if stop is None else stop :]
     later = chain(tail, *(template.phases[phase] for phase in list(Phase)[1:]))
     shared = set(chain.from_iterable(map(list_buffers, later)))
     for compute in (item for item in head if type(item) is Compute):

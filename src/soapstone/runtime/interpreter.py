@@ -132,7 +132,8 @@ class Interpreter:
     ) -> Launches:
         if not isinstance(instruction, Compute | Combine):
             return Launches([], [], [])
-        binding, checksums = bindings[0], [item.checksums for item in bindings]
+        binding = bindings[0]
+        checksums = [item.checksums for item in bindings]
         record = functools.partial(record_checked_launches, instruction, checksums)
         if self._all_reduce.has_overflow or not _has_rows(binding, instruction):
             return record([[]] * len(bindings), None)
@@ -211,7 +212,8 @@ class Interpreter:
 
     def _compute(self, bindings: Sequence[Binding], compute: Compute, recorded: Launches) -> None:
         """Start the pass. Before the thread blocks, it runs pending unlocks and flushes."""
-        parameters, stream = self._parameters, self.stream
+        parameters = self._parameters
+        stream = self.stream
         binding = bindings[0]
         parameters.request_rows(compute, binding.context)
         # Gathered weights must arrive before their memory is reused, even if the pass is skipped.
@@ -265,11 +267,10 @@ class Interpreter:
 
     def _get_matrix(self, binding: Binding, view: View) -> Matrix:
         buffer, (row_start, row_stop, column_start, column_stop) = view
-        get_row, (first_row, _, first_column, last_column) = (
-            binding.context.batch.get_row,
-            buffer.region,
-        )
-        base, origin = binding.offsets[buffer.pool] + buffer.offset, get_row(first_row)
+        get_row = binding.context.batch.get_row
+        first_row, _, first_column, last_column = buffer.region
+        base = binding.offsets[buffer.pool] + buffer.offset
+        origin = get_row(first_row)
         shape = (get_row(row_stop) - origin, last_column - first_column)
         columns = slice(column_start - first_column, column_stop - first_column)
         matrix = self._arena.get_array(base, shape, buffer.encoding.dtype)

@@ -51,7 +51,8 @@ class PolicyHost:
 
     def start_batch(self, mode: Mode, micro_batches: Sequence[int]) -> SlotTable:
         """Return the slots of the next batch, whose non-empty `micro_batches` are ascending."""
-        lowering, node = self._lowerings[mode], self._peers.node
+        lowering = self._lowerings[mode]
+        node = self._peers.node
         self._queues.pop(self._sequence, None)
         self._sequence += 1
         self._slots = SlotTable(
@@ -90,7 +91,8 @@ class PolicyHost:
         if self._is_delivering:
             return
         self._is_delivering = True
-        queue, now = self._queues[self._sequence], time.monotonic()
+        queue = self._queues[self._sequence]
+        now = time.monotonic()
         while True:
             while queue:
                 if isinstance(message := queue.popleft(), Command):

@@ -144,7 +144,8 @@ class SlotTable:
         self._deliver_messages()
 
     def _open_slot(self, opening: OpenSlot) -> None:
-        stage, micro_batch = opening.stage, opening.micro_batch
+        stage = opening.stage
+        micro_batch = opening.micro_batch
         template = self._templates[stage][-1 if micro_batch < self._sliced_count else 0]
         offsets = self._layout.list_pool_offsets(template, stage, opening.slot)
         missing_counts = [len(piece.inputs) for piece in template.pieces]

@@ -159,7 +159,8 @@ class Replica:
             self._send_message(shape.router_node, report)
 
     def _open_slot(self, opening: OpenSlot) -> None:
-        shape, micro_batch = self._shapes[self.stage], opening.micro_batch
+        shape = self._shapes[self.stage]
+        micro_batch = opening.micro_batch
         pieces = shape.sliced_pieces if micro_batch < self._sliced_count else shape.pieces
         self._units[micro_batch] = unit = Unit(opening, pieces, self._index, len(self.nodes))
         self._send_command(self.nodes, opening)

@@ -82,7 +82,9 @@ class Router:
         """Return None only while some replica is at its limit, and thus will report again."""
         if not self._accepting:
             return None
-        ends, seconds, weight = self._end_times, self._seconds, self._weight
+        ends = self._end_times
+        seconds = self._seconds
+        weight = self._weight
         counts = self._assigned_counts
         cost, _, replica = min(
             (max(ends[r], now) + weight * seconds[r], counts[r], r) for r in self._accepting
