@@ -71,6 +71,11 @@ a fault loses two steps. What other nodes wait for is narrower: the weights, and
 The first version paused for up to a fifth of a step in any case. In the int8 and bfloat16 rows above, the commit is the bottleneck, and the pause
 moved the wait there. A commit now pauses only as far as it then ends within half a step. That rule came after the measurements, and was not timed.
 
+One run of the 1.1B model in float32 on 32 two-core machines had 7 stages of 4 or 5 replicas. The first stage had its weights after 2.2 s, at 113 MB/s.
+The second had them after 5.4 s, all from one late sender, and the five later stages then began within 0.7 s. So the fill is now the slowest owner's
+weights. That owner's partner was in a smaller stage, and was free to send it a commit. An owner now polls its partner, and pauses for it too.
+The effect of that was not measured by itself. Serving one replica of each stage first might start the pipeline sooner, but routing would have to know.
+
 ## The packed log
 
 An int8 job's mean gradient is an integer of about 10 bits, times a power of two, over the target count. The owner has zeroed the integers before it
