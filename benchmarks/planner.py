@@ -28,7 +28,7 @@ def read_job(batch_size: int, sequence_length: int, model: str | None = None) ->
     """Return the 30B example, or the same job with one of MODELS."""
     overrides = [f"training.global_batch_size={batch_size}", f"data.{sequence_length=}"]
     overrides += [f"model.config={(MODELS / model).resolve()}"] if model else []
-    return resolve_job(EXAMPLES / "llama_30b/job.toml", overrides)
+    return resolve_job(EXAMPLES / "llama_30b/job.toml", overrides, reads_data=False)
 
 
 def build_small_machines(speeds: list[float], cores: int) -> Cluster:

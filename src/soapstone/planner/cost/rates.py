@@ -34,7 +34,7 @@ POST_SECONDS = 130e-6
 MEMORY_SECONDS_PER_BYTE = 0.1e-9
 """Time of a core's share of the memory bandwidth."""
 
-CHECKSUM_SECONDS_PER_BYTE = 0.08e-9
+CHECKSUM_SECONDS_PER_BYTE = 0.06e-9
 """What the checksums of activations add to a row-wise kernel. Products hide theirs."""
 
 PACKED_GRADIENT_BYTES = 3.7
@@ -85,7 +85,7 @@ TASK_JITTER = 0.02
 _KIND_RATES = {
     "matmul": (1.0, 0.2, 1.0),
     "accumulate": (1.0, 0.2, 1.0),
-    "attention": (0.95, 0.9, 1.0),
+    "attention": (0.95, 0.9, 0.9),
     "rowwise": (2.4, 0.75, 0.0),
 }
 """For each kind: its multiple of the matmul rate, the unhidden part of its memory time, and the
