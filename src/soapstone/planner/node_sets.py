@@ -17,15 +17,15 @@ from soapstone.spec.node_orders import list_class_boundaries, list_node_orders
 
 Result = TypeVar("Result")
 
-_WEAK_RATIO = 0.7
+_WEAK_RATIOS = (0.7, 0.35)
 _NEGLIGIBLE_GAIN = 1.01
 
 
 def list_worker_sets(job: Job, cluster: Cluster) -> list[Cluster]:
     """Return the sets of nodes within the job's resources that can be fastest, strongest first.
 
-    They are the largest nodes, the fastest, and the fastest without the weak ones. A node is weak
-    if a resource is far below that of the node that divides the cluster's speed in halves.
+    They are the largest nodes, the fastest, and the fastest without the weak or very weak ones.
+    Those have a resource far below that of the node that divides the cluster's speed in halves.
     """
 
     def get_speed(node: Node) -> float:
@@ -42,9 +42,9 @@ def list_worker_sets(job: Job, cluster: Cluster) -> list[Cluster]:
     fastest = sorted(cluster.nodes, key=lambda node: (-get_speed(node), -node.memory_bytes))
     resources = np.array(list(map(list_resources, fastest)))
     typical = np.quantile(resources, 0.5, axis=0, weights=resources[:, 0], method="inverted_cdf")
-    strong = list(compress(fastest, (resources >= _WEAK_RATIO * typical).all(axis=1)))
+    strong = [list(compress(fastest, (resources >= r * typical).all(axis=1))) for r in _WEAK_RATIOS]
     totals: dict[frozenset[Node], NDArray[np.float64]] = {}
-    for nodes in (strong[: len(largest)], fastest[: len(largest)], largest):
+    for nodes in (order[: len(largest)] for order in (*strong, fastest, largest)):
         total = np.sum([list_resources(node)[:2] for node in nodes], axis=0)
         is_new = not any((total < _NEGLIGIBLE_GAIN * other).all() for other in totals.values())
         if is_new and len(nodes) >= (job.resources.min_nodes or 1):

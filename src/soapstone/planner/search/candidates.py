@@ -10,7 +10,6 @@ from soapstone.planner.cost.estimator import Estimate, Estimator
 from soapstone.planner.layout import Layout, Residency
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.enumeration import (
-    MAX_TASK_COUNT,
     BaselineName,
     Enumerator,
     build_space,
@@ -18,7 +17,7 @@ from soapstone.planner.search.enumeration import (
 )
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
-from soapstone.planner.simulator.folding import get_fold_factor
+from soapstone.planner.simulator.folding import MAX_TASK_COUNT, get_fold_factor
 from soapstone.planner.workload import get_micro_batch_count
 
 SearchName = BaselineName | Literal["search"]

@@ -12,7 +12,7 @@ from soapstone.planner.cost.operator_costs import Array
 from soapstone.planner.layout import Recomputation, Residency, Style, list_exchange_names
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
-from soapstone.planner.simulator.folding import MIN_SAMPLED_REPLICAS
+from soapstone.planner.simulator.folding import MAX_TASK_COUNT, MIN_SAMPLED_REPLICAS
 from soapstone.planner.workload import get_fill, get_micro_batch_count, list_token_budgets
 from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
 from soapstone.spec.job import PlanConstraints
@@ -21,9 +21,6 @@ from soapstone.spec.node_orders import list_node_counts
 Ratio = TypeVar("Ratio", float, Array)
 BaselineName = Literal["data", "fsdp", "pipeline", "tensor", "3d"]
 BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor", "3d")
-
-MAX_TASK_COUNT = 120_000
-"""Longer steps take too long to simulate."""
 
 MAX_GROUP_COUNT = MAX_WIDTH = 64
 _WIDTHS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, MAX_WIDTH)

@@ -16,6 +16,9 @@ from soapstone.planner.cost.node_groups import Replicas, get_makespan
 
 Item = TypeVar("Item")
 
+MAX_TASK_COUNT = 120_000
+"""Longer steps take too long to simulate."""
+
 _SAMPLED_TASK_COUNT = 30_000
 MIN_SAMPLED_REPLICAS = 6
 
@@ -27,8 +30,10 @@ def get_fold_factor(hardware: Hardware, groups: Collection[Replicas], task_count
     their contention.
     """
     hosts = [hardware.host_numbers[n] for replicas in groups for nodes in replicas for n in nodes]
-    limit = min(map(len, groups)) // MIN_SAMPLED_REPLICAS * (len(set(hosts)) == len(hosts))
-    return max(1, min(limit, round(task_count / _SAMPLED_TASK_COUNT)))
+    size = min(map(len, groups)) * (len(set(hosts)) == len(hosts))
+    factor = min(size // MIN_SAMPLED_REPLICAS, round(task_count / _SAMPLED_TASK_COUNT))
+    # The longest steps make do with half as many replicas.
+    return max(1, factor, min(2 * size // MIN_SAMPLED_REPLICAS, task_count // MAX_TASK_COUNT))
 
 
 class Folding:
