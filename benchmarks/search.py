@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from benchmarks.planner import EXAMPLES, build_small_machines, read_job, report_plan
 from soapstone import planner
+from soapstone.jobs.resolve import resolve_job
 from soapstone.models.build import build_graph
 from soapstone.planner.layout import Recomputation
 from soapstone.planner.planning import build_plan, search_nodes
@@ -51,6 +52,7 @@ def list_server_cases() -> dict[str, tuple[Job, Cluster, list[tuple[int, int, in
     main, plain, fast = read_job(2048, 2048), (480, {}), {"gflops_per_core": 125.0}
     small = {"cores": 16, "memory_bytes": 64 * 10**9, "gflops_per_core": 40.0, "network_gbit_s": 10}
     long, limited = read_job(64, 65536, "llama_7b.json"), Resources(max_nodes=240)
+    sparse = resolve_job(EXAMPLES / "qwen3_30b_a3b/job.toml", reads_data=False)
     pipelines = [(1, 1, 4, 28), (1, 1, 8, 56), (1, 1, 12, 12)]
     wide = [(4, 4, 4, 28), (4, 4, 8, 56), (2, 2, 14, 56)]
     return {
@@ -70,6 +72,7 @@ def list_server_cases() -> dict[str, tuple[Job, Cluster, list[tuple[int, int, in
         "1000": (main, build_servers((1000, {})), [(1, 1, 5, 20)]),
         "gflops400": (main, build_servers((480, {"gflops_per_core": 400.0})), [(1, 1, 12, 24)]),
         "batch256": (read_job(256, 2048), build_servers(plain), wide),
+        "sparse": (sparse, read_cluster(EXAMPLES / "cluster_480_zen5.toml"), []),
         "tokens16384": (read_job(256, 16384), build_servers(plain), [(4, 4, 8, 56), (8, 4, 4, 28)]),
     }
 

@@ -54,9 +54,9 @@ DELTA_SAVED_BYTES = 1.25
 DELTA_SECONDS_PER_ELEMENT = 0.8e-9
 """What packing a weight as a difference saves at a learning rate of 3e-4, and its time a side."""
 
-CONVERT_BYTES_PER_ELEMENT = 12
-UPDATE_BYTES_PER_ELEMENT = 16
-"""The memory traffic that takes as long as converting a gradient, and as AdamW."""
+CONVERT_BYTES_PER_ELEMENT = 20
+UPDATE_BYTES_PER_ELEMENT = 44
+"""The memory traffic of converting a gradient, and of AdamW with the dry run that checks it."""
 
 STATE_BYTES_PER_ELEMENT = 12
 GRADIENT_BYTES_PER_ELEMENT = 4
