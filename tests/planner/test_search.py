@@ -161,3 +161,14 @@ def test_moves_keep_strategies_valid_and_groups_disjoint(mean_sample_tokens):
         widths |= {stage.group.width for stage in layout.stages}
         stage_counts.add(len(layout.stages))
     assert len(widths) > 2 and len(stage_counts) > 2
+
+
+@pytest.mark.parametrize(("speed_deviation", "max_ratio"), [(0.1, 1.05), (0.0, 1.25)])
+def test_groups_mix_slow_and_fast_nodes_if_their_speeds_are_uncertain(speed_deviation, max_ratio):
+    speeds = [100.0 + 2 * node for node in range(16)]
+    cluster = describe_cluster(16, gflops_per_core=speeds, speed_deviation=speed_deviation)
+    builder = Explorer(problem := Problem(describe_job(), cluster), "search").builder
+    styles = builder.get_styles(1, problem.job.data.max_sample_tokens)
+    layout = builder.build_layout(Shape(styles.get_frontier(Recomputation.NONE)[0], 16, 4, 4))
+    sums = [sum(speeds[node] for node in group.nodes) for group in layout.list_groups()]
+    assert max_ratio - 0.05 <= max(sums) / min(sums) < max_ratio

@@ -5,7 +5,11 @@ from random import Random
 
 import pytest
 
-from soapstone.spec.plan import Phase
+from soapstone.program.policy.messages import CloseStage, OpenSlot, PieceEnd, RunPiece, SlotRelease
+from soapstone.program.policy.node_policy import NodePolicy
+from soapstone.program.policy.shapes import PieceShape, StageShape
+from soapstone.program.policy.speeds import Speeds
+from soapstone.spec.plan import Phase, Schedule
 from tests.support.policy_cluster import (
     FORWARD,
     INPUT_GRADIENT,
@@ -132,3 +136,36 @@ def test_neither_the_loading_of_kernels_nor_one_stall_costs_a_node_its_share():
     stalls = iter([3.0, 300.0])
     cluster.run_step(4, lambda node, _: next(stalls) if node == 1 else 3.0)
     assert cluster.run_step(4) == pytest.approx(3)
+
+
+def test_lanes_that_share_the_cores_do_not_change_the_measured_speed():
+    pieces = [PieceShape(FORWARD, 0.1, 0), PieceShape(INPUT_GRADIENT, 0.9, 0)]
+    speeds = Speeds()
+    queue = []
+    policy = NodePolicy(
+        [StageShape([(0,)], pieces, pieces, ())],
+        Schedule(20, ((2,),), ((1.0,),)),
+        {(0,): 2},
+        {0: 0},
+        range(20),
+        speeds,
+        lambda _, message: queue.append(message),
+        lambda _, command: queue.append(command),
+    )
+    now = 0.0
+    remaining_seconds = {}
+    policy.dispatch(now)
+    while queue or remaining_seconds:
+        if not queue:
+            (piece, micro_batch, lane), seconds = min(remaining_seconds.items(), key=lambda i: i[1])
+            now += seconds * len(remaining_seconds)
+            del remaining_seconds[piece, micro_batch, lane]
+            remaining_seconds = {key: value - seconds for key, value in remaining_seconds.items()}
+            queue += [PieceEnd(0, lane, True)] + [SlotRelease(0, micro_batch, 1)] * piece
+        elif isinstance(item := queue.pop(0), RunPiece):
+            seconds = pieces[item.piece].fraction
+            remaining_seconds[item.piece, item.micro_batches[0], item.lane] = seconds
+        elif not isinstance(item, (OpenSlot, CloseStage)):
+            policy.handle_message(item, now)
+            policy.dispatch(now)
+            assert speeds.groups[0,].slowdown == pytest.approx(1)

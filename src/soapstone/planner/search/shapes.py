@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 from statistics import fmean
 from typing import Literal, NamedTuple
 
@@ -11,6 +11,9 @@ from soapstone.planner.layout import Layout, Placement, Residency, Style, list_e
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.cuts import Balance, choose_cuts
 from soapstone.planner.search.styles import StyleSearch
+
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
+"""Its multiples modulo 1 spread most evenly."""
 
 Sizing = Literal["even", "equal", "racks", "loads"]
 """Groups differ by one replica, leave the remainder idle, end with racks or follow their work."""
@@ -91,6 +94,7 @@ class LayoutBuilder:
         used = set(self.fastest_nodes[: count * width])
         order = self.node_order[:: -1 if shape.is_reversed else 1]
         replicas = self.form_replicas([node for node in order if node in used], width)
+        replicas = self._mix_replicas(replicas)
         bounds = [count * index // group_count for index in range(group_count + 1)]
         if shape.sizing == "racks":
             racks = [self.problem.hardware.rack_numbers[nodes[0]] for nodes in replicas]
@@ -117,6 +121,23 @@ class LayoutBuilder:
         return layout._replace(
             cuts=choose_cuts(self.problem, layout.stages, balance, self.is_baseline)
         )
+
+    def _mix_replicas(self, replicas: Replicas) -> Replicas:
+        """Return an order in which neighbors have unlike measured speeds, if those are uncertain.
+
+        Routing then evens out the errors, which add up in a group of only slow or only fast nodes.
+        """
+        hardware, mixed = self.problem.hardware, list[tuple[int, ...]]()
+        has_own_hosts = len(set(hardware.host_numbers)) == len(hardware)
+        if self.is_baseline or not (hardware.speed_deviation and has_own_hosts):
+            return replicas
+        kinds = [(node.rack, node.cores) for node in hardware.nodes]
+        for _, members in groupby(replicas, key=lambda nodes: kinds[nodes[0]]):
+            run = list(members)
+            speeds = [self.problem.node_speeds[nodes[0]] for nodes in run]
+            stride = _GOLDEN_RATIO * (max(speeds) < 2 * min(speeds))
+            mixed += [run[i] for i in sorted(range(len(run)), key=lambda i: i * stride % 1)]
+        return tuple(mixed)
 
     def _place_stages(self, shape: Shape, groups: list[NodeGroup]) -> Layout:
         lap_count = -(-shape.stage_count // len(groups))

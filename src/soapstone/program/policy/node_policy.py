@@ -122,7 +122,10 @@ class _Group:
         self._send_command = send_command
         self._free_lanes = list(reversed(range(lane_count)))
         self._running: dict[int, list[Unit]] = {}
-        self._busy_since = 0.0
+        self._share_time = 0.0
+        self._lane_seconds = [0.0] * lane_count
+        self._pooled_seconds = 0.0
+        self._pooled_planned_seconds = 0.0
         self._is_report_due = True
 
     def handle_message(self, message: LeaderMessage, now: float) -> None:
@@ -159,9 +162,9 @@ class _Group:
                 replica.report_load(backlog_seconds, micro_batch_seconds)
 
     def _start_piece(self, replica: Replica, now: float) -> None:
-        if not self._running:
-            self._busy_since = now
+        self._share_seconds(now)
         lane = self._free_lanes.pop()
+        self._lane_seconds[lane] = 0.0
         self._running[lane] = units = replica.start_piece()
         self._is_report_due |= not units[0].piece
         micro_batches = [unit.micro_batch for unit in units]
@@ -169,17 +172,31 @@ class _Group:
         self._send_command(self._nodes, command)
 
     def _end_piece(self, replica: Replica, end: PieceEnd, now: float) -> None:
+        self._share_seconds(now)
         units = self._running.pop(end.lane)
         self._free_lanes.append(end.lane)
         phase, fraction, _ = units[0].pieces[units[0].piece]
         is_first = units[0] is replica.first_unit
         # The first forward task of each step also waits for the stage's weights.
         if end.is_timed and not (is_first and (phase == Phase.FORWARD or not self._speed.is_warm)):
-            planned_seconds = len(units) * fraction * replica.planned_seconds
-            total_seconds = sum(item.planned_seconds for item in self.replicas.values())
-            self._speed.add_piece(now - self._busy_since, planned_seconds, total_seconds)
-        self._busy_since = now
+            self._record_piece(end.lane, len(units) * fraction * replica.planned_seconds)
         for unit in units:
             replica.end_piece(unit)
         self._speed.is_warm |= is_first and units[0].piece == len(units[0].pieces)
         self._is_report_due |= phase == Phase.INPUT_GRADIENT
+
+    def _share_seconds(self, now: float) -> None:
+        """Divide the time since the last call among the running lanes."""
+        for lane in self._running:
+            self._lane_seconds[lane] += (now - self._share_time) / len(self._running)
+        self._share_time = now
+
+    def _record_piece(self, lane: int, planned_seconds: float) -> None:
+        """Lanes share the cores unequally, so overlapping pieces count as one, up to a limit."""
+        self._pooled_seconds += self._lane_seconds[lane]
+        self._pooled_planned_seconds += planned_seconds
+        total_seconds = sum(replica.planned_seconds for replica in self.replicas.values())
+        if not self._running or self._pooled_planned_seconds >= total_seconds:
+            self._speed.add_piece(self._pooled_seconds, self._pooled_planned_seconds, total_seconds)
+            self._pooled_seconds = 0.0
+            self._pooled_planned_seconds = 0.0
