@@ -37,7 +37,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [routing](routing.md) | Slots, priorities, lanes and routing at run time, which replaced stored orders |
 | [token-slices](token-slices.md) | Forward tasks in slices of rows, to shorten a pipeline's fill |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
-| [search](search.md) | The tiers of the search, and the repair of a plan after a loss |
+| [search](search.md) | Dynamic programming, enumeration and a random walk, and what each adds |
+| [slots](slots.md) | Slots, lanes and the order between a node's stages; simulating a sample of the replicas |
+| [first-search](first-search.md) | The tiers of the earlier search, near-ties, and the repair of a plan after a loss |
 | [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |
 | [relays](relays.md) | Weights and gradients through hosts and racks, packed or as bfloat16 |
 | [step-ends](step-ends.md) | Embedding rows on demand, commits that yield, the packed log, and why there are no twin owners |

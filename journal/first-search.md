@@ -1,6 +1,6 @@
-# The search
+# The first search
 
-Step times here are simulated. Planning times were measured on a heavily loaded machine.
+[A second search](search.md) has replaced this one. Step times here are simulated. Planning times were measured on a heavily loaded machine.
 
 ## Problem
 

@@ -180,6 +180,21 @@ The mean alone put a plan with a straggler at 0.53 of its simulation, so the ela
 node. Scaling the previous prediction by the ratio of two estimates was as accurate, but ignores every speed measured since. Simulating
 the repair would add 0.9 to 3.2 s to a recovery on 470 nodes.
 
+## Refit
+
+`python -m benchmarks.rates` times each pass of six shapes on one thread, from 135M to 1.1B parameters, and divides by its prediction. On a busy Zen 5:
+
+| Measured over predicted | All passes | Products | Attention | Row-wise |
+|---|---|---|---|---|
+| Before | | 0.81 to 0.96 | | About 2 |
+| float32 | 0.97 to 1.09 | 0.98 to 1.11 | 0.98 to 1.19 | 0.64 to 1.13 |
+| bfloat16 | 0.99 to 1.21 | 0.94 to 1.20 | 1.11 to 1.30 | 0.69 to 1.23 |
+| int8 | 1.07 to 1.63 | 1.08 to 1.84 | 0.99 to 1.30 | 0.94 to 1.70 |
+
+These are the shapes that were fitted. The sparse model is the worst in bfloat16, and the 135M model in int8. Row-wise kernels gained a term for checksums, and all kernels a limit of `memory_gb_s`.
+Afterwards, without another run, the checksums' term was lowered by a quarter, and the part of attention that bfloat16 shortens to 0.9. The optimizer is now charged its counted traffic with the dry run, 64 bytes
+an element instead of 28; 32 threads had taken 3.5 times the old prediction. Simulated steps of the 30B model fell by about 10%, so figures from before the refit do not compare with later ones.
+
 ## Open
 
 - A collective flow is slowed to its momentarily busiest node. One fetch of 3.7 s was simulated as 11 s

@@ -26,6 +26,9 @@ Forward tasks before backward ones made the 1.1B model on 32 machines slower: 46
 A second lane hides transfers between ranks, but lengthens each task's latency. At batch 256, where the path of one micro-batch bounds the step, two lanes took 92 s and one took 82.5 s.
 A plan has two if there are at least two micro-batches for each replica.
 
+Speeds were first measured from one piece's end to the next, in whichever lane. The clamp against stalls turned that noise into differences of speed, and equal replicas were busy for 474 to 588 s.
+Running lanes now divide the time, and overlapping pieces count as one. After the refit, at batch 256 x 16,384 tokens, the step fell from 663 s to 614 s; with speeds fixed at their true values it takes 603 s.
+
 ## Slices
 
 | Layout | Without [slices](token-slices.md) | Half a micro-batch for each node |
