@@ -21,6 +21,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [document-attention](document-attention.md) | Concatenated documents that do not attend to each other, and finding their ends |
 | [encodings](encodings.md) | The job's precision, and the encodings of tensors, buffers and transfers |
 | [int8-arithmetic](int8-arithmetic.md) | Which values are quantized, first tokens, bfloat16 activations and prepared weights |
+| [int8-kernels](int8-kernels.md) | Quantizers, the int8 tile on each instruction set, and its time against the roofline |
 | [int8-gradients](int8-gradients.md) | A grid from the second moment, and saturation instead of repeated steps |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
