@@ -5,7 +5,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from soapstone.kernels.int8 import products, quantize
+from soapstone.kernels import workspace
+from soapstone.kernels.int8 import quantize
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
 from soapstone.program.arena_layout import ArenaLayout, StateLayout
@@ -43,7 +44,7 @@ def check_plan(job, node_count, strategy, seed=0):
 def test_random_strategies_equal_the_reference(tmp_path, monkeypatch, seed):
     job, plan = draw_case(tmp_path, seed, precision=Precision.INT8)
     expected = run_reference(job)
-    monkeypatch.delattr(products, "allocate_huge_pages")  # The planned workspace must suffice.
+    monkeypatch.delattr(workspace, "allocate_huge_pages")  # The planned workspace must suffice.
     with use_threads(4) if seed % 4 == 0 else use_one_cpu():
         assert run_engines(job, plan) == expected
 
