@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.bound import compute_lower_bound
 from soapstone.planner.cost.estimator import blend_bound
-from soapstone.planner.layout import Layout, Recomputation
+from soapstone.planner.layout import Layout, Recomputation, list_exchange_names
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Candidate, Explorer, SearchName
@@ -149,6 +149,11 @@ class _Search:
 
     def _simulate_candidate(self, candidate: Candidate, strategy: Strategy | None = None) -> bool:
         """Return whether `candidate` fits, or `strategy` in its stead."""
+        # Another topology of the same stages is only worth a simulation if its estimate is lower.
+        for name in list_exchange_names(self._problem.hardware):
+            other = self._explorer.candidates.get(candidate.layout._replace(exchange=name))
+            if other and other.estimate.step_seconds >= candidate.estimate.step_seconds:
+                self._tried.add(other.layout)
         self._tried.add(candidate.layout)
         self._effort += get_effort(self._problem, candidate)
         own_strategy = candidate.layout.build_strategy(self._problem.hardware)
