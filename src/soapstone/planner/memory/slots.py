@@ -72,7 +72,7 @@ class SlotCounts:
             for d in demands
         ]
         # Micro-batches leave late stages sooner, so those give up their slots first.
-        self._weights = np.linspace(1.0, 0.5, len(demands))
+        self._weights = np.linspace(1.0, 0.25, len(demands))
         self.extra_bytes = self._sum_bytes(np.ones(len(demands)))
 
     def list_counts(self, spare_bytes: NDArray[np.number]) -> tuple[tuple[int, ...], ...]:
