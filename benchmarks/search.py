@@ -51,24 +51,27 @@ def list_server_cases() -> dict[str, tuple[Job, Cluster, list[tuple[int, int, in
     """Return jobs and clusters, with hand plans as (width, head degree, groups, stages)."""
     main, plain, fast = read_job(2048, 2048), (480, {}), {"gflops_per_core": 125.0}
     small = {"cores": 16, "memory_bytes": 64 * 10**9, "gflops_per_core": 40.0, "network_gbit_s": 10}
-    long, limited = read_job(64, 65536, "llama_7b.json"), Resources(max_nodes=240)
+    medium, limited = read_job(512, 8192), Resources(max_nodes=240)
+    long = read_job(128, 32768, "llama_7b.json")
     sparse = resolve_job(EXAMPLES / "qwen3_30b_a3b/job.toml", reads_data=False)
+    servers = build_servers(plain)
     pipelines = [(1, 1, 4, 28), (1, 1, 8, 56), (1, 1, 12, 12)]
     wide = [(4, 4, 4, 28), (4, 4, 8, 56), (2, 2, 14, 56)]
     return {
-        "context": (long, build_servers(plain), [(32, 32, 1, 1), (16, 16, 2, 8), (32, 32, 4, 16)]),
-        "context448": (
-            long,
-            build_servers((448, {})),
-            [(32, 32, 1, 1), (8, 8, 1, 1), (32, 32, 2, 16)],
-        ),
-        "main": (main, build_servers(plain), pipelines),
+        "7b_131072": (read_job(8, 131072, "llama_7b.json"), servers, [(32, 32, 7, 14)]),
+        "7b_32768": (long, servers, [(8, 8, 4, 32)]),
+        "uplink": (long, build_servers(plain, uplink_gbit_s=100.0), [(8, 8, 4, 32)]),
+        "448": (long, build_servers((448, {})), []),
+        "30b_131072": (read_job(32, 131072), servers, [(32, 32, 5, 28)]),
+        "main": (main, servers, pipelines),
         "small": (main, build_servers(plain, (3, small)), []),
-        "generations": (main, build_servers((240, {}), (240, fast)), pipelines[:1]),
-        "max_nodes": (replace(main, resources=limited), build_servers((240, {}), (240, fast)), []),
-        "fast240": (main, build_servers((240, fast)), pipelines[:2]),
-        "disk": (main, build_servers((480, {"disk_bytes": 20 * 10**9})), pipelines[:1]),
-        "uplink": (read_job(256, 2048), build_servers(plain, uplink_gbit_s=100.0), wide),
+        "max_nodes": (
+            replace(medium, resources=limited),
+            build_servers((240, {}), (240, fast)),
+            [],
+        ),
+        "fast240": (medium, build_servers((240, fast)), []),
+        "disk": (medium, build_servers((480, {"disk_bytes": 20 * 10**9})), []),
         "1000": (main, build_servers((1000, {})), [(1, 1, 5, 20)]),
         "gflops400": (main, build_servers((480, {"gflops_per_core": 400.0})), [(1, 1, 12, 24)]),
         "batch256": (read_job(256, 2048), build_servers(plain), wide),
