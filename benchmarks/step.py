@@ -71,7 +71,7 @@ class Profile:
             operator, work = self._graph.operators[instruction.operator], instruction.work
             kind = f"{type(operator).__name__} {work.phase.name.lower()} {work.cost.kind}"
             self.flops[kind] += batch_count * work.cost.flops * (work.cost.kind != "rowwise")
-            self.works[kind] += [rates.get_kernel_work(work.cost)] * batch_count
+            self.works[kind] += [rates.get_pass_work(work)] * batch_count
         self.seconds[kind] += seconds
 
 
