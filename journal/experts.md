@@ -98,6 +98,15 @@ With `--families qwen3_moe olmoe mixtral`, 6 clusters of the fault campaign (64 
 They ran without the final loss of two hosts, which needs idle cores. In 6 cases of `benchmarks.memory_prediction --family mixtral`, predictions exceeded
 the peaks by 1.5 to 4.3%.
 
+In int8, all 40 cases of the equality matrix were equal with the three sparse families, for 30 steps instead of 600. Three clusters of the fault campaign (40 faults) and three of
+the corruption campaign (113 faults) broke no promise.
+
+In four int8 cases of Mixtral, predicted memory was between 3 MB below the peak and 6 MB above it. A dense int8 job had a margin of 1 MB, and the same two jobs in bfloat16 had 15 MB. The cause
+was not found. int8 workers now get 16 MiB more.
+
+Many small matrices cost nothing. A model with 12,288 of them and a dense one with the same 51M parameters trained ten steps of 16 tokens on two nodes, twice each. They had 237 and 233 chunks, searched for 0.2 to 0.3 s and 0.2 s,
+committed every 2.2 to 2.3 s and 2.7 to 2.9 s on overloaded cores, and took 32 to 34 and 35 to 39 CPU-seconds with the export. Qwen3-30B-A3B has 5,265 chunks, and the dense 30B model 6,001.
+
 The first kernels ran a bfloat16 step of the 1.1B sparse model at 49 to 60% of the float32 peak, on overloaded cores. [Grouped products](grouped-products.md) has what followed.
 
 ## The cost model

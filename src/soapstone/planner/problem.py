@@ -21,7 +21,11 @@ from soapstone.planner.memory.batches import estimate_phase_bytes, estimate_step
 from soapstone.planner.workload import check_sample_length
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
+from soapstone.spec.precision import Precision
 from soapstone.spec.step_sizes import apply_planned_size, find_largest_size
+
+_INT8_WORKER_BYTES = 16 << 20
+"""Workers of int8 jobs were measured to need this much more (journal/experts.md)."""
 
 
 class Problem:
@@ -63,6 +67,7 @@ class Problem:
             + sum(table.size_bytes for table in list_rotary_tables(self.graph.operators))
             + estimate_step_bytes(self.job, self.largest_step)
             + estimate_phase_bytes(self.job)
+            + _INT8_WORKER_BYTES * (self.job.precision == Precision.INT8)
         )
 
     @cached_property
