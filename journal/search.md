@@ -21,6 +21,43 @@ the good plans were outside what it proposed: it could not cut attention by head
 Effort is counted, never timed, and the sequence of work does not depend on the budget. So a longer search continues a shorter one, and its plan is never slower, but for the penalties of near-ties.
 Nothing guarantees that for more nodes, memory or bandwidth: the sequence changes with the cluster.
 
+## What each method adds
+
+Each part was removed from a search of 30 s, with one seed, before the last changes to slots and finalists.
+
+| Step | All | Without the walk | The walk from one regular layout | Only regular splits |
+|---|---|---|---|---|
+| 1.1B, 32 two-core machines of unequal speed | 37.1 s | 36.2 s | 46.9 s | 36.8 s |
+| 7B, 16 x 65,536 tokens, 120 servers | 299 s | 321 s | 304 s | 1,427 s |
+| 30B, 64 x 2,048 tokens, 120 servers | 69.8 s | 69.3 s | 73.0 s | 75.5 s |
+
+No part wins alone. The combination is within 2.6% of the best in each case, and each of the others loses at least 7% in one, so all three stay.
+
+## Results
+
+Hand plans have whole layers in laps, with attention cut by heads and all else by tokens. Both were simulated with the refitted rates.
+
+| Model, batch, 480 servers | Searched | Planning | Hand plan or smaller cluster |
+|---|---|---|---|
+| 7B, 8 x 131,072 | 180 s | 65 s | 243 s |
+| 7B, 128 x 32,768 | 187 s | 44 s | 190 s; 219 s on 448 servers |
+| The same, uplinks of 100 Gb/s | 186 s | 44 s | 190 s |
+| 30B, 32 x 131,072 | 2,032 s | 183 s | 2,484 s |
+| 30B, 2,048 x 2,048, and one old server | 431 s | 33 s | 431 s without it |
+| 30B, 512 x 8,192, `max_nodes = 240` of two generations | 576 s | 36 s | 576 s on the fast servers |
+| 30B, 256 x 2,048 | 79.9 s | 40 s | **76.6 s**; a search of 120 s finds 72.6 s |
+
+At batch 256 many layouts have estimates within 1% and simulations from 73 to 81 s, so two finalists are a matter of luck: a few commits earlier, the default search found 74.2 s.
+
+- **Enumeration on 2 or 3 nodes** (47 to 1,261 plans): within 1% in 19 of 20 problems, and 2.1% slower in one. It covers one stage of any width and all pipelines with one stage a node, so the search often beats it.
+- **More resources**: 5 of 100 pairs lost over 1%, by 1.2, 1.2, 1.5, 4.7 and 18%. The last two added nodes, and their finalists' estimates were 1.1 to 1.9 times too fast. Both suites preceded the last changes to slots and finalists.
+- **Size**: 6,570 lines against 5,915, and 99 fractional constants against 118, both with int8 and experts.
+
+## Mixing speeds
+
+Nodes were sorted by their probed speed, so one stage got the five slowest of 32 machines. They were 20% slower than another stage's, where the plan had 7%. Nodes of uncertain speed are now dealt over the stages.
+Planned with the probes' speeds and simulated with those measured in a step, three seeds gave 34.0 to 34.8 s, against 34.3 to 36.8 s sorted.
+
 ## What went wrong
 
 - **The exact method missed the plain tensor split.** Its tables do not know that shards which end at a chunk's boundary need no exchange. The regular split is now always in the frontier.

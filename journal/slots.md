@@ -20,6 +20,8 @@ Forward tasks before backward ones made the 1.1B model on 32 machines slower: 46
 - A replica had one slot in reserve until its first gradient. For the 7B model at a context of 65,536, one micro-batch then waited for a whole round trip: 521 s against 361 s.
   Removing the reserve for the whole step cost 44 s to 50 s on 32 machines with few slots. It now starts with the first gradient.
 - Slots for three times the micro-batches of an empty pipeline's round trip gave 504 to 514 s at batch 2,048, and six times gave 486 s.
+- When memory is short, the last stage gets a quarter of the first's fraction of its slots. With a half, the step at 512 x 8,192 tokens on 240 fast servers took 664 s, with 0.3 it took 644 s, and with 0.15 it took 632 s
+  (after the refit). At batch 2,048, 0.15 cost 0.9%. Running backward tasks by micro-batch there gave 673 s, and weight gradients first 705 s.
 
 ## Lanes
 
