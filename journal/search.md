@@ -51,7 +51,7 @@ At batch 256 many layouts have estimates within 1% and simulations from 73 to 81
 
 - **Enumeration on 2 or 3 nodes** (47 to 1,261 plans): within 1% in 19 of 20 problems, and 2.1% slower in one. It covers one stage of any width and all pipelines with one stage a node, so the search often beats it.
 - **More resources**: 5 of 100 pairs lost over 1%, by 1.2, 1.2, 1.5, 4.7 and 18%. The last two added nodes, and their finalists' estimates were 1.1 to 1.9 times too fast. Both suites preceded the last changes to slots and finalists.
-- **Size**: 6,570 lines against 5,915, and 99 fractional constants against 118, both with int8 and experts.
+- **Size**: 6,572 lines against 5,915, and 100 fractional constants against 118, both with int8 and experts.
 
 ## Mixing speeds
 
