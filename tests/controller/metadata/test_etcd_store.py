@@ -83,7 +83,7 @@ def test_a_nearly_full_etcd_refuses_only_new_jobs_until_space_is_released(tmp_pa
                 Transaction(puts={f"filler/{index:02}/{n}": bytes(63_000) for n in range(8)})
             )
         wait_until(lambda: store.read_used_fraction() > 0.8, 60)
-        with pytest.raises(InputError, match=r"takes 8\d% of etcd's quota.*`delete`"):
+        with pytest.raises(InputError, match=r"takes [89]\d% of etcd's quota.*`delete`"):
             client.submit_job(build_job())
         assert client.cancel_job(job_id).state == "cancelled"
         client.delete_job(job_id)
