@@ -99,7 +99,16 @@ def test_one_user_occupies_one_planner():
 def test_a_message_that_is_too_large_fails_only_its_job(controller):
     client = controller.client
     job_id, other_id = (client.submit_job(build_job()) for _ in range(2))
-    message = messages.Reschedule(job_id=job_id, generation=1, number=1, schedule=bytes(64 << 20))
+    message = messages.StartWorker(
+        job_id=job_id,
+        generation=1,
+        job=b"",
+        plan=bytes(64 << 20),
+        node_index=0,
+        step=0,
+        source=None,
+        holders={},
+    )
     controller.call_in_loop(lambda active: active.send([], message))
     wait_until(lambda: client.get_status(job_id).state == "failed", 60)
     assert "exceeds the limit" in client.get_status(job_id).reason

@@ -33,7 +33,8 @@ def test_results_match_float64(vocabulary_size, magnitude, tolerance):
     assert get_relative_error(accumulator / 2**FIXED_POINT_BITS, weight.grad.numpy()) < tolerance
 
 
-@pytest.mark.parametrize("precision", Precision)
+# An int8 head has a quantized weight, which `run_loss` lacks. tests/runtime/test_int8.py cuts it.
+@pytest.mark.parametrize("precision", [Precision.FLOAT32, Precision.BFLOAT16])
 @pytest.mark.parametrize(
     ("token_cuts", "degree", "thread_count"),
     [((), 2, 1), ((16, 71), 1, 3), ((40,), 3, 2), ((), 7, 4), (range(16, 104, 16), 16, 1)],
