@@ -28,6 +28,7 @@ Not in these figures: a worker's first use of a file reads 20 KiB of probes.
 
 The gather is driven by messages, so no thread waits for another node. A node whose own read hangs is not "waiting", and is the one that is blamed.
 A sample carries the checksum that its reader computed, and each user verifies it after it has built the micro-batch.
+The arrays are decoded as `bytes`. Decoding them as `memoryview` saved a copy, but gave wrong lengths with msgspec 0.19, our minimum.
 
 **Leaves.** A block's checksum is the sum of its leaves' ([hash-cache.md](hash-cache.md)). A node reads the block's leaf checksums from the cached
 entry, checks their sum against the job, and reads only the sample's leaves. A read costs one leaf of overhead plus 4 bytes for each leaf of the

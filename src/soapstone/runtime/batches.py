@@ -55,9 +55,9 @@ class _EncodedSample(msgspec.Struct, array_like=True, gc=False):
 
     position: int
     checksum: int
-    tokens: memoryview
-    token_mask: memoryview | None
-    document_starts: memoryview | None
+    tokens: bytes
+    token_mask: bytes | None
+    document_starts: bytes | None
 
 
 _DECODER = msgspec.msgpack.Decoder(list[_EncodedSample])
@@ -132,8 +132,8 @@ class BatchLoader:
         checksum = sample.compute_checksum()
         reach_failpoint("samples.read", arrays=[sample.tokens])
         arrays = sample.token_mask, sample.document_starts
-        mask, starts = (None if array is None else array.data for array in arrays)
-        tokens = sample.tokens.astype(self._dtype).data
+        mask, starts = (None if array is None else array.tobytes() for array in arrays)
+        tokens = sample.tokens.astype(self._dtype).tobytes()
         return _EncodedSample(position, checksum, tokens, mask, starts)
 
     def _receive_samples(self, batch: PendingBatch) -> list[_EncodedSample]:
