@@ -52,21 +52,15 @@ def list_two_node_strategies(problem):
                 yield Strategy(stages, tokens)
 
 
-@pytest.mark.parametrize(
-    ("options", "batch_size", "overrides"),
-    [
-        ({}, 1, {}),
-        (SLOW_NETWORK, 4, {}),
-        (SLOW_NETWORK, 1, {"checkpoint": FULL_STATE}),
-        ({"gflops_per_core": [40.0, 130.0]}, 4, {}),
-    ],
-)
-def test_the_search_is_within_one_percent_of_the_optimum(options, batch_size, overrides):
+@pytest.mark.parametrize("options", [{}, SLOW_NETWORK, {"gflops_per_core": [40.0, 130.0]}])
+@pytest.mark.parametrize("batch_size", [1, 4])
+@pytest.mark.parametrize("overrides", [{}, {"checkpoint": FULL_STATE}], ids=["log", "full_state"])
+def test_the_search_finds_the_brute_force_optimum(options, batch_size, overrides):
     job = describe_job(512, 1, batch_size=batch_size, **overrides)
     problem = Problem(job, cluster := describe_cluster(2, **options))
     finalists = (simulate_strategy(problem, s, {}) for s in list_two_node_strategies(problem))
     optimum = min(finalist.simulation.step_seconds for finalist in finalists)
-    assert get_step_seconds(job, cluster, seconds=1.5) <= 1.01 * optimum
+    assert get_step_seconds(job, cluster, seconds=1.5) <= 1.001 * optimum
 
 
 @pytest.mark.parametrize("cluster", CLUSTERS.values(), ids=CLUSTERS)

@@ -103,6 +103,14 @@ def test_a_slow_disk_bounds_the_step():
     assert simulated.plan.predicted.step_seconds == pytest.approx(write_seconds, rel=0.02)
 
 
+def test_a_straggler_costs_about_its_capacity():
+    job = describe_job(batch_size=940)
+    slow = describe_cluster(32, gflops_per_core=[100 / 3] + [100.0] * 31)
+    plan = plan_job(job, describe_cluster(32), "data")
+    adapted = plan_job(job, slow, previous=plan).predicted.step_seconds
+    assert adapted < 1.1 * plan.predicted.step_seconds * 32 / (31 + 1 / 3)
+
+
 def test_faster_bfloat16_products_shorten_only_bfloat16_jobs():
     def predict_step(precision, speedup):
         job = describe_job(2048, 4, sequence_length=512, batch_size=8, precision=precision)
