@@ -17,10 +17,15 @@ SOAPSTONE_TOKEN. Only `--nodes` and `--cores-per-node` may differ between member
 Stand-alone rates are measured on all nodes at once, before and after the job. Steps 3 to
 `--steps` - 1 are timed: the last step only provides the load under which the one before it commits.
 The release that is timed is the checkout from which Python imports `soapstone`, so another
-checkout's Python times that one. The last line of standard output is one JSON object.
+checkout's Python times that one. Each job's report ends with a line that is one JSON object.
+
+Several jobs of one model can share the cluster and the two measurements of the rates:
+
+    ... --job "--global-batch 256" --job "--global-batch 2048 --set plan.stages=12 --last-step 2"
 """
 
 import argparse
+import copy
 import json
 import os
 import shlex
@@ -32,8 +37,9 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, redirect_stdout
 from pathlib import Path
+from typing import NamedTuple
 
 import soapstone
 from benchmarks import measure_job
@@ -46,6 +52,7 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.local.etcd import build_etcd_command, create_etcd_options
 from soapstone.local.machine import divide_machine
 from soapstone.node.options import NodeOptions
+from soapstone.spec.cluster import Cluster
 from soapstone.transport.certificates import create_authority, issue_certificate
 
 CHECKOUT_PATH = Path(soapstone.__file__).resolve().parents[2]
@@ -54,8 +61,20 @@ SOAPSTONE_COMMAND = (sys.executable, "-m", "soapstone")
 TOKEN_FILE_TIME = 1e9
 """The modification time of the token file, which is then the same on every machine."""
 
+RATE_OPTIONS = ("config", "sequence_length", "precision")
+"""The options on which the stand-alone rates depend."""
+
 POLL_SECONDS = 0.2
 STOP_SECONDS = 30
+
+
+class JobResult(NamedTuple):
+    """What was observed of one job."""
+
+    observer: measure_job.Observer
+    rows: list
+    cluster: Cluster
+    report: dict
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -67,6 +86,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the job file")
     add("--strategy")
     add("--plan", type=Path)
+    add("--last-step", type=int, help="cancel the job after this step; default: --steps - 1")
+    add("--job", action="append", type=shlex.split, default=[], help="one job's own options")
     add("--reference", type=Path, metavar="FILE", help="the reference's steps.jsonl")
     add("--write-reference", type=Path, metavar="FILE")
     add("--nodes", type=int, default=1, help="on this machine")
@@ -82,14 +103,21 @@ def parse_arguments() -> argparse.Namespace:
     add("--controller-arguments", type=shlex.split, default=[])
     add("--member", metavar="NAME", help="run nodes for the coordinator; NAME must be unique")
     options = parser.parse_args()
-    if options.steps <= FIRST_TIMED_STEP:
-        parser.error(f"--steps {options.steps} must exceed {FIRST_TIMED_STEP}")
+    options.jobs = [parser.parse_args(own, copy.copy(options)) for own in options.job or [[]]]
+    for job in options.jobs:
+        job.last_step = job.last_step or job.steps - 1
+        if job.steps <= FIRST_TIMED_STEP:
+            parser.error(f"--steps {job.steps} must exceed {FIRST_TIMED_STEP}")
+        if job.reference and not job.member and not job.reference.is_file():
+            parser.error(f"--reference {job.reference} is not a file")
+        if any(getattr(job, name) != getattr(options, name) for name in RATE_OPTIONS):
+            parser.error(f"--job must not change {', '.join(RATE_OPTIONS)}")
     if bool(options.coordinator) != bool(options.member or options.machine_count):
         parser.error("--coordinator goes with --member or --machine-count")
+    if options.write_reference and options.job:
+        parser.error("--write-reference and --job exclude each other")
     if options.coordinator and not options.directory:
         parser.error("--coordinator requires --directory")
-    if options.reference and not options.member and not options.reference.is_file():
-        parser.error(f"--reference {options.reference} is not a file")
     return options
 
 
@@ -213,40 +241,66 @@ def run_member(options: argparse.Namespace, directory: Path) -> None:
     measure_rates(options, directory, group)
 
 
-def run_coordinator(options: argparse.Namespace, directory: Path, job_path: Path) -> dict:
-    """Return the report of one job between two measurements of the stand-alone rates."""
+def run_job(client: Client, options: argparse.Namespace, job_path: Path) -> JobResult:
+    """Return the result of the job `job_path`, after deleting its state."""
     job = resolve_job(job_path, options.set)
     planning = build_planning(options.strategy, 0, options.plan)
+    deadline = time.monotonic() + options.timeout_seconds
+    observer = measure_job.follow_job(
+        client,
+        client.submit_job(job, strategy=planning.strategy, plan=planning.plan),
+        lambda status: status.step >= options.last_step or time.monotonic() > deadline,
+    )
+    rows = client.get_history(observer.job_id)[: options.last_step]
+    report = measure_job.build_report(observer, rows, options.reference)
+    if options.output:
+        measure_job.write_details(options.output, observer, rows)
+    client.delete_job(observer.job_id)
+    return JobResult(observer, rows, client.get_cluster(), report)
+
+
+def report_job(result: JobResult, rates: dict, options: argparse.Namespace) -> None:
+    """Print the report of `result`, which has no efficiency unless a step was timed."""
+    report = {"checkout": str(CHECKOUT_PATH), "job": result.report}
+    report["digests"] = [row.digest for row in result.rows]
+    if len(result.rows) >= FIRST_TIMED_STEP:
+        report |= build_report(
+            result.observer, result.rows, result.cluster, rates, options.core_seconds_per_gb
+        )
+        print_report(report)
+    print(json.dumps(report), flush=True)
+
+
+def has_failed(result: JobResult, options: argparse.Namespace) -> bool:
+    """Return whether the job ended before `--last-step`, or differs from the reference."""
+    digests = result.report["digests"]
+    return len(result.rows) < options.last_step or bool(digests and digests["different_steps"])
+
+
+def run_coordinator(options: argparse.Namespace, directory: Path, job_paths: list[Path]) -> bool:
+    """Return whether all jobs succeeded. They run between two measurements of the rates."""
     port = split_address(options.coordinator)[1] if options.coordinator else 0
     group = Coordinator(port, options.machine_count, options.timeout_seconds)
-    before = measure_rates(options, directory, group)
+    rates = {"before": measure_rates(options, directory, group)}
+    node_count = len(rates["before"])
+    results = []
     with (
-        run_controller(options, directory, group, len(before))
+        run_controller(options, directory, group, node_count)
         if options.coordinator
         else run_local_cluster(options, directory)
     ) as client:
-        measure_job.wait_for_nodes(client, len(before), options.timeout_seconds)
-        deadline = time.monotonic() + options.timeout_seconds
-        observer = measure_job.follow_job(
-            client,
-            client.submit_job(job, strategy=planning.strategy, plan=planning.plan),
-            lambda status: status.step >= options.steps - 1 or time.monotonic() > deadline,
-        )
-        rows = client.get_history(observer.job_id)[: options.steps - 1]
-        job_report = measure_job.build_report(observer, rows, options.reference)
-        cluster = client.get_cluster()
-        if options.output:
-            measure_job.write_details(options.output, observer, rows)
+        measure_job.wait_for_nodes(client, node_count, options.timeout_seconds)
+        for job, job_path in zip(options.jobs, job_paths, strict=True):
+            results.append(run_job(client, job, job_path))
+            if options.coordinator:  # A machine may fail before the final reports.
+                with redirect_stdout(sys.stderr):
+                    report_job(results[-1], rates, options)
     if options.output and not options.coordinator:
         shutil.copytree(directory / "state/logs", options.output / "logs", dirs_exist_ok=True)
-    after = measure_rates(options, directory, group)
-    if len(rows) < FIRST_TIMED_STEP:
-        raise SystemExit(f"the job ended after {len(rows)} steps: {observer.status.reason}")
-    rates = {"before": before, "after": after}
-    return build_report(observer, rows, cluster, rates, options.core_seconds_per_gb) | {
-        "checkout": str(CHECKOUT_PATH),
-        "job": job_report,
-    }
+    rates["after"] = measure_rates(options, directory, group)
+    for result in results:
+        report_job(result, rates, options)
+    return not any(map(has_failed, results, options.jobs))
 
 
 def split_address(text: str) -> tuple[str, int]:
@@ -267,6 +321,7 @@ def create_directory(parent: Path | None, name: str) -> Iterator[Path]:
 
 def write_shared_job(options: argparse.Namespace, directory: Path) -> Path:
     """Write the job and its tokens to `directory`, which other members of this machine may use."""
+    directory.mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory) as name:
         job_path = write_job(options, Path(name))
         for path in Path(name).iterdir():
@@ -279,19 +334,19 @@ def main() -> None:
     options = parse_arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with create_directory(options.directory, options.member or "coordinator") as directory:
-        job_path = write_shared_job(options, directory.parent)
+        job_paths = [
+            write_shared_job(job, directory.parent / f"job{index}")
+            for index, job in enumerate(options.jobs)
+        ]
         if options.write_reference:
             overrides = [item for value in options.set for item in ("--set", value)]
-            run_soapstone("reference", job_path, "--output", directory / "reference", *overrides)
-            shutil.copy(directory / "reference/steps.jsonl", options.write_reference)
+            output = directory / "reference"
+            run_soapstone("reference", job_paths[0], "--output", output, *overrides)
+            shutil.copy(output / "steps.jsonl", options.write_reference)
         elif options.member:
             run_member(options, directory)
         else:
-            report = run_coordinator(options, directory, job_path)
-            print_report(report)
-            print(json.dumps(report), flush=True)
-            digests = report["job"]["digests"]
-            sys.exit(bool(digests and digests["different_steps"]))
+            sys.exit(not run_coordinator(options, directory, job_paths))
 
 
 if __name__ == "__main__":

@@ -51,7 +51,6 @@ def build_report(observer, rows, cluster, rates, core_seconds_per_gb: float | No
         "node_count": len(rates["before"]),
         "core_count": core_count,
         "step_seconds": gaps,
-        "digests": [row.digest for row in rows],
         "node_rates": {
             time: [round(max(node), 2) for node in nodes] for time, nodes in rates.items()
         },
@@ -103,8 +102,13 @@ def print_report(report: dict) -> None:
     gaps = report["step_seconds"]
     print(f"Steps: {', '.join(f'{gap:.2f}' for gap in gaps)} s; the slowest {max(gaps):.2f} s")
     print(f"Digests: {job['digests'] or 'NOT COMPARED'}")
-    before, after = report["standalone_tokens_per_second"].values()
     print(
-        f"{report['tokens_per_second']:.1f} tokens/s of {before:.1f} before and {after:.1f} after:",
+        f"Peak memory {job['peak_memory_bytes'] / 1e6:.0f} MB,",
+        f"predicted {job['predicted_peak_memory_bytes'] / 1e6:.0f} MB",
+    )
+    rates = report["standalone_tokens_per_second"]
+    rate_text = " and ".join(f"{rate:.1f} {time}" for time, rate in rates.items())
+    print(
+        f"{report['tokens_per_second']:.1f} tokens/s of {rate_text}:",
         f"efficiency {report['efficiency']:.1%}",
     )

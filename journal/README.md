@@ -128,6 +128,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [placement](placement.md) | Nodes by socket, cache and SMT sibling, and one node of 32 cores |
 | [separate-machines](separate-machines.md) | Runs on clusters of separate machines |
 | [cluster-runs](cluster-runs.md) | The quality of int8, and the task executor on 32 machines |
+| [large-clusters](large-clusters.md) | Efficiency on 16 to 480 nodes, slow nodes, and PyTorch on the same machines |
 
 ## Bugs
 
