@@ -17,7 +17,7 @@ import select
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -29,6 +29,9 @@ THREADS_PER_SIZE_FACTOR = 4
 
 STEP_TOKENS = 4096
 MAX_STEP_COUNT = 400
+THREAD_EXIT_SECONDS = 1.0
+"""The threads of a closed engine refer to its arena until they exit."""
+
 VOCABULARY_ALIGNMENT = 64
 
 
@@ -74,6 +77,13 @@ def measure_rate(steps: Iterator[float], seconds: float) -> float:
     return len(samples) / sum(samples)
 
 
+def release_engine(steps: Generator) -> None:
+    """Close the engine of `steps` and free its arena, because a one-core node cannot hold two."""
+    steps.close()
+    time.sleep(THREAD_EXIT_SECONDS)
+    gc.collect()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("config", type=Path)
@@ -97,8 +107,7 @@ def main() -> None:
         rates = []
         for tokens in sizes:
             if rates:
-                steps.close()
-                gc.collect()  # Frees the arena before the next one is allocated.
+                release_engine(steps)
                 steps = iterate_token_seconds(options, path, tokens)
             rates.append(measure_rate(steps, options.seconds) / factor)
         print(json.dumps(rates), flush=True)
