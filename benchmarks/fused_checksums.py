@@ -27,8 +27,9 @@ KERNEL_NAMES = ("fp32 accumulation", "bf16 accumulation", "bf16 product", "conve
 def build_calls() -> dict:
     """Return a function for each of `KERNEL_NAMES`, whose arrays exceed the caches."""
     from soapstone.kernels.matmul.products import accumulate_product, multiply
-    from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw, convert_fixed_point
+    from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
     from soapstone.kernels.threadpool.pool import allocate_huge_pages
+    from soapstone.optimizer.adamw import convert_gradients
 
     def allocate_array(shape, dtype=np.float32):
         values = np.random.default_rng(0).random(shape, np.float32).astype(dtype)
@@ -46,7 +47,7 @@ def build_calls() -> dict:
         accumulate,
         partial(accumulate, precision=Precision.BFLOAT16),
         partial(multiply, *operands, *tree, transpose_right=True, precision=Precision.BFLOAT16),
-        partial(convert_fixed_point, allocate_array(sums.size), sums.reshape(-1), 1e-9),
+        partial(convert_gradients, [(allocate_array(sums.size), sums.reshape(-1))], 1),
         partial(apply_adamw, *state, Coefficients(1, 0.9, 0.1, 0.95, 0.05, 0.99, 1e-3, 1, 1e-8)),
     ]
     return dict(zip(KERNEL_NAMES, calls, strict=True))

@@ -22,8 +22,9 @@ from soapstone.graph.grid import GradientGrid
 from soapstone.graph.operator import Access, Matrix, Operator, Pass
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.rowwise.adamw import apply_adamw
 from soapstone.kernels.rowwise.combine import combine_tree
-from soapstone.kernels.rowwise.grid import GridSettings, compute_multipliers
+from soapstone.kernels.rowwise.grid import GridChunk, GridSettings, compute_multipliers
 from soapstone.kernels.rowwise.narrowing import round_matrix
 from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
@@ -350,8 +351,8 @@ class ReferenceTrainer:
             return
         update = adamw.build_update(self._job, metrics)
         for chunk in self.graph.chunks:
-            number = chunk.number
-            if adamw.update_chunk(self.states[number], self.gradients[number], update, chunk):
+            arrays = *self.states[chunk.number], self.gradients[chunk.number]
+            if apply_adamw(*arrays, update.get_coefficients(chunk)):
                 raise build_update_error(self._job, metrics, chunk.parameter)
 
     def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
@@ -377,7 +378,7 @@ class ReferenceTrainer:
         if not parameter.is_quantized:
             return self._accumulators[number]
         multipliers = self._multipliers[parameter][region.row_start : region.row_stop]
-        compute_multipliers(multipliers, self.states[number].second_moment, settings)
+        compute_multipliers([GridChunk(multipliers, self.states[number].second_moment, settings)])
         return adamw.GridSums(self._accumulators[number], multipliers, scale.grid_bits)
 
     def _fill_states(self, sources: Iterable[ChunkState] | None) -> None:

@@ -18,9 +18,9 @@ from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.membership import Member
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.node import session
-from soapstone.optimizer import adamw
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.executor import Executor
+from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
 from soapstone.storage.client import StateReader
 from soapstone.storage.disk import BLOCK_BYTES
 from soapstone.storage.replica import Replica
@@ -49,7 +49,7 @@ def _is_partial_read(server, connection, chain, part):
 BREAKPOINTS = {
     "compute": (Executor, "finish_batch", False, None),
     "reduce": (AllReduce, "sum_integers", False, None),
-    "update": (adamw, "update_chunk", True, None),
+    "update": (OwnedChunkCheck, "update_chunks", True, None),
     "before_fsync": (SegmentWriter, "finish", False, None),
     "after_fsync": (SegmentWriter, "finish", True, None),
     "before_commit": (Metadata, "write_record", False, _is_commit),

@@ -5,7 +5,7 @@ import pytest
 
 from soapstone.kernels.constants import get_max_delta_bytes
 from soapstone.kernels.deltas import apply_deltas, pack_deltas
-from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
+from soapstone.kernels.rowwise.adamw import ChunkUpdate, Coefficients, apply_updates
 from soapstone.kernels.rowwise.narrowing import convert_matrix
 
 SENTINEL = 77
@@ -21,14 +21,8 @@ def update_weights(shape, step_size, is_rounded):
     moments = np.zeros(old.size, np.float32), np.ones(old.size, np.float32)
     gradient = generator.standard_normal(old.size, np.float32)
     coefficients = Coefficients(1, 0, 1, 1, 0, 1, step_size, 1, 0)
-    apply_adamw(
-        new.ravel(),
-        *moments,
-        gradient,
-        coefficients,
-        symbols=symbols.ravel(),
-        is_rounded=is_rounded,
-    )
+    arrays = new.ravel(), *moments, gradient
+    apply_updates([ChunkUpdate(arrays, coefficients, None, symbols.ravel(), is_rounded)])
     return old, new, symbols
 
 

@@ -11,12 +11,12 @@ from soapstone.graph.dimension import build_dimension
 from soapstone.graph.graph import Chunk
 from soapstone.graph.tensor import Parameter
 from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.kernels.rowwise.adamw import apply_adamw
 from soapstone.optimizer.adamw import (
     SQUARE_SUM_BITS,
     build_metrics,
     build_update,
     convert_gradients,
-    update_chunk,
 )
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.job import Optimizer
@@ -45,7 +45,7 @@ def apply_step(job, step, states, accumulators):
     square_sum = sum(convert_gradients(pairs, TARGET_TOKENS))
     metrics = build_metrics(job, step, 0, square_sum, TARGET_TOKENS)
     for state, gradient, chunk in zip(states, gradients, CHUNKS, strict=True):
-        update_chunk(state, gradient, build_update(job, metrics), chunk)
+        apply_adamw(*state, gradient, build_update(job, metrics).get_coefficients(chunk))
     return metrics
 
 
@@ -126,5 +126,5 @@ def test_bits_do_not_depend_on_the_thread_count(tmp_path):
 
 
 def test_different_lengths_are_refused():
-    with pytest.raises(ValueError, match=r"lengths \[3, 4\]"):
+    with pytest.raises(ValueError, match=r"one shape, got \[\(3,\), \(4,\)\]"):
         convert_gradients([(np.zeros(3, np.float32), np.zeros(4, np.int64))], 1)

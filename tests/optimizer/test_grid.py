@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.graph.grid import get_term_limit
-from soapstone.kernels.rowwise.grid import compute_multipliers
+from soapstone.kernels.rowwise.grid import GridChunk, compute_multipliers
 from soapstone.models.build import build_graph
 from soapstone.optimizer.adamw import GridSums, convert_gradients
 from soapstone.optimizer.grid import build_grid_settings
@@ -31,7 +31,7 @@ def compute_spacings(tmp_path):
         moment = np.repeat(squares, chunk.region.column_count).astype(np.float32)
         multipliers = np.empty(len(squares), np.float32)
         settings = build_grid_settings(replace(job, global_batch_size=batch_size), graph, STEP)
-        compute_multipliers(multipliers, moment, settings[chunk.parameter])
+        compute_multipliers([GridChunk(multipliers, moment, settings[chunk.parameter])])
         return 1 / multipliers[: len(roots)]
 
     return compute

@@ -5,16 +5,26 @@ checksums. That of float32 values is the sum of `bits[i] * (2 * i + 1)` in row-m
 any one or two flipped bits change. Both are int64s that wrap.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Annotated, Any
+from itertools import starmap
+from typing import Any
 
 import numpy as np
-from numba import types
 from numpy.typing import NDArray
 
 from soapstone.kernels import simd
+from soapstone.kernels.array_tables import (
+    Entry,
+    build_table,
+    check_arrays,
+    get_array_address,
+    get_item_bytes,
+    get_shape,
+    locate_elements,
+    run_groups,
+)
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.jit.compiler import (
     Float32Matrix,
@@ -23,14 +33,11 @@ from soapstone.kernels.jit.compiler import (
     Int64Matrix,
     inline_function,
 )
-from soapstone.kernels.rowwise.rows import load_columns
+from soapstone.kernels.rowwise.rows import load_elements, store_elements
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 from soapstone.kernels.simd.widening import multiply_widening
 from soapstone.kernels.threadpool.pool import kernel
-
-_ITEM_ELEMENTS = 16384
-_BFloat16Array = Annotated[NDArray[np.uint16], types.uint16[::1]]
 
 TrackedAccumulators = Sequence[tuple[Int64Matrix, Int64Array]]
 _tracked: ContextVar[TrackedAccumulators] = ContextVar("tracked_accumulators", default=())
@@ -103,53 +110,71 @@ def add_checksum_terms(checksums: Int64Array, index: int, terms: Any) -> None:
 
 @kernel
 def _add_elements(
-    item: int, scratch: int, checksum: Int64Array, matrix: Float32Matrix, is_rounded: bool
+    item: int,
+    scratch: int,
+    table: Int64Matrix,
+    checksums: Int64Array,
+    is_rounded: bool,
+    copies: bool,
 ) -> None:
+    index, start, stop = locate_elements(table, item)
+    _, width = get_shape(table, index)
     terms = simd.broadcast(np.int64, 0)
-    width = matrix.shape[1]
-    start = item * _ITEM_ELEMENTS
-    stop = min(start + _ITEM_ELEMENTS, matrix.size)
     for row in range(start // width, (stop + width - 1) // width):
-        address = simd.get_row_address(matrix, row)
+        source = get_array_address(table, index, 0, row), get_item_bytes(table, index, 0)
+        target = get_array_address(table, index, copies, row), get_item_bytes(table, index, copies)
         column_stop = min(stop - row * width, width)
         for column in range(max(start - row * width, 0), column_stop, LANE_COUNT):
-            values = load_columns(address, column, column_stop)
+            values = load_elements(source, column, column_stop)
+            if copies:
+                store_elements(target, column, column_stop, values)
             if is_rounded:
                 values = round_to_bfloat16(values)
             terms += get_checksum_terms(values, row * width + column, column_stop - column)
-    add_checksum_terms(checksum, 0, terms)
+    add_checksum_terms(checksums, index, terms)
 
 
-@kernel
-def _add_bfloat16_elements(
-    item: int, scratch: int, checksum: Int64Array, values: _BFloat16Array
-) -> None:
-    terms = simd.broadcast(np.int64, 0)
-    stop = min((item + 1) * _ITEM_ELEMENTS, len(values))
-    for index in range(item * _ITEM_ELEMENTS, stop, LANE_COUNT):
-        halves = simd.load_masked(np.uint16, simd.get_address(values) + 2 * index, stop - index)
-        terms += get_checksum_terms(simd.convert(np.uint32, halves) << 16, index, stop - index)
-    add_checksum_terms(checksum, 0, terms)
+def _build_entry(*arrays: NDArray[Any]) -> Entry:
+    """Return `arrays` as an entry of `_add_elements`, with rows that are as long as possible."""
+    check_arrays(arrays, [np.uint16 if a.itemsize == 2 else np.float32 for a in arrays])
+    is_contiguous = all(array.flags.c_contiguous for array in arrays)
+    return [array.reshape(-1) for array in arrays] if is_contiguous else arrays
 
 
-def _build_call(checksum: Int64Array, values: Any, is_rounded: bool) -> tuple[Any, tuple[Any, ...]]:
-    """Return a kernel and its arguments. bfloat16 `values` count as the equal float32s."""
-    item_count = -(-values.size // _ITEM_ELEMENTS)
-    if values.dtype == np.uint16:
-        return _add_bfloat16_elements, (item_count, checksum, values.ravel())
-    matrix = values.reshape(1, -1) if values.flags.c_contiguous else values
-    return _add_elements, (item_count, checksum, matrix, is_rounded)
+def _sum_entries(entries: Iterable[Entry], is_rounded: bool, copies: bool) -> list[int]:
+    def sum_group(group: list[Entry]) -> Int64Array:
+        checksums = np.zeros(len(group), np.int64)
+        _add_elements.run(*build_table(group), checksums, is_rounded, copies)
+        return checksums
+
+    return list(map(int, run_groups(sum_group, entries, lambda entry: entry[0].size)))
 
 
-def add_checksum(checksum: Int64Array, values: Float32Matrix, *, is_rounded: bool = False) -> None:
-    """Add `compute_checksum` of the vector or matrix `values` to `checksum[0]`, on the pool."""
-    elements, arguments = _build_call(checksum, values, is_rounded)
-    elements.run(*arguments)
+def compute_checksums(arrays: Iterable[NDArray[Any]]) -> list[int]:
+    """Return `compute_checksum` of each of `arrays`. This uses the thread pool."""
+    return _sum_entries(map(_build_entry, arrays), False, False)
 
 
-def compute_checksum(values: Float32Matrix, *, is_rounded: bool = False) -> int:
-    """Return the checksum of `values`, or of their nearest bfloat16s. Any thread may call this."""
+def copy_with_checksums(pairs: Sequence[tuple[Float32Matrix, NDArray[Any]]]) -> list[int]:
+    """Return the checksum that each target must have, and copy its source to it, on the pool.
+
+    The targets of the (source, target) `pairs` are all float32 or all bfloat16.
+    """
+    is_rounded = any(target.dtype == np.uint16 for _, target in pairs)
+    return _sum_entries(starmap(_build_entry, pairs), is_rounded, True)
+
+
+def add_checksum(checksum: Int64Array, values: NDArray[Any]) -> None:
+    """Add `compute_checksum` of `values` to `checksum[0]`, in a launch that may be recorded."""
+    _add_elements.run(*build_table([_build_entry(values)]), checksum, False, False)
+
+
+def compute_checksum(values: NDArray[Any], *, is_rounded: bool = False) -> int:
+    """Return the checksum of the vector or matrix `values`, or of their nearest bfloat16s.
+
+    bfloat16 `values` count as the equal float32s. Any thread may call this.
+    """
     checksum = np.zeros(1, np.int64)
-    elements, arguments = _build_call(checksum, values, is_rounded)
-    elements.run_serial(*arguments)
+    is_rounded &= values.dtype == np.float32
+    _add_elements.run_serial(*build_table([_build_entry(values)]), checksum, is_rounded, False)
     return int(checksum[0])

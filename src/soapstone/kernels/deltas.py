@@ -51,7 +51,8 @@ def compute_symbols(old_values: Any, new_values: Any, is_rounded: bool) -> Any:
 
 
 @inline_function
-def _load_lanes(dtype: Any, address: int, count: int) -> Any:
+def load_lanes(dtype: Any, address: int, count: int) -> Any:
+    """Load the first `count` lanes. The others are zero."""
     if count >= LANE_COUNT:
         return simd.load(dtype, address)
     return simd.load_masked(dtype, address, count)
@@ -82,7 +83,7 @@ def _write_symbols(target: int, symbols: int, count: int, scratch: int) -> tuple
     for bit in range(_SYMBOL_BITS):
         plane: Any = 0
         for first in range(0, PACKED_BLOCK_SIZE, LANE_COUNT):
-            lanes = _load_lanes(np.uint8, symbols + first, count - first)
+            lanes = load_lanes(np.uint8, symbols + first, count - first)
             plane |= np.int64(simd.pack_mask((lanes & (1 << bit)) != 0)) << first
         simd.store(scratch + _PLANE_BYTES * bit, plane)
     wider = best_wider = best_width = 0
@@ -178,7 +179,7 @@ def _unpack_rows(
                     continue
                 bits = halves << 16
                 if not is_rounded:
-                    lower = _load_lanes(np.uint16, lower_halves + 2 * first, count - first)
+                    lower = load_lanes(np.uint16, lower_halves + 2 * first, count - first)
                     bits |= simd.convert(np.uint32, lower)
                 store_columns(target, first, count, simd.bitcast(np.float32, bits))
             while wider:

@@ -239,7 +239,8 @@ def _run_sums() -> list[np.ndarray]:
 
 def _run_adamw() -> list[np.ndarray]:
     weights, first_moment, second_moment, gradient = abs(_create_matrix(1, 4, 5000))
-    square_sums = adamw.convert_fixed_point(gradient, (gradient * 2**30).astype(np.int64), 1e-10)
+    integers = (gradient * 2**30).astype(np.int64)
+    (square_sums,) = adamw.convert_sums([adamw.Conversion(gradient, integers, 1e-10)])
     coefficients = adamw.Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 3e-3, 1.1, 1e-8)
     adamw.apply_adamw(weights, first_moment, second_moment, gradient, coefficients)
     return [square_sums, weights, first_moment, second_moment]

@@ -2,23 +2,18 @@
 
 import math
 from collections.abc import Iterable
+from itertools import starmap
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
+from soapstone.kernels.array_tables import run_groups
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.elementary import compute_power
-from soapstone.kernels.rowwise.adamw import (
-    Coefficients,
-    apply_adamw,
-    convert_fixed_point,
-    convert_grid_sums,
-)
-from soapstone.kernels.threadpool.launch_stream import LaunchStream
+from soapstone.kernels.rowwise.adamw import Coefficients, Conversion, convert_sums
 from soapstone.optimizer.schedule import get_learning_rate
-from soapstone.optimizer.state import ChunkState
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 
@@ -61,22 +56,21 @@ def convert_gradients(
 
     The accumulators are scaled by 2 ** -`exponent`. Return each gradient's scaled sum of squares,
     which is a term of the `square_sum` of `build_metrics`. A third element of a chunk receives
-    the checksums of `convert_fixed_point`. With `target_tokens` of 0, no update uses the result.
+    the checksums of a `Conversion`. With `target_tokens` of 0, no update uses the result.
     The accumulator of a quantized parameter is a `GridSums`, which `exponent` does not scale.
     """
     mean_scale = 1 / max(1, target_tokens)
     scale = math.ldexp(mean_scale, exponent - FIXED_POINT_BITS)
-    stream = LaunchStream()
-    sums = []
-    for gradient, accumulator, *checksums in chunks:
-        with stream.capture_launches():
-            if type(accumulator) is GridSums:
-                integers, multipliers, grid_bits = accumulator
-                arguments = integers, multipliers, math.ldexp(mean_scale, grid_bits)
-                sums.append(convert_grid_sums(gradient, *arguments, *checksums))
-            else:
-                sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
-    stream.finish_launches()
+
+    def build_conversion(gradient: Any, accumulator: Any, checksums: Any = None) -> Conversion:
+        if type(accumulator) is not GridSums:
+            return Conversion(gradient, accumulator, scale, checksums=checksums)
+        integers, multipliers, grid_bits = accumulator
+        grid_scale = math.ldexp(mean_scale, grid_bits)
+        return Conversion(gradient, integers, grid_scale, multipliers, checksums)
+
+    conversions = starmap(build_conversion, chunks)
+    sums = run_groups(convert_sums, conversions, lambda item: len(item.gradient))
     return list(map(scale_square_sum, sums))
 
 
@@ -159,17 +153,3 @@ def _get_min_epsilon(job: Job) -> float:
 def get_bias_correction(beta: float, step: int) -> float:
     """Return the total weight of the gradients in a moment after `step`."""
     return 1.0 - float(compute_power(float(beta), float(step)))
-
-
-def update_chunk(
-    state: ChunkState,
-    gradient: NDArray[np.float32],
-    update: Update,
-    chunk: Chunk,
-    **options: Any,
-) -> int:
-    """Apply the step to `state`, given the mean `gradient` from `convert_gradients`.
-
-    Return 1 if the new state is not finite, and otherwise 0. `options` are for `apply_adamw`.
-    """
-    return apply_adamw(*state, gradient, update.get_coefficients(chunk), **options)

@@ -5,11 +5,13 @@ the root changes every update equally little. journal/int8-gradients.md has the 
 """
 
 import math
+from collections.abc import Iterable
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.grid import get_term_limit
 from soapstone.graph.tensor import Parameter
-from soapstone.kernels.rowwise.grid import GridSettings
+from soapstone.kernels.array_tables import run_groups
+from soapstone.kernels.rowwise.grid import GridChunk, GridSettings, compute_multipliers
 from soapstone.optimizer.adamw import get_bias_correction
 from soapstone.spec.job import Job
 from soapstone.spec.precision import Precision
@@ -81,3 +83,8 @@ def build_grid_settings(job: Job, graph: Graph, step: int) -> dict[Parameter, Gr
         spacing = _HEAD_RANGE / get_term_limit(2 * graph.use_counts[head] * block_count)
         settings[head] = common._replace(min_square=max(common.min_square, spacing * spacing))
     return settings
+
+
+def write_multipliers(chunks: Iterable[GridChunk]) -> None:
+    """Write the multipliers of any number of `chunks`, on the thread pool."""
+    run_groups(compute_multipliers, chunks, lambda chunk: len(chunk.second_moment))

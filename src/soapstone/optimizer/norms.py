@@ -7,8 +7,8 @@ import numpy as np
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.tensor import Parameter
 from soapstone.graph.totals import Total
+from soapstone.kernels.array_tables import run_groups
 from soapstone.kernels.rowwise.adamw import sum_squares
-from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.optimizer.adamw import get_norm, scale_square_sum
 from soapstone.optimizer.state import ChunkState
 
@@ -28,12 +28,8 @@ def sum_layer_squares(
     """
     if step != 1 and step % INTERVAL_STEPS:
         return {}
-    stream = LaunchStream()
-    weight_terms = []
-    for chunk, _ in gradient_sums:
-        with stream.capture_launches():
-            weight_terms.append(sum_squares(states[chunk.number].weights))
-    stream.finish_launches()
+    weights = (states[chunk.number].weights for chunk, _ in gradient_sums)
+    weight_terms = run_groups(sum_squares, weights, len)
     groups = dict.fromkeys(map(_get_group, graph.parameters), 0)
     sums = {"gradient_norm": dict(groups), "weight_norm": dict(groups)}
     for (chunk, gradient_sum), terms in zip(gradient_sums, weight_terms, strict=True):

@@ -1,21 +1,21 @@
 """The chunks that a worker owns, which outlive its engine."""
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Matrix
-from soapstone.kernels.rowwise.grid import compute_multipliers
+from soapstone.graph.tensor import Parameter
+from soapstone.kernels.rowwise.grid import GridChunk, GridSettings, compute_multipliers
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.kernels.threadpool.pool import get_thread_count, rotate_threads
 from soapstone.models.non_finite import build_update_error
 from soapstone.optimizer import adamw
-from soapstone.optimizer.grid import build_grid_settings
+from soapstone.optimizer.grid import build_grid_settings, write_multipliers
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.program.arena_layout import StateLayout
 from soapstone.runtime.arena import Arena
@@ -78,12 +78,7 @@ class OwnedState:
     def compute_multipliers(self, job: Job, step: int, targets: dict[int, Matrix]) -> None:
         """Write the row multipliers of `step` for the chunks in `targets`, from the step before."""
         settings = build_grid_settings(job, self.graph, step)
-        stream = LaunchStream()
-        for number, target in targets.items():
-            with stream.capture_launches():
-                parameter = self.graph.chunks[number].parameter
-                compute_multipliers(target, self.chunks[number].second_moment, settings[parameter])
-        stream.finish_launches()
+        write_multipliers(self._list_grid_chunks(targets, targets, settings))
 
     def apply_update(
         self, job: Job, metrics: StepMetrics, symbols: Symbols, publish: Callable[[int], None]
@@ -113,6 +108,20 @@ class OwnedState:
             hashes = threads.map(lambda n: hash_chunk(n, step, self.chunks[n]), self.chunks)
             return format_digest(sum(hashes))
 
+    def _list_grid_chunks(
+        self,
+        numbers: Iterable[int],
+        targets: dict[int, Matrix],
+        settings: dict[Parameter, GridSettings],
+    ) -> list[GridChunk]:
+        """Return those of the chunks `numbers` that have multipliers in `targets`."""
+        chunks = self.graph.chunks
+        return [
+            GridChunk(targets[n], self.chunks[n].second_moment, settings[chunks[n].parameter])
+            for n in numbers
+            if n in targets
+        ]
+
     def _run_adamw(
         self, job: Job, metrics: StepMetrics, symbols: Symbols, publish: Callable[[int], None]
     ) -> None:
@@ -121,20 +130,11 @@ class OwnedState:
         self.update = adamw.build_update(job, metrics)
         settings = build_grid_settings(job, self.graph, metrics.step + 1)
         stream = LaunchStream()
-        for number in self.chunks:
+        for numbers in self.check.group_chunks():
             with stream.capture_launches():
-                parameter = self.graph.chunks[number].parameter
-                encoding = self.graph.get_sent_encoding(parameter)
-                self.check.update_chunk(
-                    number,
-                    self.update,
-                    symbols=symbols[number].reshape(-1) if number in symbols else None,
-                    is_rounded=encoding is BFLOAT16,
-                )
-                if number in self.multipliers:
-                    moment = self.chunks[number].second_moment
-                    compute_multipliers(self.multipliers[number], moment, settings[parameter])
-            stream.add_callback(functools.partial(publish, number))
+                self.check.update_chunks(numbers, self.update, symbols)
+                compute_multipliers(self._list_grid_chunks(numbers, self.multipliers, settings))
+            stream.add_callback(functools.partial(publish, numbers[-1]))
         has_non_finite_value = stream.pop_result()
         self.check.finish_update(self.update)
         if has_non_finite_value:

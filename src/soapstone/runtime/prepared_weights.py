@@ -6,8 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.operator import ParameterShard, Preparation
-from soapstone.kernels.checksums import add_checksum
-from soapstone.kernels.threadpool.launch_stream import LaunchStream
+from soapstone.kernels.checksums import add_checksum, compute_checksums
 from soapstone.kernels.threadpool.pool import Launch, record_launches
 from soapstone.runtime.integrity.check import IntegrityCheck, PassCall
 from soapstone.spec.errors import CorruptionError
@@ -40,22 +39,14 @@ class PreparedWeights(IntegrityCheck):
                 with record_launches() as preparation:
                     weights = call.get_arrays().weights[index]
                     self._preparations[shard].run(self.arrays[shard], weights)
-                    self._add_checksum(shard, self._checksums[shard])
+                    add_checksum(self._checksums[shard], self.arrays[shard].view(np.float32))
                 launches = [*preparation, *launches]
         return launches
 
     def verify_batch(self) -> None:
         """Raise CorruptionError if an array has changed since it was filled."""
-        checksums = {shard: np.zeros(1, np.int64) for shard in self._checksums}
-        stream = LaunchStream()
-        for shard, checksum in checksums.items():
-            with stream.capture_launches():
-                self._add_checksum(shard, checksum)
-        stream.finish_launches()
-        for shard, checksum in checksums.items():
-            if checksum.item() != self._checksums[shard].item():
+        arrays = (self.arrays[shard].view(np.float32) for shard in self._checksums)
+        for shard, checksum in zip(self._checksums, compute_checksums(arrays), strict=True):
+            if checksum != self._checksums[shard].item():
                 name = shard.parameter.name
                 raise CorruptionError(f"a quantized copy of {name} changed in memory")
-
-    def _add_checksum(self, shard: ParameterShard, checksum: NDArray[np.int64]) -> None:
-        add_checksum(checksum, self.arrays[shard].view(np.float32))

@@ -14,11 +14,9 @@ from soapstone.failpoints import has_failpoint, reach_failpoint
 from soapstone.graph.batch import Indices
 from soapstone.graph.encoding import BFLOAT16, FLOAT32
 from soapstone.graph.operator import ParameterShard
-from soapstone.kernels.checksums import add_checksum
+from soapstone.kernels.checksums import copy_with_checksums
 from soapstone.kernels.deltas import apply_deltas
-from soapstone.kernels.rowwise.elementwise import copy_matrix
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
-from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState
@@ -173,23 +171,19 @@ class WeightFetcher:
             if not np.may_share_memory(self._state.weights[piece.chunk], fetch.matrix)
         ]
         targets = [fetch.matrix[piece.shard_index] for piece in pieces]
-        checksums = np.zeros((len(pieces), 1), np.int64)
+        sources = []
         multipliers = []
-        stream = LaunchStream()
-        for piece, target, checksum in zip(pieces, targets, checksums, strict=True):
+        for piece in pieces:
             rows, columns = self._ownership.get_chunk_index(piece.chunk, region)
-            source = self._state.weights[piece.chunk][rows, columns]
-            with stream.capture_launches():
-                add_checksum(checksum, source, is_rounded=parameter.encoding is BFLOAT16)
-                copy_matrix(source, target)
+            sources.append(self._state.weights[piece.chunk][rows, columns])
             if parameter.is_quantized:
                 multipliers.append((self._state.multipliers[piece.chunk], rows))
         if multipliers:
             indices = np.r_[tuple(map(_get_rows, pieces))]
             with self._monitor.lock:
                 self._multipliers.store_rows(parameter, indices, encode_multipliers(multipliers))
-        stream.finish_launches()
-        fetch.copies.extend(map(WeightCopy, targets, checksums[:, 0].tolist()))
+        checksums = copy_with_checksums(list(zip(sources, targets, strict=True)))
+        fetch.copies.extend(map(WeightCopy, targets, checksums))
 
     def _list_sources(self, shard: ParameterShard, is_resident: bool) -> list[_Source]:
         """Return the requests for `shard`. One for owned pieces never waits for a relayed piece.

@@ -13,7 +13,7 @@ import xxhash
 
 from soapstone.kernels.constants import get_max_packed_bytes
 from soapstone.kernels.integers import add_packed_integers, pack_integers
-from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw, convert_fixed_point
+from soapstone.kernels.rowwise.adamw import Coefficients, Conversion, apply_adamw, convert_sums
 from soapstone.kernels.rowwise.normal import fill_normal
 from tests.support.rowwise import CASE_NAMES, build_case, generate_matrix, run_case
 
@@ -45,7 +45,7 @@ def run_optimizer():
     integers = (generate_matrix(0, shape) * 2.0 ** np.arange(-9, 61)[:, None]).astype(np.int64) + 1
     packed = np.zeros(get_max_packed_bytes(*shape), np.uint8)
     add_packed_integers(integers, packed[: pack_integers(packed, integers).byte_count])
-    square_sums = convert_fixed_point(gradient.ravel(), integers.ravel(), 1e-20)
+    (square_sums,) = convert_sums([Conversion(gradient.ravel(), integers.ravel(), 1e-20)])
     arrays = [array.ravel() for array in (weights, first_moment, second_moment, gradient)]
     for _ in range(2):
         apply_adamw(*arrays, Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 0.01, 3.0, 1e-8))

@@ -12,8 +12,6 @@ from soapstone.kernels.experts.operands import (
     describe_operands,
     fill_elements,
     get_row,
-    load_elements,
-    store_elements,
 )
 from soapstone.kernels.experts.slots import (
     fill_columns,
@@ -26,6 +24,8 @@ from soapstone.kernels.rowwise.activation import FUNCTION_CODES, evaluate_functi
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
+    load_elements,
+    store_elements,
 )
 from soapstone.kernels.threadpool.pool import kernel
 

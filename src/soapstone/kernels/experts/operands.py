@@ -15,12 +15,7 @@ from soapstone.kernels.jit.compiler import (
     inline_function,
     unspecialized_function,
 )
-from soapstone.kernels.rowwise.rows import (
-    load_bfloat16_columns,
-    load_columns,
-    store_bfloat16_columns,
-    store_columns,
-)
+from soapstone.kernels.rowwise.rows import load_elements, store_elements
 
 ROW, SLOT, BATCH = range(3)
 """The columns of `Assignments.entries`. Rows are counted through all micro-batches."""
@@ -63,25 +58,6 @@ def check_shape(name: str, matrix: NDArray[Any], shape: tuple[int, int]) -> None
     """Raise ValueError unless `matrix` has `shape`."""
     if matrix.shape != shape:
         raise ValueError(f"{name} has shape {matrix.shape}, expected {shape}")
-
-
-@inline_function
-def load_elements(row: tuple[int, int], column: int, column_stop: int) -> Any:
-    """Return `load_columns` of a `row`, which is an address and the bytes of an element."""
-    address, element_bytes = row
-    if element_bytes == 4:
-        return load_columns(address, column, column_stop)
-    return load_bfloat16_columns(address, column, column_stop)
-
-
-@inline_function
-def store_elements(row: tuple[int, int], column: int, column_stop: int, values: Any) -> None:
-    """Like `store_columns`, for a `row` as in `load_elements`."""
-    address, element_bytes = row
-    if element_bytes == 4:
-        store_columns(address, column, column_stop, values)
-    else:
-        store_bfloat16_columns(address, column, column_stop, values)
 
 
 @inline_function

@@ -19,6 +19,7 @@ Int32Array = Annotated[NDArray[np.int32], types.int32[::1]]
 Int64Array = Annotated[NDArray[np.int64], types.int64[::1]]
 UInt8Array = Annotated[NDArray[np.uint8], types.uint8[::1]]
 Float32Matrix = Annotated[NDArray[np.float32], types.float32[:, :]]
+Float64Matrix = Annotated[NDArray[np.float64], types.float64[:, :]]
 FloatMatrix = Annotated[NDArray[Any], types.uint8[:, :]]
 """A float32 or bfloat16 (uint16) matrix. A kernel sees the first byte of each element."""
 Int32Matrix = Annotated[NDArray[np.int32], types.int32[:, :]]

@@ -1,27 +1,42 @@
-"""The conversion of fixed-point gradients, and the AdamW update."""
+"""The conversion of fixed-point gradients, and the AdamW update, for many chunks in one launch."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.kernels import simd
-from soapstone.kernels.checksums import add_checksum_terms, get_checksum_terms
+from soapstone.kernels.array_tables import (
+    Entry,
+    build_table,
+    check_arrays,
+    count_items,
+    get_array_address,
+    get_shape,
+    locate_elements,
+)
+from soapstone.kernels.checksums import get_checksum_terms
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.deltas import compute_symbols, store_lanes
+from soapstone.kernels.deltas import compute_symbols, load_lanes, store_lanes
 from soapstone.kernels.jit.compiler import (
     Float32Array,
+    Float32Matrix,
     Float64Array,
-    Int32Array,
     Int64Array,
+    Int64Matrix,
     UInt8Array,
+    inline_function,
 )
 from soapstone.kernels.rowwise.rows import load_columns, store_columns
+from soapstone.kernels.simd import system
 from soapstone.kernels.threadpool.pool import kernel
 
 _SEGMENT_ELEMENTS = 4096
-"""The elements of one work item. The order of the sum of squares depends on this number."""
+"""The elements of one partial sum of squares, which divide those of a work item."""
 
 _NO_SYMBOLS = np.empty(0, np.uint8)
+_NO_MULTIPLIERS = np.empty(0, np.float32)
 
 UPDATE_CHECKSUM_COUNT = 7
 """The weights, both moments and the gradient as an update read them, then the first three's new
@@ -48,178 +63,179 @@ class Coefficients(NamedTuple):
     epsilon: float
 
 
-def _count_segments(*arrays: np.ndarray) -> int:
-    lengths = [len(array) for array in arrays]
-    if min(lengths) != max(lengths):
-        raise ValueError(f"expected arrays of one length, got lengths {lengths}")
-    return -(-lengths[0] // _SEGMENT_ELEMENTS)
+class Conversion(NamedTuple):
+    """Set `gradient` to `accumulator * scale`, and zero `accumulator`.
+
+    Each row of an int32 accumulator is also divided by its entry of `multipliers`. The two
+    `checksums` add those of the integers that were read and of the gradient that was written.
+    """
+
+    gradient: Float32Array
+    accumulator: NDArray[Any]
+    scale: float
+    multipliers: Float32Array = _NO_MULTIPLIERS
+    checksums: Int64Array | None = None
+
+
+class ChunkUpdate(NamedTuple):
+    """Update `arrays`, which are the weights, both moments and the gradient, in place.
+
+    `checksums` add the `UPDATE_CHECKSUM_COUNT` checksums. Any `symbols` receive the result of
+    `deltas.compute_symbols` with `is_rounded`.
+    """
+
+    arrays: Sequence[Float32Array]
+    coefficients: Coefficients
+    checksums: Int64Array | None = None
+    symbols: UInt8Array | None = None
+    is_rounded: bool = False
 
 
 def _check_checksums(checksums: Int64Array | None, count: int) -> Int64Array:
-    if checksums is not None and len(checksums) != count:
-        raise ValueError(f"expected {count} checksums, got {len(checksums)}")
+    if checksums is not None and (len(checksums), checksums.dtype) != (count, np.int64):
+        raise ValueError(f"expected {count} int64 checksums, got {checksums!r}")
     return np.zeros(count, np.int64) if checksums is None else checksums
 
 
-@kernel
-def _convert_segment(
-    item: int,
-    scratch: int,
-    gradient: Float32Array,
-    accumulator: Int64Array,
-    square_sums: Float64Array,
-    checksums: Int64Array,
-    scale: float,
-) -> None:
-    start = item * _SEGMENT_ELEMENTS
-    stop = min(start + _SEGMENT_ELEMENTS, len(gradient))
-    squares = simd.broadcast(np.float64, 0.0)
-    zeros = simd.broadcast(np.int64, 0)
-    integer_terms = gradient_terms = zeros
-    for index in range(start, stop, LANE_COUNT):
-        address = simd.get_address(accumulator) + 8 * index
-        if index + LANE_COUNT <= stop:
-            integers = simd.load(np.int64, address)
-            simd.store(address, zeros)
+def _allocate_square_sums(values: Float32Array) -> Float64Array:
+    return np.empty(-(-len(values) // _SEGMENT_ELEMENTS), np.float64)
+
+
+@inline_function
+def _add_checksums(address: int, terms: Any) -> None:
+    """Add each int64 vector of the tuple `terms` to its checksum, from `address` on."""
+    for index in range(len(terms)):
+        system.atomic_add(address + 8 * index, simd.sum_lanes(terms[index]))
+
+
+@inline_function
+def _convert_run(
+    gradient: int, accumulator: int, is_wide: bool, elements: range, scale: float, totals: Any
+) -> Any:
+    """Return `totals`, the squares and the terms of both checksums, after `elements`."""
+    squares, integer_terms, gradient_terms = totals
+    stop = elements.stop
+    for index in range(elements.start, stop, LANE_COUNT):
+        if not is_wide:
+            words = simd.bitcast(np.int32, load_columns(accumulator, index, stop))
+            store_columns(accumulator, index, stop, simd.broadcast(np.float32, 0.0))
+            integers = simd.convert(np.int64, words)
+            wide_integers = simd.convert(np.float64, words)
         else:
-            integers = simd.load_masked(np.int64, address, stop - index)
-            simd.store_masked(address, zeros, stop - index)
-        values = simd.convert(np.float32, simd.convert(np.float64, integers) * scale)
-        store_columns(simd.get_address(gradient), index, stop, values)
+            integers = load_lanes(np.int64, accumulator + 8 * index, stop - index)
+            store_lanes(accumulator + 8 * index, simd.broadcast(np.int64, 0), stop - index)
+            wide_integers = simd.convert(np.float64, integers)
+        values = simd.convert(np.float32, wide_integers * scale)
+        store_columns(gradient, index, stop, values)
         wide_values = simd.convert(np.float64, values)
         squares = simd.fma(wide_values, wide_values, squares)
         integer_terms += integers
         gradient_terms += get_checksum_terms(values, index, stop - index)
-    square_sums[item] = simd.sum_lanes(squares)
-    add_checksum_terms(checksums, 0, integer_terms)
-    add_checksum_terms(checksums, 1, gradient_terms)
+    return squares, integer_terms, gradient_terms
 
 
 @kernel
-def _convert_grid_segment(
-    item: int,
-    scratch: int,
-    gradient: Float32Array,
-    accumulator: Int32Array,
-    multipliers: Float32Array,
-    square_sums: Float64Array,
-    checksums: Int64Array,
-    scale: float,
+def _convert_elements(
+    item: int, scratch: int, table: Int64Matrix, scales: Float64Array, row_counts: Int64Array
 ) -> None:
-    start = item * _SEGMENT_ELEMENTS
-    stop = min(start + _SEGMENT_ELEMENTS, len(gradient))
-    width = len(gradient) // len(multipliers)
-    squares = simd.broadcast(np.float64, 0.0)
-    zeros = simd.broadcast(np.float32, 0.0)
+    """An entry without multipliers has 0 in `row_counts`."""
+    index, first, last = locate_elements(table, item)
+    gradient = get_array_address(table, index, 0)
+    accumulator = get_array_address(table, index, 1)
+    width = get_shape(table, index)[1] // max(1, row_counts[index])
     integer_terms = gradient_terms = simd.broadcast(np.int64, 0)
-    for row in range(start // width, (stop + width - 1) // width):
-        row_scale = scale / np.float64(multipliers[row])
-        row_stop = min(stop, (row + 1) * width)
-        for index in range(max(start, row * width), row_stop, LANE_COUNT):
-            words = load_columns(simd.get_address(accumulator), index, row_stop)
-            store_columns(simd.get_address(accumulator), index, row_stop, zeros)
-            integers = simd.bitcast(np.int32, words)
-            values = simd.convert(np.float32, simd.convert(np.float64, integers) * row_scale)
-            store_columns(simd.get_address(gradient), index, row_stop, values)
+    for start in range(first, last, _SEGMENT_ELEMENTS):
+        stop = min(start + _SEGMENT_ELEMENTS, last)
+        totals = simd.broadcast(np.float64, 0.0), integer_terms, gradient_terms
+        if not row_counts[index]:
+            totals = _convert_run(
+                gradient, accumulator, True, range(start, stop), scales[index], totals
+            )
+        else:
+            for row in range(start // width, (stop + width - 1) // width):
+                multiplier = simd.load_scalar(np.float32, get_array_address(table, index, 2, row))
+                scale = scales[index] / np.float64(multiplier)
+                elements = range(max(start, row * width), min(stop, (row + 1) * width))
+                totals = _convert_run(gradient, accumulator, False, elements, scale, totals)
+        squares, integer_terms, gradient_terms = totals
+        square_sum = get_array_address(table, index, 3, start // _SEGMENT_ELEMENTS)
+        simd.store(square_sum, simd.sum_lanes(squares))
+    _add_checksums(get_array_address(table, index, 4), (integer_terms, gradient_terms))
+
+
+def convert_sums(conversions: Sequence[Conversion]) -> list[Float64Array]:
+    """Return the float64 sum of squares of each segment of each gradient, and run `conversions`."""
+    entries = []
+    for gradient, accumulator, _, multipliers, checksums in conversions:
+        check_arrays(
+            (gradient, accumulator), (np.float32, np.int32 if len(multipliers) else np.int64)
+        )
+        if len(multipliers) and len(gradient) % len(multipliers):
+            raise ValueError(f"{len(gradient)} elements are not {len(multipliers)} whole rows")
+        outputs = _allocate_square_sums(gradient), _check_checksums(checksums, 2)
+        entries.append((gradient, accumulator, multipliers, *outputs))
+    scales = np.array([item.scale for item in conversions], np.float64)
+    row_counts = np.array([len(item.multipliers) for item in conversions], np.int64)
+    _convert_elements.run(*build_table(entries), scales, row_counts)
+    return [entry[3] for entry in entries]
+
+
+@kernel
+def _sum_segment_squares(item: int, scratch: int, table: Int64Matrix) -> None:
+    index, first, last = locate_elements(table, item)
+    for start in range(first, last, _SEGMENT_ELEMENTS):
+        stop = min(start + _SEGMENT_ELEMENTS, last)
+        squares = simd.broadcast(np.float64, 0.0)
+        for column in range(start, stop, LANE_COUNT):
+            values = load_columns(get_array_address(table, index, 0), column, stop)
             wide_values = simd.convert(np.float64, values)
             squares = simd.fma(wide_values, wide_values, squares)
-            integer_terms += simd.convert(np.int64, integers)
-            gradient_terms += get_checksum_terms(values, index, row_stop - index)
-    square_sums[item] = simd.sum_lanes(squares)
-    add_checksum_terms(checksums, 0, integer_terms)
-    add_checksum_terms(checksums, 1, gradient_terms)
+        square_sum = get_array_address(table, index, 1, start // _SEGMENT_ELEMENTS)
+        simd.store(square_sum, simd.sum_lanes(squares))
 
 
-def convert_grid_sums(
-    gradient: Float32Array,
-    accumulator: Int32Array,
-    multipliers: Float32Array,
-    scale: float,
-    checksums: Int64Array | None = None,
-) -> Float64Array:
-    """Like `convert_fixed_point`, for a matrix whose rows are also divided by `multipliers`."""
-    checksums = _check_checksums(checksums, 2)
-    if len(gradient) % len(multipliers):
-        raise ValueError(f"{len(gradient)} elements are not {len(multipliers)} whole rows")
-    square_sums = np.empty(_count_segments(gradient, accumulator), np.float64)
-    arrays = (gradient, accumulator, multipliers, square_sums, checksums)
-    _convert_grid_segment.run(len(square_sums), *arrays, scale)
-    return square_sums
-
-
-def convert_fixed_point(
-    gradient: Float32Array,
-    accumulator: Int64Array,
-    scale: float,
-    checksums: Int64Array | None = None,
-) -> Float64Array:
-    """Write `accumulator * scale` to `gradient`, and zero `accumulator`.
-
-    Return the float64 sum of squares of each segment of `gradient`. The checksums of the integers
-    that were read and of the gradient that was written are added to the two `checksums`.
-    """
-    checksums = _check_checksums(checksums, 2)
-    square_sums = np.empty(_count_segments(gradient, accumulator), np.float64)
-    _convert_segment.run(len(square_sums), gradient, accumulator, square_sums, checksums, scale)
-    return square_sums
+def sum_squares(arrays: Sequence[Float32Array]) -> list[Float64Array]:
+    """Return the float64 sum of squares of each segment of each of `arrays`."""
+    entries = [(values, _allocate_square_sums(values)) for values in arrays]
+    _sum_segment_squares.run(*build_table(entries))
+    return [square_sums for _, square_sums in entries]
 
 
 @kernel
-def _sum_segment_squares(
-    item: int, scratch: int, values: Float32Array, square_sums: Float64Array
-) -> None:
-    start = item * _SEGMENT_ELEMENTS
-    stop = min(start + _SEGMENT_ELEMENTS, len(values))
-    squares = simd.broadcast(np.float64, 0.0)
-    for index in range(start, stop, LANE_COUNT):
-        wide_values = simd.convert(np.float64, load_columns(simd.get_address(values), index, stop))
-        squares = simd.fma(wide_values, wide_values, squares)
-    square_sums[item] = simd.sum_lanes(squares)
-
-
-def sum_squares(values: Float32Array) -> Float64Array:
-    """Return the float64 sum of squares of each segment of `values`."""
-    square_sums = np.empty(_count_segments(values), np.float64)
-    _sum_segment_squares.run(len(square_sums), values, square_sums)
-    return square_sums
-
-
-@kernel
-def _update_segment(
-    item: int,
-    scratch: int,
-    weights: Float32Array,
-    first_moment: Float32Array,
-    second_moment: Float32Array,
-    gradient: Float32Array,
-    checksums: Int64Array,
-    is_dry_run: bool,
-    symbols: UInt8Array,
-    is_rounded: bool,
-    gradient_scale: np.float32,
-    first_decay: np.float32,
-    first_rate: np.float32,
-    second_decay: np.float32,
-    second_rate: np.float32,
-    weight_scale: np.float32,
-    step_size: np.float32,
-    root_scale: np.float32,
-    epsilon: np.float32,
+def _update_elements(
+    item: int, scratch: int, table: Int64Matrix, scalars: Float32Matrix, is_dry_run: bool
 ) -> bool:
+    """A row of `scalars` has the `Coefficients`, whether there are symbols, and `is_rounded`."""
     if is_dry_run:
-        segment_count = (len(gradient) + _SEGMENT_ELEMENTS - 1) // _SEGMENT_ELEMENTS
-        item = (item + segment_count // 2) % segment_count
-    start = item * _SEGMENT_ELEMENTS
-    stop = min(start + _SEGMENT_ELEMENTS, len(gradient))
+        item = (item + count_items(table) // 2) % count_items(table)
+    entry, start, stop = locate_elements(table, item)
+    weights = get_array_address(table, entry, 0)
+    first_moment = get_array_address(table, entry, 1)
+    second_moment = get_array_address(table, entry, 2)
+    gradient = get_array_address(table, entry, 3)
+    symbols = get_array_address(table, entry, 5)
+    (
+        gradient_scale,
+        first_decay,
+        first_rate,
+        second_decay,
+        second_rate,
+        weight_scale,
+        step_size,
+        root_scale,
+        epsilon,
+        has_symbols,
+        is_rounded,
+    ) = scalars[entry]
     # A product with zero is NaN exactly if its other factor is not finite.
     zeros = simd.broadcast(np.float32, 0.0)
     weight_terms = first_terms = second_terms = gradient_terms = simd.broadcast(np.int64, 0)
     new_weight_terms = new_first_terms = new_second_terms = simd.broadcast(np.int64, 0)
     for index in range(start, stop, LANE_COUNT):
-        mean = load_columns(simd.get_address(gradient), index, stop)
-        first = load_columns(simd.get_address(first_moment), index, stop)
-        second = load_columns(simd.get_address(second_moment), index, stop)
-        values = load_columns(simd.get_address(weights), index, stop)
+        mean = load_columns(gradient, index, stop)
+        first = load_columns(first_moment, index, stop)
+        second = load_columns(second_moment, index, stop)
+        values = load_columns(weights, index, stop)
         weight_terms += get_checksum_terms(values, index, stop - index)
         first_terms += get_checksum_terms(first, index, stop - index)
         second_terms += get_checksum_terms(second, index, stop - index)
@@ -230,25 +246,42 @@ def _update_segment(
         direction = first / simd.fma(simd.sqrt(second), root_scale, epsilon)
         old_values = values
         values = simd.fma(direction, -step_size, values * weight_scale)
-        if len(symbols):
-            vector = compute_symbols(old_values, values, is_rounded)
-            store_lanes(simd.get_address(symbols) + index, vector, stop - index)
+        if has_symbols:
+            vector = compute_symbols(old_values, values, is_rounded != 0)
+            store_lanes(symbols + index, vector, stop - index)
         if not is_dry_run:
-            store_columns(simd.get_address(first_moment), index, stop, first)
-            store_columns(simd.get_address(second_moment), index, stop, second)
-            store_columns(simd.get_address(weights), index, stop, values)
+            store_columns(first_moment, index, stop, first)
+            store_columns(second_moment, index, stop, second)
+            store_columns(weights, index, stop, values)
         new_weight_terms += get_checksum_terms(values, index, stop - index)
         new_first_terms += get_checksum_terms(first, index, stop - index)
         new_second_terms += get_checksum_terms(second, index, stop - index)
         zeros = simd.fma(values * 0.0, second, zeros)  # `first` is finite if `values` is.
-    add_checksum_terms(checksums, 0, weight_terms)
-    add_checksum_terms(checksums, 1, first_terms)
-    add_checksum_terms(checksums, 2, second_terms)
-    add_checksum_terms(checksums, 3, gradient_terms)
-    add_checksum_terms(checksums, 4, new_weight_terms)
-    add_checksum_terms(checksums, 5, new_first_terms)
-    add_checksum_terms(checksums, 6, new_second_terms)
+    read_terms = weight_terms, first_terms, second_terms, gradient_terms
+    written_terms = new_weight_terms, new_first_terms, new_second_terms
+    _add_checksums(get_array_address(table, entry, 4), read_terms + written_terms)
     return simd.any_lane(zeros != 0.0)
+
+
+def apply_updates(updates: Sequence[ChunkUpdate], *, is_dry_run: bool = False) -> int:
+    """Return 1 if a new weight or moment of `updates` is not finite, and otherwise 0.
+
+    A dry run changes only the checksums, and gives each work item to another thread than the same
+    `updates` otherwise do.
+    """
+    entries: list[Entry] = []
+    scalars = []
+    for arrays, coefficients, checksums, symbols, is_rounded in updates:
+        check_arrays(arrays, [np.float32] * 4)
+        if symbols is not None:
+            check_arrays((arrays[0], symbols), (np.float32, np.uint8))
+        checksums = _check_checksums(checksums, UPDATE_CHECKSUM_COUNT)
+        entries.append((*arrays, checksums, _NO_SYMBOLS if symbols is None else symbols))
+        scalars.append((*coefficients, symbols is not None, is_rounded))
+    with np.errstate(over="ignore"):  # An infinite coefficient gives a state that is not finite.
+        return _update_elements.run(
+            *build_table(entries), np.array(scalars, np.float32), is_dry_run
+        )
 
 
 def apply_adamw(
@@ -257,20 +290,7 @@ def apply_adamw(
     second_moment: Float32Array,
     gradient: Float32Array,
     coefficients: Coefficients,
-    checksums: Int64Array | None = None,
-    *,
-    is_dry_run: bool = False,
-    symbols: UInt8Array | None = None,
-    is_rounded: bool = False,
 ) -> int:
-    """Update `weights` and both moments in place, with the formulas of `Coefficients`.
-
-    Return 1 if a new weight or moment is not finite, and otherwise 0. The `UPDATE_CHECKSUM_COUNT`
-    checksums are added to `checksums`. A dry run changes nothing else, and gives each segment to
-    another thread than an update does. `symbols` receives the result of `deltas.compute_symbols`.
-    """
-    arrays = (weights, first_moment, second_moment, gradient)
-    segment_count = _count_segments(*arrays, weights if symbols is None else symbols)
-    options = (_check_checksums(checksums, UPDATE_CHECKSUM_COUNT), is_dry_run)
-    deltas = (_NO_SYMBOLS if symbols is None else symbols, is_rounded)
-    return _update_segment.run(segment_count, *arrays, *options, *deltas, *coefficients)
+    """Like `apply_updates`, for one chunk."""
+    arrays = weights, first_moment, second_moment, gradient
+    return apply_updates([ChunkUpdate(arrays, coefficients)])

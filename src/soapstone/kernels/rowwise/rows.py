@@ -76,6 +76,25 @@ def store_bfloat16_columns(address: int, column: int, column_stop: int, values: 
 
 
 @inline_function
+def load_elements(row: tuple[int, int], column: int, column_stop: int) -> Any:
+    """Return `load_columns` of a `row`, which is an address and the bytes of an element."""
+    address, element_bytes = row
+    if element_bytes == 4:
+        return load_columns(address, column, column_stop)
+    return load_bfloat16_columns(address, column, column_stop)
+
+
+@inline_function
+def store_elements(row: tuple[int, int], column: int, column_stop: int, values: Any) -> None:
+    """Like `store_columns`, for a `row` as in `load_elements`."""
+    address, element_bytes = row
+    if element_bytes == 4:
+        store_columns(address, column, column_stop, values)
+    else:
+        store_bfloat16_columns(address, column, column_stop, values)
+
+
+@inline_function
 def is_bfloat16(matrix: FloatMatrix) -> bool:
     """Return whether the elements of `matrix` are bfloat16, not float32."""
     return matrix.strides[1] == 2

@@ -7,12 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.failpoints import reach_failpoint
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.graph import Graph
-from soapstone.kernels.checksums import add_checksum, compute_checksum
+from soapstone.kernels.array_tables import group_entries
+from soapstone.kernels.checksums import compute_checksum, compute_checksums
 from soapstone.kernels.rowwise.adamw import (
     UPDATE_CHECKSUM_COUNT,
+    ChunkUpdate,
     Coefficients,
-    apply_adamw,
+    apply_updates,
 )
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.optimizer import adamw
@@ -45,6 +48,7 @@ class OwnedChunkCheck(IntegrityCheck):
         multipliers: Mapping[int, NDArray[np.float32]],
     ) -> None:
         self._multipliers = multipliers
+        self._graph = graph
         self._chunks = graph.chunks
         self._arrays = {number: (*state, gradients[number]) for number, state in states.items()}
         self._numbers = list(states)
@@ -140,23 +144,35 @@ class OwnedChunkCheck(IntegrityCheck):
         gradient[:] = merged
         self._checksums[self._rows[number], -1] = merged_checksum
 
+    def group_chunks(self) -> Iterator[list[int]]:
+        """Yield the numbers of all chunks in order, in groups for `update_chunks`."""
+        return group_entries(self._numbers, lambda number: len(self._arrays[number][0]))
+
     def compute_expected_update(self, update: adamw.Update) -> None:
         """Compute the checksums of the update's results, without changing any chunk.
 
-        Alternating this with `update_chunk` is slower: cache lines then move between the cores.
+        Alternating this with `update_chunks` is slower: cache lines then move between the cores.
         """
         stream = LaunchStream()
-        for number, checksums in zip(self._numbers, self._update_checksums[0], strict=True):
-            coefficients = update.get_coefficients(self._chunks[number])
+        for numbers in self.group_chunks():
+            updates = [self._build_update(n, update, self._update_checksums[0]) for n in numbers]
             with stream.capture_launches():
-                apply_adamw(*self._arrays[number], coefficients, checksums, is_dry_run=True)
+                apply_updates(updates, is_dry_run=True)
         stream.finish_launches()
 
-    def update_chunk(self, number: int, update: adamw.Update, **options: Any) -> None:
-        """Launch `apply_adamw` for a chunk. Call `finish_update` when all launches have ended."""
-        *state, gradient = self._arrays[number]
-        options["checksums"] = self._update_checksums[1, self._rows[number]]
-        adamw.update_chunk(ChunkState(*state), gradient, update, self._chunks[number], **options)
+    def update_chunks(
+        self, numbers: Iterable[int], update: adamw.Update, symbols: Mapping[int, NDArray[np.uint8]]
+    ) -> None:
+        """Launch the update of the chunks `numbers`. Call `finish_update` when all have ended."""
+        updates = []
+        for number in numbers:
+            updates.append(self._build_update(number, update, self._update_checksums[1]))
+            if number in symbols:
+                encoding = self._graph.get_sent_encoding(self._chunks[number].parameter)
+                updates[-1] = updates[-1]._replace(
+                    symbols=symbols[number].reshape(-1), is_rounded=encoding is BFLOAT16
+                )
+        apply_updates(updates)
 
     def finish_update(self, update: adamw.Update) -> None:
         """Verify what the update read and wrote, and record the new state's checksums."""
@@ -171,10 +187,17 @@ class OwnedChunkCheck(IntegrityCheck):
         self._checksums[:, :_STATE_ARRAY_COUNT] = written_checksums
         self.reset()
 
+    def _build_update(
+        self, number: int, update: adamw.Update, checksums: NDArray[np.int64]
+    ) -> ChunkUpdate:
+        coefficients = update.get_coefficients(self._chunks[number])
+        return ChunkUpdate(self._arrays[number], coefficients, checksums[self._rows[number]])
+
     def _diagnose_update(self, number: int, coefficients: Coefficients) -> Exception:
         def compute_results() -> list[NDArray[np.int64]]:
             checksums = np.zeros(UPDATE_CHECKSUM_COUNT, np.int64)
-            apply_adamw(*self._arrays[number], coefficients, checksums, is_dry_run=True)
+            update = ChunkUpdate(self._arrays[number], coefficients, checksums)
+            apply_updates([update], is_dry_run=True)
             reach_failpoint("update.computed", arrays=[checksums])
             return [checksums]
 
@@ -182,13 +205,8 @@ class OwnedChunkCheck(IntegrityCheck):
         return diagnose_mismatch(description, self._arrays[number], compute_results)
 
     def _compute_checksums(self, array_count: int) -> NDArray[np.int64]:
-        checksums = np.zeros((len(self._numbers), array_count), np.int64)
-        stream = LaunchStream()
-        for (row, column), _ in np.ndenumerate(checksums):
-            with stream.capture_launches():
-                add_checksum(checksums[row, column:], self._arrays[self._numbers[row]][column])
-        stream.finish_launches()
-        return checksums
+        arrays = (array for arrays in self._arrays.values() for array in arrays[:array_count])
+        return np.array(compute_checksums(arrays), np.int64).reshape(-1, array_count)
 
     def _compare_checksums(self, checksums: NDArray[np.int64]) -> None:
         for row, column in np.argwhere(checksums != self._checksums[:, : checksums.shape[1]]):

@@ -4,10 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import chain
 
-import numpy as np
-
-from soapstone.kernels.checksums import add_checksum, compute_checksum
-from soapstone.kernels.threadpool.launch_stream import LaunchStream
+from soapstone.kernels.checksums import compute_checksum, compute_checksums
 from soapstone.kernels.threadpool.pool import Launch
 from soapstone.program.instructions import Compute, ParameterUse, Template
 from soapstone.runtime.integrity.check import IntegrityCheck, PassCall
@@ -50,17 +47,10 @@ class WeightCopyCheck(IntegrityCheck):
 
 def verify_copies(copies: list[tuple[ParameterUse, WeightCopy]]) -> None:
     """Raise CorruptionError unless each copy has its owner's checksum. This uses the pool."""
-    checksums = np.zeros((len(copies), 1), np.int64)
-    stream = LaunchStream()
-    for (_, copy), checksum in zip(copies, checksums, strict=True):
-        if copy.rows is None:
-            with stream.capture_launches():
-                add_checksum(checksum, copy.matrix)
-        else:
-            checksum[0] = compute_checksum(copy.matrix[copy.rows])
-    stream.finish_launches()
-    for (use, copy), checksum in zip(copies, checksums, strict=True):
-        if checksum.item() != copy.checksum:
+    whole_checksums = iter(compute_checksums(c.matrix for _, c in copies if c.rows is None))
+    for use, (matrix, expected, rows) in copies:
+        checksum = next(whole_checksums) if rows is None else compute_checksum(matrix[rows])
+        if checksum != expected:
             raise CorruptionError(
                 f"a {'gathered' if use.buffer else 'resident'} copy of"
                 f" {use.shard.parameter.name} does not match its owner's checksum"
