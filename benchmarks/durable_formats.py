@@ -13,6 +13,7 @@ import statistics
 import tempfile
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -26,6 +27,7 @@ from soapstone.optimizer.state import ChunkState
 from soapstone.protocol.checkpoint import Shard, StateKey, StateLocation
 from soapstone.spec.job import Checkpoint
 from soapstone.storage.client import StateReader
+from soapstone.storage.concurrent_writer import ConcurrentWriter
 from soapstone.storage.snapshots import SnapshotSchedule
 from soapstone.storage.writer import AppliedGradient, StateWriter
 
@@ -43,6 +45,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--steps", type=int, default=4, help="timed steps of each run")
     add("--repeats", type=int, default=3)
     add("--threads", type=int, default=4)
+    add("--streams", type=int, default=1)
+    add("--packed", action="store_true", help="gradients of 10 bits, as in int8")
     return parser.parse_args()
 
 
@@ -69,15 +73,17 @@ def measure_replay_seconds():
 def measure_run(options, interval, states, gradients, directory, stack):
     pipes, holders = start_stores(stack, directory)
     schedule = SnapshotSchedule(ENDLESS_JOB, 1, interval, dict.fromkeys(states, 1))
-    writer = StateWriter(JOB_ID, states, holders, SECRET, replaying_holder="second")
+    create_writer = partial(StateWriter, JOB_ID, states, holders, SECRET, replaying_holder="second")
+    writer = ConcurrentWriter(create_writer, states, options.streams)
+    stack.callback(writer.close)
     samples, peak_bytes, store_seconds = [], 0, 0.0
     for step in range(1, interval + options.steps + 1):
         for number, state in states.items():
             apply_adamw(*state, gradients[number].values, COEFFICIENTS)
         logged = {number: gradients[number] for number in schedule.list_logged_chunks(step)}
-        start, owner_start = time.perf_counter(), time.thread_time()
+        start, owner_start = time.perf_counter(), time.process_time()
         digest, _ = writer.write_state(StateKey(step, 1), logged, schedule.groups)
-        seconds, owner_seconds = time.perf_counter() - start, time.thread_time() - owner_start
+        seconds, owner_seconds = time.perf_counter() - start, time.process_time() - owner_start
         sizes = {path.name: path.stat().st_size for path in directory.glob("first/**/*.segment")}
         peak_bytes = max(peak_bytes, sum(sizes.values()))
         store_start = store_seconds
@@ -103,6 +109,8 @@ def main() -> None:
     shape = (options.parameters // CHUNK_ELEMENTS, 4, CHUNK_ELEMENTS)
     memory = pool.allocate_huge_pages(4 * int(np.prod(shape))).view(np.float32).reshape(shape)
     np.random.default_rng(0).random(dtype=np.float32, out=memory)
+    for arrays in memory if options.packed else ():
+        np.rint(1000 * arrays[3] - 500, out=arrays[3])
     states = {number: ChunkState(*arrays[:3]) for number, arrays in enumerate(memory)}
     gradients = {n: AppliedGradient(arrays[3], COEFFICIENTS) for n, arrays in enumerate(memory)}
     for interval in options.intervals * options.repeats:

@@ -1,5 +1,6 @@
 """Delays the storing of a step while that would slow the start of the next one."""
 
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -25,6 +26,7 @@ class CommitPacer:
 
     def __init__(self, is_busy: Callable[[], bool], max_seconds: float) -> None:
         self._is_busy = is_busy
+        self._lock = threading.Lock()
         self._max_seconds = max_seconds
         self._start_time: float | None = None
         self._deadline = 0.0
@@ -45,8 +47,9 @@ class CommitPacer:
         self._work_seconds = time.monotonic() - now - self._paused_seconds
 
     def wait_for_turn(self) -> None:
-        """Block until the next piece of the commit may be processed."""
-        start_time = time.monotonic()
-        while (remaining_seconds := self._deadline - time.monotonic()) > 0 and self._is_busy():
-            time.sleep(min(remaining_seconds, _POLL_SECONDS))
-        self._paused_seconds += time.monotonic() - start_time
+        """Block until the next piece of the commit may be processed. One stream polls for all."""
+        with self._lock:
+            start_time = time.monotonic()
+            while (seconds := self._deadline - time.monotonic()) > 0 and self._is_busy():
+                time.sleep(min(seconds, _POLL_SECONDS))
+            self._paused_seconds += time.monotonic() - start_time

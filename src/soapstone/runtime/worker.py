@@ -22,11 +22,13 @@ from soapstone.runtime.engine import Engine, StepHooks
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
+from soapstone.spec.commit_streams import count_commit_streams
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan
 from soapstone.storage.client import StateReader
+from soapstone.storage.concurrent_writer import ConcurrentWriter
 from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
 from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
@@ -81,7 +83,7 @@ class _Worker:
         self._step, self._reservation = self._start.step, reservation
         self._engine: Engine | None = None
         self._reader: StateReader | None = None
-        self._writer: StateWriter | None = None
+        self._writer: ConcurrentWriter | None = None
         self._recorder: _PeerRecorder | None = None
         self._mesh: Mesh | None = None
         self._storer = ThreadPoolExecutor(1, "state-writer")
@@ -107,7 +109,8 @@ class _Worker:
         partner = self._plan.nodes.index(partners.pop()) if partners else None
         is_busy = functools.partial(engine.is_starting_step, partner)
         self._pacer = CommitPacer(is_busy, settings.peer_timeout_seconds / 2)
-        writer = self._writer = StateWriter(
+        create_writer = functools.partial(
+            StateWriter,
             start.job_id,
             engine.state.chunks,
             start.holders,
@@ -123,6 +126,8 @@ class _Worker:
         )
         chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
         sizes = {number: len(state.weights) for number, state in engine.state.chunks.items()}
+        stream_count = count_commit_streams(settings.thread_count, sum(sizes.values()))
+        writer = self._writer = ConcurrentWriter(create_writer, engine.state.chunks, stream_count)
         self._snapshots = SnapshotSchedule(
             job, start.step + 1, self._plan.snapshot_interval, sizes, chains
         )
@@ -221,7 +226,7 @@ class _Worker:
         received_bytes = self._reader.received_bytes
         return received_bytes.total() - received_bytes[self._plan.nodes[self._start.node_index]]
 
-    def _run_step(self, job: Job, engine: Engine, writer: StateWriter) -> None:
+    def _run_step(self, job: Job, engine: Engine, writer: ConcurrentWriter) -> None:
         wait_for_commit = functools.partial(self._link.wait_for_commit, self._step - 1)
         final_metrics: Future[StepMetrics] = Future()
 
@@ -260,7 +265,7 @@ class _Worker:
 
     def _store_step(
         self,
-        writer: StateWriter,
+        writer: ConcurrentWriter,
         write_state: Callable[[], tuple[str, tuple[str, ...]]],
         metrics: Future[StepMetrics],
         work: messages.StepWork,

@@ -20,6 +20,7 @@ from typing import Annotated
 import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.spec.commit_streams import MAX_STREAM_COUNT
 from soapstone.spec.settings import NonNegativeInt
 from soapstone.storage.chain import Link, LoggedUpdate
 
@@ -98,11 +99,15 @@ class ChainChecked(StoreMessage, frozen=True):
 
 
 class ReplayChains(StoreMessage, frozen=True):
-    """Replay the stored chains of the chunks `numbers` to the state `key`, and compare digests."""
+    """Replay the stored chains of the chunks `numbers` to the state `key`, and compare digests.
+
+    Requests of different `stream`s are served concurrently.
+    """
 
     job_id: str
     key: StateKey
     numbers: tuple[NonNegativeInt, ...]
+    stream: Annotated[int, msgspec.Meta(ge=0, lt=MAX_STREAM_COUNT)] = 0
 
 
 class ChainsReplayed(StoreMessage, frozen=True):

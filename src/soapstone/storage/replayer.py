@@ -49,7 +49,7 @@ class _StoredChain(msgspec.Struct, frozen=True):
 
 
 class Replayer:
-    """One child process for all writers of `store`. It ends when the last of them has left."""
+    """One child process for one stream of all writers. It ends when the last of them has left."""
 
     def __init__(self, store: ChunkStore, start_child: ChildFactory) -> None:
         self._store = store

@@ -18,6 +18,7 @@ from soapstone.protocol.credentials import (
     derive_connection_key,
     derive_credential,
 )
+from soapstone.spec.commit_streams import MAX_STREAM_COUNT
 from soapstone.storage import messages
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
@@ -62,7 +63,7 @@ class StoreServer:
         start_replayer: ChildFactory = start_interpreter,
     ) -> None:
         self._store, self._listener, self._secret = store, listener, secret
-        self._replayer = Replayer(store, start_replayer)
+        self._replayers = [Replayer(store, start_replayer) for _ in range(MAX_STREAM_COUNT)]
         self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
         self.grant_ids: frozenset[str] = frozenset()
         self._connections: set[Connection] = set()
@@ -114,7 +115,8 @@ class StoreServer:
                 connection.send(messages.Failure(str(error)))
         self._connections.discard(connection)
         self._user_connections.remove_connection(connection)
-        self._replayer.remove_writer(connection)
+        for replayer in self._replayers:
+            replayer.remove_writer(connection)
 
     def _authenticate_client(self, connection: Connection) -> int:
         """Above `MAX_HANDSHAKE_COUNT`, end the oldest, so that silent peers block no client."""
@@ -162,7 +164,7 @@ class StoreServer:
             self._receive_segment(connection, request)
             return
         if isinstance(request, messages.ReplayChains):
-            self._replayer.serve_request(connection, request)
+            self._replayers[request.stream].serve_request(connection, request)
             return
         if isinstance(request, messages.ReadZeros):
             _send_zeros(connection, request.byte_count)

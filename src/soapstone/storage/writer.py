@@ -45,7 +45,7 @@ class StateWriter:
     `verify_chunks` gets the numbers of a segment's chunks after their memory was last read. If it
     raises, no store keeps the segment. The store `replaying_holder` replays each extended chain.
     The others have the same links, as their checksums show. `wait_for_turn` precedes the work on
-    each piece, and may block for less than the stores' timeout.
+    each piece, and may block for less than the stores' timeout. `stream` selects the replayer.
     """
 
     def __init__(
@@ -59,7 +59,9 @@ class StateWriter:
         verify_chunks: Callable[[Sequence[int]], None] = lambda numbers: None,
         replaying_holder: str | None = None,
         wait_for_turn: Callable[[], None] = lambda: None,
+        stream: int = 0,
     ) -> None:
+        self._stream = stream
         self._wait_for_turn = wait_for_turn
         self._replaying_holder = replaying_holder
         self._verify_chunks = verify_chunks
@@ -132,7 +134,7 @@ class StateWriter:
         write_seconds = self.holder_seconds[holder]
         reply_type = messages.ChainChecked | messages.ChainsReplayed | messages.Failure
         with self._use_connection(holder) as connection:
-            connection.send(messages.ReplayChains(self._job_id, key, tuple(numbers)))
+            connection.send(messages.ReplayChains(self._job_id, key, tuple(numbers), self._stream))
             while isinstance(reply := connection.receive(reply_type), messages.ChainChecked):
                 self.progress_count += 1
         self.holder_seconds[holder] = write_seconds

@@ -17,6 +17,7 @@ from soapstone.program.lowering import Lowering
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
 from soapstone.spec.checkpoint_steps import count_possible_checkpoints
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES
+from soapstone.spec.commit_streams import count_commit_streams
 
 _INSTRUCTION_BYTES, _PASS_BYTES = 300, 2000
 
@@ -27,6 +28,9 @@ _OWNED_CHUNK_BYTES = 4096
 
 _REPLAYER_BYTES = 12 << 20
 """The private memory of a store's replayer, besides the state of one chunk."""
+
+_STREAM_BYTES = 14 << 20
+"""A further commit stream's buffers in the worker, and in the store for it and for a partner."""
 
 _PROTECTED_FRACTIONS = (1 / 6, 0.0)
 """Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
@@ -47,8 +51,7 @@ class MemoryBudget:
                     self._templates[node][index] = template
         program_bytes = _estimate_program_bytes(lowerings) + len(nodes) * _PEER_BYTES
         program_bytes += problem.worker_job_bytes
-        if problem.snapshot_interval > 1:
-            program_bytes += _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
+        program_bytes += _estimate_commit_bytes(problem)
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
         has_deltas = lowerings[0].strategy.has_weight_deltas
@@ -108,6 +111,15 @@ class MemoryBudget:
         stored_count = min(owned_count + partner_count, len(problem.chunk_sizes))
         step_count = 1 + problem.snapshot_interval + count_possible_checkpoints(problem.job)
         return owned_count * _OWNED_CHUNK_BYTES + stored_count * step_count * CATALOG_ENTRY_BYTES
+
+
+def _estimate_commit_bytes(problem: Problem) -> int:
+    """Return the memory of a node's replayers, and of its commit streams after the first."""
+    core_count = max(node.cores for node in problem.hardware.nodes)
+    stream_count = count_commit_streams(core_count, problem.graph.parameter_count)
+    replayer_bytes = _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
+    replayer_count = stream_count if problem.snapshot_interval > 1 else 0
+    return replayer_count * replayer_bytes + (stream_count - 1) * _STREAM_BYTES
 
 
 def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
