@@ -195,6 +195,17 @@ def test_every_cut_has_the_bits_of_dense_products(name, routing, precision):
     assert not context.overflow
 
 
+@pytest.mark.parametrize("precision", Precision)
+def test_threads_share_the_chains_of_a_busy_expert(precision):
+    """With 8 threads, an expert has 4 shares of its entries for each of 2 parts of its columns."""
+    sizes = Sizes(2, 2, 20, 600, 512, 1100, (2500, 1700, 600))
+    operator, context, values = build_case(sizes, "same", precision)
+    expected = compute_with_dense_kernels(operator, context, values, precision)
+    for thread_count in (3, 8):
+        with use_threads(thread_count):
+            assert_equal_bits(run_shards(operator, context, values), expected, thread_count)
+
+
 @pytest.mark.parametrize("name", SIZES)
 def test_products_read_the_prepared_copy_and_keep_their_bits(name):
     operator, context, values = build_case(SIZES[name], "skewed", Precision.INT8)

@@ -36,7 +36,9 @@ _FIXED_COST_ROWS = 24
 class ItemShape(NamedTuple):
     """Limits of the work items, which cover `column_count` columns of some experts' products.
 
-    An item has at most `max_rows` entries, and a multiple of `column_unit` columns.
+    An item has at most `max_rows` entries, and a multiple of `column_unit` columns. With
+    `min_share_rows`, several items may have the same ones, and each takes a share of at least about
+    that many entries.
     """
 
     first_expert: int
@@ -44,12 +46,14 @@ class ItemShape(NamedTuple):
     max_rows: int
     column_count: int
     column_unit: int
+    min_share_rows: int = 0
 
 
 class Assignments(NamedTuple):
     """The used slots, sorted by expert and then by row, and the items that cover them.
 
-    An item is an expert, a range of entries and a range of columns. The last ones are empty.
+    An item is an expert, a range of entries, a range of columns, its share's index and the number
+    of shares. The last ones are empty.
     """
 
     entries: Int32Matrix
@@ -83,7 +87,7 @@ def build_assignments(
     assignments = Assignments(
         np.ndarray((entry_count, 3), np.int32, reserve_workspace(EXPERT_ENTRY_BYTES * entry_count)),
         np.empty(
-            (min(band_count, entry_count) + _MAX_ITEMS_PER_THREAD * thread_count, 5), np.int64
+            (min(band_count, entry_count) + _MAX_ITEMS_PER_THREAD * thread_count, 7), np.int64
         ),
     )
     counts = np.empty((len(pieces), gates[0].shape[1]), np.int32)
@@ -103,6 +107,12 @@ def build_assignments(
 def get_item(items: Int64Matrix, entries: Int32Matrix, item: int) -> tuple[int, Any, int, int]:
     """Return the expert, the entries, the first column and the stop column of `item`."""
     return items[item, 0], entries[items[item, 1] : items[item, 2]], items[item, 3], items[item, 4]
+
+
+@inline_function
+def get_share(items: Int64Matrix, item: int) -> tuple[int, int]:
+    """Return the index of the share of `item`, and the number of shares of its entries."""
+    return items[item, 5], items[item, 6]
 
 
 @inline_function
@@ -171,17 +181,23 @@ def _list_items(items: Int64Matrix, starts: int, shape: ItemShape, thread_count:
             band_stop = first - (first - stop) // band_count
             cost = band_stop - first + _FIXED_COST_ROWS
             max_cost = max(min_cost, 2 * remaining_cost // (3 * thread_count))
-            part_count = min(unit_count, -(-cost // max_cost)) if thread_count > 1 else 1
+            item_count = -(-cost // max_cost) if thread_count > 1 else 1
+            # Each part of the columns packs the left operand again, which shares avoid.
+            max_shares = (band_stop - first) // shape.min_share_rows if shape.min_share_rows else 1
+            share_count = max(1, min(item_count, max_shares))
+            part_count = min(unit_count, item_count // share_count)
             for part in range(part_count):
                 column = part * unit_count // part_count * shape.column_unit
                 stop_column = (part + 1) * unit_count // part_count * shape.column_unit
                 columns = column, min(stop_column, shape.column_count)
-                _write_item(items, item + part, (expert, first, band_stop, *columns))
-            item += part_count
+                for share in range(share_count):
+                    fields = expert, first, band_stop, *columns, share, share_count
+                    _write_item(items, item, fields)
+                    item += 1
             remaining_cost -= cost
             first = band_stop
     for index in range(item, len(items)):
-        _write_item(items, index, (0, 0, 0, 0, 0))
+        _write_item(items, index, (0, 0, 0, 0, 0, 0, 1))
 
 
 @kernel
@@ -201,7 +217,7 @@ def _sort_piece(
     starts = scratch + 8 * slot_count
     _list_first_entries(starts, counts, item % max(1, len(pieces)))
     if item == len(pieces):
-        shape = ItemShape(limits[0], limits[1], limits[2], limits[3], limits[4])
+        shape = ItemShape(limits[0], limits[1], limits[2], limits[3], limits[4], limits[5])
         _list_items(items, starts, shape, thread_count)
         return
     address, stride, first_row, stop_row, batch = pieces[item]

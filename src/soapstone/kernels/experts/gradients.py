@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import get_accumulator_checksum
 from soapstone.kernels.constants import EXPERT_BLOCK_ROWS, LANE_COUNT
-from soapstone.kernels.experts.assignments import ItemShape, build_assignments, get_item
+from soapstone.kernels.experts.assignments import ItemShape, build_assignments, get_item, get_share
 from soapstone.kernels.experts.operands import (
+    ROW,
     check_shape,
     describe_rows,
     find_chain_stop,
@@ -39,7 +40,7 @@ from soapstone.kernels.matmul.packing import (
     start_patch_list,
 )
 from soapstone.kernels.matmul.partition import PACKED_LEFT_STRIDE
-from soapstone.kernels.matmul.tile import Stacks, multiply_strip
+from soapstone.kernels.matmul.tile import TILE_LOCKS, Stacks, multiply_strip
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.tile import TILE_COLUMNS, TILE_ROWS
 from soapstone.kernels.threadpool.pool import kernel
@@ -49,6 +50,7 @@ _BAND_ROWS = 768
 _STRIP_ROWS = 4 * TILE_ROWS
 _BLOCK_COLUMNS = 256
 _GROUP_WORDS = 512
+_MIN_SHARE_ROWS = 2 * EXPERT_BLOCK_ROWS
 
 # Byte offsets in a thread's scratch memory. The first holds the lengths of a group's chains.
 _CHAIN_LENGTHS = FREE_SCRATCH
@@ -74,6 +76,7 @@ class KernelOperands(NamedTuple):
     block_boundaries: Int64Array
     width: int
     first_row: int
+    tile_locks: int
 
 
 def prepare_operands(
@@ -98,7 +101,8 @@ def prepare_operands(
             )
         boundaries.append(boundaries[-1][-1] + batch.block_boundaries[1:])
     experts = first_row // width, -(-(first_row + row_count) // width)
-    shape = ItemShape(*experts, max(1, boundaries[-1][-1]), column_count, _BLOCK_COLUMNS // 2)
+    max_rows = max(1, boundaries[-1][-1])
+    shape = ItemShape(*experts, max_rows, column_count, _BLOCK_COLUMNS // 2, _MIN_SHARE_ROWS)
     return KernelOperands(
         *build_assignments(gates, slot_count, shape),
         describe_rows(slots, slot_count),
@@ -106,6 +110,7 @@ def prepare_operands(
         np.concatenate(boundaries),
         width,
         first_row,
+        TILE_LOCKS.ctypes.data,
     )
 
 
@@ -145,6 +150,32 @@ def _list_block_steps(precision: Precision) -> Int64Matrix:
     steps[:, schedule.STOP] = lengths
     steps[:, schedule.WORD_COUNT] = [schedule.count_words(length, precision) for length in lengths]
     return steps
+
+
+@inline_function
+def _find_chain_start(entries: Int32Matrix, index: int, boundaries: Int64Array) -> int:
+    """Return the first entry of the chain that has the entry `index`, which may be the end."""
+    if index == len(entries):
+        return index
+    first_row = boundaries[np.searchsorted(boundaries, entries[index, ROW], side="right") - 1]
+    first = index
+    while first and entries[first - 1, ROW] >= first_row:
+        first -= 1
+    return index - (index - first) % EXPERT_BLOCK_ROWS
+
+
+@inline_function
+def locate_share(entries: Int32Matrix, share: tuple[int, int], boundaries: Int64Array) -> range:
+    """Return the whole chains of an expert's `entries` for a result of `get_share`."""
+    index, count = share
+    start = _find_chain_start(entries, len(entries) * index // count, boundaries)
+    return range(start, _find_chain_start(entries, len(entries) * (index + 1) // count, boundaries))
+
+
+@inline_function
+def rotate_blocks(columns: range, share: tuple[int, int], index: int) -> int:
+    """Return the `index`th of `columns` for `share`. Shares then rarely wait for a tile's lock."""
+    return columns.start + (index + share[0]) % len(columns) * columns.step
 
 
 class _Group(NamedTuple):
@@ -218,7 +249,7 @@ def _list_strip(group: _Group, left: int, output: Region) -> int:
 
 @inline_function
 def _add_strip(
-    group: _Group, left: int, output: Region, list_end: int, limit: float
+    group: _Group, left: int, output: Region, list_end: int, limit: float, tile_locks: int
 ) -> tuple[int, int]:
     """Add all chains to `output`, each beside its share of the list. Return as `multiply_strip`."""
     start = group.scratch + PATCH_LIST
@@ -241,7 +272,7 @@ def _add_strip(
             output,
             np.bool_(False),
             (start, end),
-            (np.bool_(True), limit, group.bfloat16, np.int64(0)),
+            (np.bool_(True), limit, group.bfloat16, tile_locks),
         )
         headroom_mask |= chain_mask
         checksum += chain_checksum
@@ -269,6 +300,7 @@ def _accumulate_expert(
     block_boundaries: Int64Array,
     width: int,
     first_row: int,
+    tile_locks: int,
     accumulator: Int64Matrix,
     checksum: Int64Array,
     limit: float,
@@ -276,6 +308,11 @@ def _accumulate_expert(
     steps: Int64Matrix,
 ) -> int:
     expert, entries, first_column, stop_column = get_item(items, all_entries, item)
+    share = get_share(items, item)
+    own = locate_share(entries, share, block_boundaries)
+    entries = entries[own.start : own.stop]
+    locks = tile_locks * (share[1] > 1)
+    blocks = range(0, stop_column - first_column, _BLOCK_COLUMNS)
     origin = expert * width - first_row
     stop_row = min(origin + width, len(accumulator))
     left = scratch + _PACKED_LEFT
@@ -286,16 +323,20 @@ def _accumulate_expert(
         for band in range(max(origin, 0), stop_row, _BAND_ROWS):
             sums = accumulator[band : min(band + _BAND_ROWS, stop_row), first_column:stop_column]
             _pack_group(group, left, slots, range(band - origin, band - origin + len(sums)), False)
-            for column in range(0, sums.shape[1], _BLOCK_COLUMNS):
+            for index in range(len(blocks)):
+                column = rotate_blocks(blocks, share, index)
                 start = first_column + column
                 columns = range(start, min(start + _BLOCK_COLUMNS, stop_column))
                 _pack_group(group, scratch + partition.PACKED_RIGHT, right, columns, True)
                 for row in range(0, len(sums), _STRIP_ROWS):
                     next_row = row + _STRIP_ROWS if row + _STRIP_ROWS < len(sums) else 0
-                    upcoming = _get_strip(sums, next_row, column + _BLOCK_COLUMNS * (not next_row))
+                    next_index = index + (not next_row)
+                    next_column = rotate_blocks(blocks, share, next_index)
+                    next_column += sums.shape[1] * (next_index == len(blocks))
+                    upcoming = _get_strip(sums, next_row, next_column)
                     end = _list_strip(group, left + next_row * PACKED_LEFT_STRIDE, upcoming)
                     strip = left + row * PACKED_LEFT_STRIDE, _get_strip(sums, row, column)
-                    strip_mask, strip_checksum = _add_strip(group, *strip, end, limit)
+                    strip_mask, strip_checksum = _add_strip(group, *strip, end, limit, locks)
                     headroom_mask |= strip_mask
                     total += strip_checksum
         entries = entries[len(group.entries) :]

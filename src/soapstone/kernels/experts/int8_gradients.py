@@ -12,8 +12,13 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import get_accumulator_checksum
 from soapstone.kernels.constants import EXPERT_BLOCK_ROWS, LANE_COUNT
-from soapstone.kernels.experts.assignments import get_item
-from soapstone.kernels.experts.gradients import GradientOperands, prepare_operands
+from soapstone.kernels.experts.assignments import get_item, get_share
+from soapstone.kernels.experts.gradients import (
+    GradientOperands,
+    locate_share,
+    prepare_operands,
+    rotate_blocks,
+)
 from soapstone.kernels.experts.int8_products import list_tile_rows
 from soapstone.kernels.experts.operands import (
     ROW,
@@ -43,6 +48,7 @@ from soapstone.kernels.jit.compiler import (
     unspecialized_function,
 )
 from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Region
+from soapstone.kernels.matmul.tile import get_tile_lock
 from soapstone.kernels.simd import int8, system
 from soapstone.kernels.simd import tile as tiles
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
@@ -217,7 +223,9 @@ def _quantize_group(
 
 
 @unspecialized_function
-def _add_group(group: _Group, sums: Int32Matrix, first_row: int, rounding: Rounding) -> None:
+def _add_group(
+    group: _Group, sums: Int32Matrix, first_row: int, rounding: Rounding, tile_locks: int
+) -> None:
     """Add all chains to `sums`, which starts in the accumulator's `first_row`."""
     system.prevent_inlining()
     stride = _get_left_stride(group)
@@ -234,6 +242,7 @@ def _add_group(group: _Group, sums: Int32Matrix, first_row: int, rounding: Round
                 min(TILE_ROWS, len(sums) - row),
                 4 * min(TILE_COLUMNS, sums.shape[1] - column),
             )
+            lock = get_tile_lock(tile_locks, output)
             for index in range(TILE_ROWS, 2 * TILE_ROWS):
                 for offset in range(0, PANEL_ROW_BYTES, 64):
                     simd.prefetch_for_write(output.address + index * output.stride + offset)
@@ -247,7 +256,11 @@ def _add_group(group: _Group, sums: Int32Matrix, first_row: int, rounding: Round
                 scales = load_row_scales(fields + _SCALES + 4 * row)
                 tiles.store_tile(tile, PANEL_ROW_BYTES, int8.scale_tile(products, scales))
                 bits = fields + _ROW_BITS + 4 * row, fields + _COLUMN_BITS + 4 * column
+                while tile_locks and not chain and system.atomic_exchange(lock, 1):
+                    system.pause_cpu()
                 add_tile(output, tile, rounding, first_row + row, bits, group.scratch + _TOTALS)
+            if tile_locks:
+                system.atomic_store(lock, 0)
 
 
 @kernel
@@ -261,6 +274,7 @@ def _accumulate_expert(
     block_boundaries: Int64Array,
     width: int,
     first_row: int,
+    tile_locks: int,
     accumulator: Int32Matrix,
     checksum: Int64Array,
     multipliers: Float32Array,
@@ -279,20 +293,24 @@ def _accumulate_expert(
     origin = expert * width - first_row
     stop_row = min(origin + width, len(accumulator))
     clear_totals(scratch + _TOTALS)
-    start = 0
-    while start < len(entries):
-        group = _cut_group(scratch, entries, start, block_boundaries, block_keys)
+    share = get_share(items, item)
+    own = locate_share(entries, share, block_boundaries)
+    column_blocks = range(first_column, stop_column, _BLOCK_COLUMNS)
+    start = own.start
+    while start < own.stop:
+        group = _cut_group(scratch, entries[: own.stop], start, block_boundaries, block_keys)
         for band in range(max(origin, 0), stop_row, _BAND_ROWS):
             band_stop = min(band + _BAND_ROWS, stop_row)
             for row in range(band, band_stop, _BLOCK_COLUMNS):
                 columns = range(row - origin, band_stop - origin)
                 _quantize_group(group, slots, columns, (row - band, row_origin + row), False)
-            for column in range(first_column, stop_column, _BLOCK_COLUMNS):
+            for index in range(len(column_blocks)):
+                column = rotate_blocks(column_blocks, share, index)
                 columns = range(column, stop_column)
                 _quantize_group(group, right, columns, (0, column_origin + column), True)
                 sums = accumulator[
                     band:band_stop, column : min(column + _BLOCK_COLUMNS, stop_column)
                 ]
-                _add_group(group, sums, band, rounding)
+                _add_group(group, sums, band, rounding, tile_locks * (share[1] > 1))
         start += len(group.entries)
     return flush_totals(scratch + _TOTALS, simd.get_address(checksum), block_limit)

@@ -15,13 +15,11 @@ from soapstone.kernels.jit.compiler import inline_function, native_function
 from soapstone.kernels.matmul import partition, schedule
 from soapstone.kernels.matmul.packing import Block
 from soapstone.kernels.matmul.partition import STRIP_ROWS
-from soapstone.kernels.matmul.tile import LOCK_TABLE_BYTES, Stacks
+from soapstone.kernels.matmul.tile import TILE_LOCKS, Stacks
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 from soapstone.kernels.threadpool import dispatch, pool
 from soapstone.kernels.threadpool.pool import Kernel
-
-_TILE_LOCKS = np.zeros(LOCK_TABLE_BYTES, np.uint8)
 
 
 class Work(NamedTuple):
@@ -87,7 +85,7 @@ def launch_queues(
         segments,
         queues.copy(),
         np.zeros(segments[-1, partition.FIRST_UNIT], np.int64),
-        _TILE_LOCKS.ctypes.data if part_count > 1 else 0,
+        TILE_LOCKS.ctypes.data if part_count > 1 else 0,
         threads.control,
     )
     return kernel.run_on(threads, len(queues), (*arguments, *work))
