@@ -21,6 +21,9 @@ ROUND_TRIP_COUNT = 3
 MARGIN_FRACTION = 0.2
 """The first and the last part of the load are not measured: peers start at different times."""
 
+BUSY_COST_RATIO = 1.4
+"""What a byte costs cores that compute, over what it costs idle ones (journal/simulator.md)."""
+
 SATURATED_FRACTION = 0.8
 UPLINK_LIMIT_FRACTION = 0.65
 """A rate from other racks below this part of the rate within the rack is charged to the uplink."""
@@ -91,7 +94,7 @@ def probe_store(address: Address, secret: str) -> bool:
 
 def _get_cpu_seconds_per_gb(load: _Counters) -> float:
     seconds = load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
-    return BACKGROUND_COST_RATIO * seconds or DEFAULT_NETWORK_CPU_SECONDS_PER_GB
+    return BUSY_COST_RATIO * BACKGROUND_COST_RATIO * seconds or DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 
 
 def _get_interface_gbit_s(load: _Counters, is_repeated: bool) -> float:

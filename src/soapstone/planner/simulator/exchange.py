@@ -73,11 +73,15 @@ class ExchangeModel:
         hop_seconds += 2 * elements * self._format.element_seconds
         return hop_counts[self._topology] * hop_seconds
 
+    def get_partner(self, node: int) -> int:
+        """Return the distant node that is taken to hold the second copy of `node`'s chunks."""
+        return (node + len(self._hardware) // 2) % len(self._hardware)
+
     def build_store_load(self, node: int, element_count: int) -> Load:
         """Return the storing of `node`'s chunks on its own disk and on a distant partner's."""
         hardware, usage = self._hardware, create_usage()
         byte_count = element_count * self._written_bytes_per_element
-        partner = (node + len(hardware) // 2) % len(hardware)
+        partner = self.get_partner(node)
         hardware.add_transfer(usage, node, partner, byte_count, 1)
         thread_seconds = 0.0
         for holder in {node, partner}:

@@ -53,7 +53,7 @@ class ResidentFlows:
         self.flushes: list[int] = []
         self.spans: list[Span] = []
         self._held: dict[tuple[ReplicaKey, Phase], dict[int, int]] = defaultdict(dict)
-        self._last_fetches: dict[int, int] = {}
+        self.last_fetches: dict[int, int] = {}
         self._seen: set[tuple[UseKind, int, ParameterShard]] = set()
         # A node's first stage with a shard is the first to need it, and the last to add to it.
         for stage in range(len(stages)):
@@ -107,9 +107,9 @@ class ResidentFlows:
         tokens = get_step_tokens(self._problem.job) / len(options.replicas)
         load = self._exchange.build_load(uses, replicas, tokens)
         if uses[0].kind == UseKind.FETCH:
-            earlier = {self._last_fetches[node] for node in nodes if node in self._last_fetches}
+            earlier = {self.last_fetches[node] for node in nodes if node in self.last_fetches}
             flow = graph.add_activity(load, earlier, 0.0 if earlier else round_trip)
-            self._last_fetches.update(dict.fromkeys(nodes, flow))
+            self.last_fetches.update(dict.fromkeys(nodes, flow))
             for replica in bundle:
                 self.fetches[stage, replica][segment] = flow
             self.spans.append(Span("fetch weights", nodes, flow, flow))
