@@ -39,7 +39,7 @@ def test_the_figures_agree_with_the_plan(explained):
 def test_the_time_fractions_show_the_pipeline_bubble(explained):
     fractions = explained[1].time_fractions
     assert all(value >= 0 for value in msgspec.structs.astuple(fractions))
-    assert 3 / 27 < fractions.idle < 0.3
+    assert 1 / 25 < fractions.idle < 0.3  # At least three forward tasks, beside 24 micro-batches.
     assert 0.6 < fractions.useful < 1 - fractions.idle
 
 

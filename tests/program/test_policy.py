@@ -1,6 +1,7 @@
 """The task policy on a simulated clock."""
 
 from collections import Counter
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -143,7 +144,7 @@ def test_lanes_that_share_the_cores_do_not_change_the_measured_speed():
     speeds = Speeds()
     queue = []
     policy = NodePolicy(
-        [StageShape([(0,)], pieces, pieces, ())],
+        [StageShape([(0,)], pieces, {}, ())],
         Schedule(20, ((2,),), ((1.0,),)),
         {(0,): 2},
         {0: 0},
@@ -169,3 +170,13 @@ def test_lanes_that_share_the_cores_do_not_change_the_measured_speed():
             policy.handle_message(item, now)
             policy.dispatch(now)
             assert speeds.groups[0,].slowdown == pytest.approx(1)
+
+
+def test_input_gradients_do_not_starve_a_ready_forward_task():
+    phases = (FORWARD, INPUT_GRADIENT)
+    cluster = PolicyCluster([[(0,)], [(1,)]], ((30,), (30,)), phases=phases, get_delay=lambda: 1.1)
+    cluster.run_step(30, lambda node, _: 0.1 if node else 2.0)
+    pieces = [piece for node, _, _, piece in cluster.log if node == 0]
+    last_forward = len(pieces) - pieces[::-1].index(0)
+    assert pieces[:last_forward].count(1) > 10
+    assert (1, 1) not in pairwise(pieces[:last_forward])

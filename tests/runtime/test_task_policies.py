@@ -23,7 +23,9 @@ def draw_schedule(plan, random):
     """Return `plan` with so few slots and lanes that they are the limit."""
     slots = tuple(tuple(random.randint(1, 3) for _ in row) for row in plan.schedule.slots)
     schedule = replace(plan.schedule, slots=slots, lane_count=random.randint(1, 3))
-    return replace(plan, schedule=replace(schedule, sliced_count=random.randint(0, 3)))
+    count = random.randint(0, 3)
+    schedule = replace(schedule, sliced_count=count, backward_sliced_count=3 - count)
+    return replace(plan, schedule=schedule)
 
 
 def choose_random_replica(random, router):
@@ -83,7 +85,7 @@ def test_only_workers_without_tasks_probe_their_cpu(tmp_path, monkeypatch, topol
     assert min(shares.values()) > 0
 
 
-def draw_pipeline(job, random):
+def draw_pipeline(job, random, deferred_fraction):
     """Return stages of width 1 that are cut anywhere, on random and overlapping nodes."""
     operators = build_graph(job).operators
     cuts = [0, *sorted(random.sample(range(1, len(operators)), random.randint(1, 4))), None]
@@ -93,15 +95,16 @@ def draw_pipeline(job, random):
             tuple(splits[start:stop]),
             tuple((node,) for node in random.sample(range(4), random.randint(1, 2))),
             resident_accumulators=random.random() < 0.7,
-            defer_weight_gradients=random.random() < 0.5,
+            defer_weight_gradients=random.random() < deferred_fraction,
         )
         for start, stop in pairwise(cuts)
     ]
     return Strategy(tuple(stages), job.max_sample_tokens * random.randint(1, 2))
 
 
-@pytest.mark.parametrize("seed", range(18))
-def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize("seed", range(15))
+@pytest.mark.parametrize("phase", [Phase.FORWARD, Phase.INPUT_GRADIENT], ids=["forward", "both"])
+def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, phase, seed):
     random = Random(seed)
     monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", random.choice([5, 11, 16]))
     family = random.choice(["gpt2", "llama", "mistral", "qwen2", "qwen3"])
@@ -113,31 +116,36 @@ def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, seed):
         last_step=2,
         validation_token_count=100,
     )
-    plan = draw_schedule(build_plan(job, build_cluster(4), draw_pipeline(job, random)), random)
-    plan, forward_fractions = replace(plan, schedule=replace(plan.schedule, sliced_count=2)), set()
+    strategy = draw_pipeline(job, random, 0.5 if phase == Phase.FORWARD else 1.0)
+    plan = draw_schedule(build_plan(job, build_cluster(4), strategy), random)
+    count = random.randint(1, plan.schedule.micro_batch_count)
+    schedule = replace(plan.schedule, sliced_count=2, backward_sliced_count=count)
+    fractions = set()
 
     def record_fractions(index, engine, step):
-        timings = engine._executor.timings
-        forward_fractions.update(t.fraction for t in timings if t.task.phase == Phase.FORWARD)
+        fractions.update(t.fraction for t in engine._executor.timings if t.task.phase == phase)
 
     with use_one_cpu():
-        results = run_engines(job, plan, before_step=record_fractions, delivery_seed=seed)
+        results = run_engines(
+            job, replace(plan, schedule=schedule), before_step=record_fractions, delivery_seed=seed
+        )
     assert results == run_reference(job)
-    assert min(forward_fractions) < 1
+    assert min(fractions) < 1
 
 
 @pytest.mark.parametrize("operator_count", [1, 2, 3])
-@pytest.mark.parametrize("precision", ["fp32", "int8"])
+@pytest.mark.parametrize(("precision", "is_deferred"), [("fp32", False), ("int8", True)])
 def test_a_short_last_stage_with_a_tiled_loss_equals_the_reference(
-    tmp_path, monkeypatch, precision, operator_count
+    tmp_path, monkeypatch, precision, is_deferred, operator_count
 ):
     monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", 16)
     monkeypatch.setattr(cross_entropy, "_MIN_TILE_TOKENS", 16)
     job = build_tiny_job(tmp_path, precision=precision, last_step=2)
     splits = (Split(),) * len(build_graph(job).operators)
     stages = Stage(splits[:-operator_count], ((0,),)), Stage(splits[-operator_count:], ((1,),))
+    stages = tuple(replace(stage, defer_weight_gradients=is_deferred) for stage in stages)
     plan = build_plan(job, build_cluster(2), Strategy(stages, 2 * job.max_sample_tokens))
-    plan = replace(plan, schedule=replace(plan.schedule, sliced_count=2))
+    plan = replace(plan, schedule=replace(plan.schedule, sliced_count=2, backward_sliced_count=2))
     with use_one_cpu():
         assert run_engines(job, plan) == run_reference(job)
 

@@ -97,7 +97,7 @@ class PolicyCluster:
             for phase in self._phases
         ]
         links = self._list_links(stage, INPUT_GRADIENT, False) if self._phases[1:] else ()
-        return StageShape(self._replicas[stage], pieces, pieces, sorted({s for _, s, _ in links}))
+        return StageShape(self._replicas[stage], pieces, {}, sorted({s for _, s, _ in links}))
 
     def _call_later(self, seconds, callback, *arguments):
         event = (self._now + seconds, next(self._order), partial(callback, *arguments))

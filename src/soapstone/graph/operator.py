@@ -23,11 +23,16 @@ MAX_JOINT_COUNT = 8
 
 
 class Shard(NamedTuple):
-    """The rows `tokens` of a budget of `batch_tokens`, and one subtree for each dimension."""
+    """The rows `tokens` of a budget of `batch_tokens`, and one subtree for each dimension.
+
+    With `defers_sums`, an operator that `allows_row_slices` has no input-gradient pass that both
+    writes and accumulates.
+    """
 
     tokens: range
     batch_tokens: int
     features: tuple[Subtree, ...]
+    defers_sums: bool = False
 
 
 class Access(NamedTuple):
@@ -135,7 +140,8 @@ class Operator(ABC):
     consecutive shards of about that many tokens, which bounds the size of private tensors.
 
     With `allows_row_slices`, the forward passes may run on consecutive ranges of any rows, and
-    leave the tensors that the whole shard's backward passes expect.
+    leave the tensors that the whole shard's backward passes expect. So may the input-gradient
+    passes without accumulators, from the last range to the first.
 
     The operator uses each key of `read_encodings` only after rounding it to that encoding. A tensor
     or parameter that all its readers round alike travels between nodes in that encoding.

@@ -16,13 +16,15 @@ from soapstone.planner.memory.slots import (
     SlotCounts,
     SlotDemand,
     choose_lane_count,
+    count_backward_sliced,
     count_sliced,
 )
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count, get_step_tokens
 from soapstone.program.lowering import Lowering, lower_strategy
+from soapstone.program.slicing import find_sliceable_phases
 from soapstone.program.slots import TaskLayout, count_lanes, get_slot_bytes
-from soapstone.spec.plan import Phase, Schedule, Strategy
+from soapstone.spec.plan import Phase, Schedule, Slicing, Strategy
 
 _SPARE_FRACTIONS = (1.0, 0.7, 0.0)
 """The parts of the spare memory that successive attempts give to slots."""
@@ -47,18 +49,31 @@ class Assembly:
 
 
 class Assembler:
-    """Lowers one strategy, and completes it within the nodes' limits."""
+    """Lowers one strategy, and completes it within the nodes' limits.
 
-    def __init__(self, problem: Problem, strategy: Strategy) -> None:
+    Pass the `schedule` that `restore` or `measure` will get, since its slices need templates.
+    """
+
+    def __init__(
+        self, problem: Problem, strategy: Strategy, schedule: Schedule | None = None
+    ) -> None:
         self._problem, self._strategy, job = problem, strategy, problem.job
         check_activations(problem, strategy)
         self._count = get_micro_batch_count(job, strategy.micro_batch_tokens)
         groups = {stage.replicas for stage in strategy.stages}
         self._replica_count = sum(map(len, groups))
         has_laps = len(strategy.stages) >= 2 * len(groups)
-        self._sliced_count = count_sliced(self._count, self._replica_count, has_laps)
+        phases = find_sliceable_phases(job, problem.graph, strategy)
+        forward_count = count_sliced(self._count, self._replica_count, has_laps)
+        backward_count = count_backward_sliced(self._count, self._replica_count)
+        self._slices = schedule or Schedule(
+            self._count,
+            sliced_count=forward_count * (Slicing.FORWARD in phases),
+            backward_sliced_count=backward_count * (Slicing.INPUT_GRADIENT in phases),
+        )
+        slicings = replace(self._slices, micro_batch_count=self._count).list_slicings()
         self._lowerings = [
-            lower_strategy(job, problem.graph, strategy, mode, may_slice=self._sliced_count > 0)
+            lower_strategy(job, problem.graph, strategy, mode, slicings=slicings)
             for mode in job.list_modes()
         ]
         fill = get_fill(job, strategy.micro_batch_tokens)
@@ -77,12 +92,14 @@ class Assembler:
         """Choose a schedule and owners. Raise DoesNotFitError if even the smallest do not fit."""
         stages = self._strategy.stages
         least_slots = tuple((1,) * len(stage.replicas) for stage in stages)
-        sliced_count = self._sliced_count * bool(self._lowerings[0].sliced_templates)
         max_lane_count = choose_lane_count(self._count, self._replica_count)
         errors = []
         for lane_count in range(max(count_lanes(stages, max_lane_count).values()), 0, -1):
-            least = Schedule(
-                self._count, least_slots, self._micro_batch_seconds, lane_count, sliced_count
+            least = replace(
+                self._slices,
+                slots=least_slots,
+                micro_batch_seconds=self._micro_batch_seconds,
+                lane_count=lane_count,
             )
             counts = SlotCounts(self._demands, len(self._problem.hardware), lane_count)
             spare = self._memory.measure_spare_bytes(

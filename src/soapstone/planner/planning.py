@@ -186,7 +186,9 @@ def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = Tru
             f"the plan's owners do not give each of {chunk_count} chunks "
             f"one of {len(plan.nodes)} nodes"
         )
-    assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
+    assembly = Assembler(problem, plan.strategy, plan.schedule).restore(
+        plan.schedule, plan.list_owners()
+    )
     finalist = Finalist(assembly, simulate_step(problem, assembly, contention))
     return _build_result(problem, finalist, plan.search_seconds)
 
@@ -196,7 +198,9 @@ def predict_running_step(job: Job, cluster: Cluster, plan: Plan) -> float:
     """Return the step time of `plan` at the speeds in `cluster`. Its workers have their memory."""
     nodes = _select_plan_nodes(cluster, plan)
     problem = Problem(job, nodes, plan.snapshot_interval)
-    assembly = Assembler(problem, plan.strategy).measure(plan.schedule, plan.list_owners())
+    assembly = Assembler(problem, plan.strategy, plan.schedule).measure(
+        plan.schedule, plan.list_owners()
+    )
     return simulate_step(problem, assembly).step_seconds
 
 

@@ -29,11 +29,16 @@ from soapstone.program.instructions import (
 from soapstone.program.layout import lay_out_template
 from soapstone.program.preemption import select_yields
 from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
-from soapstone.program.slicing import list_slices, slice_forward_phase
+from soapstone.program.slicing import (
+    find_sliceable_phases,
+    list_slices,
+    slice_forward_phase,
+    slice_gradient_phase,
+)
 from soapstone.program.sparse_tables import find_sparse_tables
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
-from soapstone.spec.plan import Phase, Stage, Strategy
+from soapstone.spec.plan import Phase, Slicing, Stage, Strategy
 from soapstone.spec.step_sizes import find_largest_size
 
 _Round = list[tuple[PlacedShard, Pass]]
@@ -44,13 +49,13 @@ _Round = list[tuple[PlacedShard, Pass]]
 class Lowering:
     """`templates[stage][rank]` for a strategy. It depends on neither replicas nor schedule.
 
-    `sliced_templates` has the variant of each stage for sliced micro-batches, or is empty.
+    `sliced_templates[slicing][stage]` replaces them for micro-batches with that `slicing`.
     """
 
     strategy: Strategy
     mode: Mode
     templates: list[list[Template]]
-    sliced_templates: list[Template]
+    sliced_templates: dict[Slicing, list[Template]]
 
     @cached_property
     def roles(self) -> dict[int, dict[int, tuple[int, int]]]:
@@ -66,9 +71,14 @@ class Lowering:
         """Return the template of `node` in each stage that it is a member of."""
         return {stage: self.templates[stage][rank] for stage, (_, rank) in self.roles[node].items()}
 
-    def list_variants(self, stage: int, rank: int) -> list[Template]:
+    def get_rank_variants(self, stage: int, rank: int) -> dict[Slicing, Template]:
         """Return the templates between which a rank chooses for each micro-batch."""
-        return [self.templates[stage][rank], *self.sliced_templates[stage : stage + 1]]
+        sliced = {key: templates[stage] for key, templates in self.sliced_templates.items()}
+        return {Slicing.NONE: self.templates[stage][rank]} | sliced
+
+    def list_variants(self, stage: int, rank: int) -> list[Template]:
+        """Return the distinct templates of `get_rank_variants`."""
+        return list(dict.fromkeys(self.get_rank_variants(stage, rank).values()))
 
     def get_variants(self, node: int) -> dict[int, list[Template]]:
         """Return the `list_variants` of `node` in each stage that it is a member of."""
@@ -81,23 +91,29 @@ def lower_strategy(
     strategy: Strategy,
     mode: Mode = Mode.TRAINING,
     node: int | None = None,
-    may_slice: bool = False,
+    slicings: Iterable[Slicing] = (),
 ) -> Lowering:
     """Return the templates of `strategy`. In validation they compute only the loss, unsliced.
 
-    Those of `node` get their checksums, which only the worker that runs a template needs.
+    Each of `slicings` gets templates that slice those of its phases that `strategy` can. Those of
+    `node` get their checksums, which only the worker that runs a template needs.
     """
-    templates = _build_templates(job, graph, strategy, mode, [])
-    slices = list_slices(job, graph, strategy) if may_slice and mode is Mode.TRAINING else []
-    sliced = _build_templates(job, graph, strategy, mode, slices) if slices else []
-    lowering = Lowering(strategy, mode, templates, [template for (template,) in sliced])
+    templates = _build_templates(job, graph, strategy, mode, Slicing.NONE)
+    possible = find_sliceable_phases(job, graph, strategy) if mode is Mode.TRAINING else 0
+    effective = {slicing: slicing & possible for slicing in slicings if slicing & possible}
+    variants = {
+        slicing: [template for (template,) in _build_templates(job, graph, strategy, mode, slicing)]
+        for slicing in set(effective.values())
+    }
+    sliced = {slicing: variants[key] for slicing, key in effective.items()}
+    lowering = Lowering(strategy, mode, templates, sliced)
     for template in () if node is None else chain(*lowering.get_variants(node).values()):
         add_checksums(template)
     return lowering
 
 
 def _build_templates(
-    job: Job, graph: Graph, strategy: Strategy, mode: Mode, slices: list[range]
+    job: Job, graph: Graph, strategy: Strategy, mode: Mode, slicing: Slicing
 ) -> list[list[Template]]:
     templates = [
         [Template(_list_task_phases(stage, mode)) for _ in range(stage.width)]
@@ -105,15 +121,18 @@ def _build_templates(
     ]
     budget = TokenBudget(job, strategy.micro_batch_tokens)
     batch_tokens = find_largest_size(job).sample_count * job.max_sample_tokens
-    _Lowerer(graph, strategy, budget, templates).run(mode)
+    slices = list_slices(job, graph, strategy)
+    _Lowerer(graph, strategy, budget, templates, Slicing.INPUT_GRADIENT in slicing).run(mode)
     for stage_templates in templates:
         for template in stage_templates:
             for phase, instructions in template.phases.items():
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
         select_yields(stage_templates)
         for template in stage_templates:
-            if slices:
+            if Slicing.FORWARD in slicing:
                 slice_forward_phase(graph, template, slices)
+            if Slicing.INPUT_GRADIENT in slicing:
+                slice_gradient_phase(graph, template, slices)
             lay_out_template(template)
             template.sparse_tables = find_sparse_tables(template, batch_tokens)
     return templates
@@ -127,7 +146,12 @@ class _Lowerer:
     """Emits each pass for all of its shards together, so all ranks agree on the transfer order."""
 
     def __init__(
-        self, graph: Graph, strategy: Strategy, budget: TokenBudget, templates: list[list[Template]]
+        self,
+        graph: Graph,
+        strategy: Strategy,
+        budget: TokenBudget,
+        templates: list[list[Template]],
+        defers_sums: bool,
     ) -> None:
         self._graph, self._stages, self._templates = graph, strategy.stages, templates
         self._budget = budget
@@ -141,7 +165,7 @@ class _Lowerer:
         self._rounds: list[list[_Round]] = []
         for operator, split in zip(graph.operators, self._splits, strict=True):
             self._rounds.append([])
-            for tile in list_tiles(operator, split, budget):
+            for tile in list_tiles(operator, split, budget, defers_sums):
                 passes = zip(*(operator.list_passes(placed.shard) for placed in tile), strict=True)
                 self._rounds[-1] += [list(zip(tile, same, strict=True)) for same in passes]
         self._recomputed_by: dict[Tensor, int] = {}

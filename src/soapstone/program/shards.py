@@ -57,7 +57,9 @@ class PlacedShard(NamedTuple):
     rank: int
 
 
-def list_tiles(operator: Operator, split: Split, budget: TokenBudget) -> list[list[PlacedShard]]:
+def list_tiles(
+    operator: Operator, split: Split, budget: TokenBudget, defers_sums: bool = False
+) -> list[list[PlacedShard]]:
     """Return the operator's shards in groups that run one after the other.
 
     There is one group unless the operator has `tile_tokens`.
@@ -73,5 +75,7 @@ def list_tiles(operator: Operator, split: Split, budget: TokenBudget) -> list[li
         for index, rows in enumerate(budget.cut(tokens, tile_count)):
             if index == len(tiles):
                 tiles.append([])
-            tiles[index].append(PlacedShard(Shard(rows, budget.tokens, features), rank))
+            tiles[index].append(
+                PlacedShard(Shard(rows, budget.tokens, features, defers_sums), rank)
+            )
     return tiles

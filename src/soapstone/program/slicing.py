@@ -1,10 +1,10 @@
-"""Forward tasks in slices of rows, which the next stage can start on (journal/token-slices.md).
+"""Tasks in slices of rows, which the next stage can start on (journal/token-slices.md).
 
 No sum over tokens is cut, so no bit changes: a slice writes its rows of the buffers that the
-backward pass reads whole.
+weight gradients read whole.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from itertools import chain, pairwise
 from typing import TypeVar
@@ -14,8 +14,10 @@ from soapstone.graph.operator import Access, Pass
 from soapstone.graph.tensor import Region
 from soapstone.program.instructions import (
     Buffer,
+    Clear,
     Combine,
     Compute,
+    Flush,
     Instruction,
     Pool,
     Receive,
@@ -23,11 +25,12 @@ from soapstone.program.instructions import (
     Template,
     View,
     Wait,
+    WaitFlush,
     Yield,
     list_buffers,
 )
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Phase, Strategy
+from soapstone.spec.plan import Phase, Slicing, Strategy
 
 MIN_SLICE_ROWS = 128
 MAX_SLICE_COUNT = 8
@@ -57,6 +60,14 @@ def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
     return [range(*ends) for ends in pairwise(tokens * n // count for n in range(count + 1))]
 
 
+def find_sliceable_phases(job: Job, graph: Graph, strategy: Strategy) -> Slicing:
+    """Return what `strategy` can slice. Input gradients also need deferred weight gradients."""
+    if not list_slices(job, graph, strategy):
+        return Slicing.NONE
+    is_deferred = all(stage.defer_weight_gradients for stage in strategy.stages)
+    return Slicing(Slicing.FORWARD | Slicing.INPUT_GRADIENT * is_deferred)
+
+
 def slice_forward_phase(graph: Graph, template: Template, slices: Sequence[range]) -> None:
     """Run the forward instructions of `template` for each of `slices` in turn.
 
@@ -64,33 +75,83 @@ def slice_forward_phase(graph: Graph, template: Template, slices: Sequence[range
     """
     forward = template.phases[Phase.FORWARD]
     stop = next((n for n, item in enumerate(forward) if not _is_sliceable(graph, item)), None)
-    head = forward[:stop]
     tail = forward[len(forward) if stop is None else stop :]
-    later = chain(tail, *(template.phases[phase] for phase in list(Phase)[1:]))
-    shared = set(chain.from_iterable(map(list_buffers, later)))
-    for compute in (item for item in head if type(item) is Compute):
-        reads = zip(compute.reads, _get_pass(graph, compute, slices[-1]).reads, strict=True)
-        shared.update(view.buffer for view, read in reads if not read.region.row_start)
+    _slice_phase(graph, template, Phase.FORWARD, slices, [], forward[:stop], tail)
+
+
+def slice_gradient_phase(graph: Graph, template: Template, slices: Sequence[range]) -> None:
+    """Run the input gradients of `template` for each of `slices`, from the last to the first.
+
+    Attention reads the keys of earlier rows, so their recomputation precedes all slices, as do the
+    loss's passes and the joining of its tiles. Sums over tokens follow the last slice.
+    """
+    head: list[Instruction] = []
+    body: list[Instruction] = []
+    tail: list[Instruction] = []
+    needed: set[Buffer] = set()
+    all_rows = (0, slices[-1].stop)
+    for item in reversed(template.phases[Phase.INPUT_GRADIENT]):
+        if type(item) in (Clear, Flush, WaitFlush) or (type(item) is Compute and item.accumulators):
+            tail.append(item)
+            continue
+        writes = item.writes if type(item) is Compute else ()
+        writes = (item.output,) if type(item) is Combine else writes
+        if _is_sliceable(graph, item) and not any(
+            view.buffer in needed or view.region[:2] != all_rows for view in writes
+        ):
+            body.append(item)
+            needed.update(_list_earlier_reads(graph, item, slices[-1]))
+        else:
+            head.append(item)
+            needed.update(list_buffers(item))
+    parts = (head[::-1], body[::-1], tail[::-1])
+    _slice_phase(graph, template, Phase.INPUT_GRADIENT, slices[::-1], *parts)
+
+
+def _slice_phase(
+    graph: Graph,
+    template: Template,
+    phase: Phase,
+    slices: Sequence[range],
+    head: list[Instruction],
+    body: list[Instruction],
+    tail: list[Instruction],
+) -> None:
+    """Replace `phase` by `head`, then by `body` for each of `slices`, and then by `tail`."""
+    others = chain(head, tail, *(items for key, items in template.phases.items() if key != phase))
+    shared = set(chain.from_iterable(map(list_buffers, others)))
+    for compute in (item for item in body if type(item) is Compute):
+        for rows in (slices[0], slices[-1]):
+            reads = zip(compute.reads, _get_pass(graph, compute, rows).reads, strict=True)
+            shared.update(v.buffer for v, read in reads if read.region.row_count > len(rows))
     slicers = [_Slicer(graph, index, rows, shared) for index, rows in enumerate(slices)]
-    sliced: list[Instruction] = []
+    sliced = list(head)
     for slicer in slicers:
-        sliced += [*map(slicer.slice_instruction, head), Yield()]
+        sliced += [*map(slicer.slice_instruction, body), Yield()]
     del sliced[-1]
     for item in tail:
         is_transfer = type(item) in (Send, Wait)
         sliced += [slicer.slice_instruction(item) for slicer in slicers] if is_transfer else [item]
-    template.phases[Phase.FORWARD] = sliced
-    template.inbox[Phase.FORWARD] = [
-        slicer.slice_transfer(item) for slicer in slicers for item in template.inbox[Phase.FORWARD]
+    template.phases[phase] = sliced
+    template.inbox[phase] = [
+        slicer.slice_transfer(item) for slicer in slicers for item in template.inbox[phase]
     ]
-    template.outbox[Phase.FORWARD] = [item for item in sliced if type(item) is Send]
-    template.exact_rows = tuple(rows.start for rows in slices)
+    template.outbox[phase] = [item for item in sliced if type(item) is Send]
+    template.exact_rows = tuple(sorted(rows.start for rows in slices))
 
 
 def _is_sliceable(graph: Graph, instruction: Instruction) -> bool:
     if type(instruction) is Compute:
         return graph.operators[instruction.operator].allows_row_slices
     return type(instruction) in (Combine, Send, Wait)
+
+
+def _list_earlier_reads(graph: Graph, instruction: Instruction, rows: range) -> Iterable[Buffer]:
+    """Return the buffers of which `instruction` would read rows before its slice `rows`."""
+    if type(instruction) is not Compute:
+        return ()
+    reads = zip(instruction.reads, _get_pass(graph, instruction, rows).reads, strict=True)
+    return (view.buffer for view, read in reads if read.region.row_start < rows.start)
 
 
 def _get_pass(graph: Graph, compute: Compute, rows: range) -> Pass:

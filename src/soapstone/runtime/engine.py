@@ -84,9 +84,9 @@ class Engine:
         self._job = job
         self._node_index = node_index
         self.graph = state.graph if state else build_graph(job)
-        may_slice = plan.schedule.sliced_count > 0
+        slicings = plan.schedule.list_slicings()
         self._lowerings = {
-            mode: lower_strategy(job, self.graph, plan.strategy, mode, node_index, may_slice)
+            mode: lower_strategy(job, self.graph, plan.strategy, mode, node_index, slicings)
             for mode in job.list_modes()
         }
         self._templates = {

@@ -58,8 +58,7 @@ class PolicyHost:
         self._slots = SlotTable(
             self._sequence,
             lowering,
-            lowering.get_variants(node),
-            self._schedule.sliced_count,
+            self._schedule,
             self._layout,
             self._arena,
             self.channels,

@@ -1,7 +1,7 @@
 """A rank's side of the task policy: its slots, their inboxes and outboxes, and its lanes."""
 
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -27,7 +27,7 @@ from soapstone.runtime.channels import Channels
 from soapstone.runtime.peers import ChannelKey
 from soapstone.runtime.resident_flushes import ResidentFlushes
 from soapstone.spec.mode import Mode
-from soapstone.spec.plan import Phase
+from soapstone.spec.plan import Phase, Schedule, Slicing
 
 
 @dataclass(eq=False, slots=True)
@@ -67,8 +67,7 @@ class SlotTable:
         self,
         sequence: int,
         lowering: Lowering,
-        templates: Mapping[int, Sequence[Template]],
-        sliced_count: int,
+        schedule: Schedule,
         layout: TaskLayout,
         arena: Arena,
         channels: Channels,
@@ -77,8 +76,11 @@ class SlotTable:
     ) -> None:
         self._sequence = sequence
         self._stages = lowering.strategy.stages
-        self._templates = templates
-        self._sliced_count = sliced_count
+        self._templates = {
+            stage: lowering.get_rank_variants(stage, rank)
+            for stage, (_, rank) in lowering.roles[layout.node].items()
+        }
+        self._schedule = schedule
         self._layout = layout
         self._arena = arena
         self._channels = channels
@@ -90,7 +92,7 @@ class SlotTable:
             for group, offsets in layout.lanes.items()
         }
         self.lanes = [lane for lanes in self._lanes.values() for lane in lanes]
-        self._open_stages = set(templates)
+        self._open_stages = set(self._templates)
         is_training = lowering.mode is Mode.TRAINING
         self.flushes = ResidentFlushes(lowering.get_templates(layout.node) if is_training else {})
         self.opened: deque[Slot] = deque()
@@ -146,7 +148,8 @@ class SlotTable:
     def _open_slot(self, opening: OpenSlot) -> None:
         stage = opening.stage
         micro_batch = opening.micro_batch
-        template = self._templates[stage][-1 if micro_batch < self._sliced_count else 0]
+        variants = self._templates[stage]
+        template = variants.get(self._schedule.get_slicing(micro_batch), variants[Slicing.NONE])
         offsets = self._layout.list_pool_offsets(template, stage, opening.slot)
         missing_counts = [len(piece.inputs) for piece in template.pieces]
         nodes = self._layout.groups[stage]

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 from typing import Annotated, Literal
 
 import msgspec
@@ -25,6 +25,14 @@ class Phase(IntEnum):
     FORWARD = 0
     INPUT_GRADIENT = 1
     WEIGHT_GRADIENT = 2
+
+
+class Slicing(IntFlag):
+    """The phases that a micro-batch runs in slices of rows."""
+
+    NONE = 0
+    FORWARD = 1
+    INPUT_GRADIENT = 2
 
 
 class Split(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -103,6 +111,7 @@ class Schedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     taken to need `micro_batch_seconds[stage][replica]` for each. A wide replica runs up to
     `lane_count` tasks at once, so that one computes while another transfers. The first
     `sliced_count` micro-batches run forward in slices of rows, which shortens the pipeline's fill.
+    The last `backward_sliced_count` do so for their input gradients, which shortens its drain.
 
     The planner recomputes `micro_batch_count` and `micro_batch_seconds` for a user's plan.
     Only plans of version 1 have `routes` and `order`, and decoding converts them.
@@ -113,8 +122,21 @@ class Schedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     micro_batch_seconds: tuple[tuple[Annotated[float, msgspec.Meta(gt=0)], ...], ...] = ()
     lane_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_LANE_COUNT)] = 1
     sliced_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    backward_sliced_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     routes: tuple[tuple[int, ...], ...] | UnsetType = UNSET
     order: tuple[Task, ...] | UnsetType = UNSET
+
+    def get_slicing(self, micro_batch: int) -> Slicing:
+        """Return the sliced phases of `micro_batch`. They repeat every `micro_batch_count`."""
+        index = micro_batch % self.micro_batch_count
+        is_early = index < self.sliced_count
+        is_late = index >= self.micro_batch_count - self.backward_sliced_count
+        return Slicing(Slicing.FORWARD * is_early | Slicing.INPUT_GRADIENT * is_late)
+
+    def list_slicings(self) -> list[Slicing]:
+        """Return the distinct results of `get_slicing`."""
+        first_indices = (0, self.sliced_count, self.micro_batch_count - self.backward_sliced_count)
+        return sorted(set(map(self.get_slicing, first_indices)))
 
 
 class Prediction(msgspec.Struct, frozen=True):

@@ -2,7 +2,11 @@
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Accumulator, Matrix, Operator, Pass, Shard
-from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
+from soapstone.graph.operators.rowwise import (
+    build_rowwise_pass,
+    check_operands,
+    split_gradient_pass,
+)
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 
@@ -24,7 +28,10 @@ class Bias(Operator):
         tokens, (features,) = shard.tokens, shard.features
 
         def run_backward(
-            context: PassContext, gradient: Matrix, source_gradient: Matrix, sums: Accumulator
+            context: PassContext,
+            gradient: Matrix,
+            source_gradient: Matrix,
+            sums: Accumulator | None = None,
         ) -> None:
             from soapstone.kernels.rowwise.bias import compute_bias_gradients
 
@@ -33,30 +40,29 @@ class Bias(Operator):
                 source_gradient, sums, gradient, blocks, context.block_limit
             )
 
-        return [
-            build_rowwise_pass(
-                Phase.FORWARD,
-                _run_forward,
-                tokens,
-                features,
-                reads=self.inputs,
-                weights=self.parameters,
-                writes=[self.output],
-                allows_in_place=True,
-                supports_bfloat16=True,
-            ),
-            build_rowwise_pass(
-                Phase.INPUT_GRADIENT,
-                run_backward,
-                tokens,
-                features,
-                reads=[self.output.gradient],
-                writes=[self.inputs[0].gradient],
-                accumulators=self.parameters,
-                allows_in_place=True,
-                supports_bfloat16=True,
-            ),
-        ]
+        forward = build_rowwise_pass(
+            Phase.FORWARD,
+            _run_forward,
+            tokens,
+            features,
+            reads=self.inputs,
+            weights=self.parameters,
+            writes=[self.output],
+            allows_in_place=True,
+            supports_bfloat16=True,
+        )
+        backward = build_rowwise_pass(
+            Phase.INPUT_GRADIENT,
+            run_backward,
+            tokens,
+            features,
+            reads=[self.output.gradient],
+            writes=[self.inputs[0].gradient],
+            accumulators=self.parameters,
+            allows_in_place=True,
+            supports_bfloat16=True,
+        )
+        return [forward, *split_gradient_pass(backward, shard)]
 
 
 def _run_forward(_: PassContext, source: Matrix, bias: Matrix, output: Matrix) -> None:

@@ -2,9 +2,11 @@
 
 from dataclasses import replace
 
+import numpy as np
+
 from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Accumulator, Matrix, Operator, ParameterShard, Pass, Shard
-from soapstone.graph.operators.rowwise import build_rowwise_pass
+from soapstone.graph.operators.rowwise import build_rowwise_pass, split_gradient_pass
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 
@@ -52,10 +54,11 @@ class HeadRmsNorm(Operator):
             values: Matrix,
             weight: Matrix,
             source_gradient: Matrix,
-            sums: Accumulator,
+            sums: Accumulator | None = None,
         ) -> None:
             from soapstone.kernels.rowwise.head_norm import compute_head_norm_gradients
 
+            blocks = context.batch.get_block_boundaries(shard.tokens)
             context.headroom_mask |= compute_head_norm_gradients(
                 source_gradient,
                 sums,
@@ -63,7 +66,7 @@ class HeadRmsNorm(Operator):
                 values,
                 weight,
                 self._epsilon,
-                context.batch.get_block_boundaries(shard.tokens),
+                np.array([0, len(gradient)]) if sums is None else blocks,
                 context.block_limit / self.term_count,
                 has_unit_offset=self._has_unit_offset,
             )
@@ -90,10 +93,9 @@ class HeadRmsNorm(Operator):
             allows_in_place=True,
             supports_bfloat16=True,
         )
-        return [
-            replace(forward, weights=weights),
-            replace(backward, weights=weights, accumulators=weights, term_count=len(heads.leaves)),
-        ]
+        term_count = len(heads.leaves)
+        backward = replace(backward, weights=weights, accumulators=weights, term_count=term_count)
+        return [replace(forward, weights=weights), *split_gradient_pass(backward, shard)]
 
     def _run_forward(self, _: PassContext, values: Matrix, weight: Matrix, output: Matrix) -> None:
         from soapstone.kernels.rowwise.head_norm import normalize_heads

@@ -10,7 +10,11 @@ from soapstone.graph.batch import MicroBatch, PassContext
 from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.encoding import decode_values
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
-from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
+from soapstone.graph.operators.rowwise import (
+    build_rowwise_pass,
+    check_operands,
+    split_gradient_pass,
+)
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 
@@ -73,7 +77,7 @@ class _Norm(Operator):
             weight, source_gradient, *sums = arrays[sum_count:]
             context.headroom_mask |= compute_norm_gradients(
                 source_gradient,
-                sums,
+                sums or [None] * len(self.parameters),
                 gradient,
                 values,
                 weight,
@@ -88,31 +92,30 @@ class _Norm(Operator):
                 padding = (self._padding_index, self._max_kept_gradient)
                 _clear_padding(context.batch, tokens, *padding, values, source_gradient)
 
-        return [
-            build_rowwise_pass(
-                Phase.FORWARD,
-                run_forward,
-                tokens,
-                features,
-                reads=[source],
-                weights=self.parameters,
-                writes=[self.output],
-                flops_per_element=6.0,
-                supports_bfloat16=True,
-            ),
-            build_rowwise_pass(
-                Phase.INPUT_GRADIENT,
-                run_backward,
-                tokens,
-                features,
-                reads=[self.output.gradient, source],
-                weights=self.parameters[:1],
-                writes=[source.gradient],
-                accumulators=self.parameters,
-                flops_per_element=16.0,
-                supports_bfloat16=True,
-            ),
-        ]
+        forward = build_rowwise_pass(
+            Phase.FORWARD,
+            run_forward,
+            tokens,
+            features,
+            reads=[source],
+            weights=self.parameters,
+            writes=[self.output],
+            flops_per_element=6.0,
+            supports_bfloat16=True,
+        )
+        backward = build_rowwise_pass(
+            Phase.INPUT_GRADIENT,
+            run_backward,
+            tokens,
+            features,
+            reads=[self.output.gradient, source],
+            weights=self.parameters[:1],
+            writes=[source.gradient],
+            accumulators=self.parameters,
+            flops_per_element=16.0,
+            supports_bfloat16=True,
+        )
+        return [forward, *split_gradient_pass(backward, shard)]
 
 
 class RmsNorm(_Norm):
@@ -155,9 +158,9 @@ class RmsNorm(_Norm):
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """For a part of the features, precede each pass by one that writes its partial row sums."""
-        passes = super().list_passes(shard)
         if not any(features.path for features in shard.features):
-            return passes
+            return super().list_passes(shard)
+        passes = super().list_passes(shard._replace(defers_sums=False))
         (features,) = shard.features
         tree = (features.boundaries, features.merge_counts)
 

@@ -1,6 +1,7 @@
 """What the operators that treat each token by itself have in common."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 from soapstone.graph.dimension import Subtree
 from soapstone.graph.operator import Cost, ParameterShard, Pass, Shard, build_access
@@ -40,6 +41,23 @@ def build_rowwise_pass(
         allows_in_place=allows_in_place,
         supports_bfloat16=supports_bfloat16,
     )
+
+
+def split_gradient_pass(work: Pass, shard: Shard) -> list[Pass]:
+    """Return the pass `work` of both gradients, or a pass for each if `shard.defers_sums`.
+
+    `work.run` must accept a call without accumulators. The second pass discards what it writes.
+    """
+    if not shard.defers_sums:
+        return [work]
+    (write,) = work.writes
+    gradient = write.tensor
+    discarded = Tensor(f"{gradient.name}.discarded", gradient.features, encoding=gradient.encoding)
+    writes = (write._replace(tensor=discarded),)
+    return [
+        replace(work, accumulators=()),
+        replace(work, phase=Phase.WEIGHT_GRADIENT, writes=writes, allows_in_place=False),
+    ]
 
 
 def list_diagonal_passes(

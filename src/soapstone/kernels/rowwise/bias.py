@@ -16,11 +16,11 @@ def add_bias(output: FloatMatrix, source: FloatMatrix, bias: FloatMatrix) -> Non
 
 def compute_bias_gradients(
     source_gradient: FloatMatrix,
-    sums: Int64Matrix,
+    sums: Int64Matrix | None,
     gradient: FloatMatrix,
     boundaries: Int64Array,
     limit: float,
 ) -> int:
-    """Write `source_gradient` and add to the bias's `sums`; return the headroom mask."""
+    """Write `source_gradient` and add to the bias's `sums`, if any; return the headroom mask."""
     copy_matrix(gradient, source_gradient)
-    return accumulate_column_sums(sums, gradient, boundaries, limit)
+    return 0 if sums is None else accumulate_column_sums(sums, gradient, boundaries, limit)

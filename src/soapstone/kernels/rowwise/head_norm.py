@@ -40,6 +40,8 @@ from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 _MAX_ITEM_COLUMNS = 16384
 """Bounds the scratch memory for a work item's column sums."""
 
+_NO_SUMS = np.empty(0, np.int64)
+
 
 @inline_function
 def _compute_head_scale(
@@ -123,6 +125,8 @@ def _differentiate_block(
                 terms *= load_weights(weight, column - start, has_unit_offset)
                 results = simd.fma(values, -slope, terms) * scale
                 store_values_before(source_gradient, row, column, stop, results)
+    if not len(sums):
+        return 0
     peaks = simd.broadcast(np.int32, 0)
     lane_sums = simd.broadcast(np.int64, 0)
     for index in range(head_count):
@@ -165,7 +169,7 @@ def normalize_heads(
 
 def compute_head_norm_gradients(
     source_gradient: FloatMatrix,
-    sums: Int64Matrix,
+    sums: Int64Matrix | None,
     gradient: FloatMatrix,
     source: FloatMatrix,
     weight: Float32Matrix,
@@ -175,7 +179,7 @@ def compute_head_norm_gradients(
     *,
     has_unit_offset: bool = False,
 ) -> int:
-    """Write `source_gradient` and add to the weight's `sums`; return the headroom mask.
+    """Write `source_gradient` and add to the weight's `sums`, if any; return the headroom mask.
 
     `limit` bounds the term of one token block and head. `source_gradient` may replace an operand.
     """
@@ -188,8 +192,8 @@ def compute_head_norm_gradients(
     return _differentiate_block.run(
         block_count * -(-head_count // item_heads),
         source_gradient,
-        get_vector(sums, head_size),
-        get_accumulator_checksum(sums),
+        _NO_SUMS if sums is None else get_vector(sums, head_size),
+        _NO_SUMS if sums is None else get_accumulator_checksum(sums),
         gradient,
         source,
         get_vector(weight, head_size),

@@ -50,6 +50,15 @@ def count_sliced(micro_batch_count: int, replica_count: int, has_laps: bool) -> 
     return min(micro_batch_count, ceil(_SLICED_PER_NODE * replica_count))
 
 
+def count_backward_sliced(micro_batch_count: int, replica_count: int) -> int:
+    """Return how many micro-batches run their input gradients in slices: all, or none.
+
+    One that is not sliced would end last. With more micro-batches, deferred weight gradients hide
+    the drain, and slices only make each slot larger (journal/token-slices.md).
+    """
+    return micro_batch_count * (micro_batch_count <= _SHARE_MARGIN * replica_count)
+
+
 class SlotCounts:
     """Divides the nodes' memory. `extra_bytes` would give each node all slots that it can use."""
 

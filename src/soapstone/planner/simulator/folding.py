@@ -77,6 +77,7 @@ class Folding:
                 slots=slots,
                 micro_batch_seconds=seconds,
                 sliced_count=ceil(schedule.sliced_count / factor),
+                backward_sliced_count=ceil(schedule.backward_sliced_count / factor),
             ),
         )
 

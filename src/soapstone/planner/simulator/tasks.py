@@ -32,7 +32,7 @@ from soapstone.program.policy.shapes import PieceShape, StageShape
 from soapstone.program.policy.speeds import Speeds
 from soapstone.program.slots import Group, count_lanes
 from soapstone.spec.cluster import BACKGROUND_COST_RATIO
-from soapstone.spec.plan import Phase, Task
+from soapstone.spec.plan import Phase, Slicing, Task
 
 _WEIGHT_PIECE_BUDGET = 16_000
 _MAX_WEIGHT_PIECE_COUNT = 6
@@ -125,12 +125,10 @@ class TaskSimulation:
         self._parts = [
             _list_parts(assembly, stage, self._batch_tokens) for stage in range(len(stages))
         ]
-        shapes = [
-            StageShape(
-                stage.replicas, self._list_shapes(s, whole), self._list_shapes(s, sliced), ()
-            )
-            for s, (stage, (whole, sliced)) in enumerate(zip(stages, self._parts, strict=True))
-        ]
+        shapes = []
+        for index, (stage, variants) in enumerate(zip(stages, self._parts, strict=True)):
+            pieces = {key: self._list_shapes(index, parts) for key, parts in variants.items()}
+            shapes.append(StageShape(stage.replicas, pieces[Slicing.NONE], pieces, ()))
         lane_counts = count_lanes(stages, schedule.lane_count)
         self._policies = {
             node: NodePolicy(
@@ -191,7 +189,7 @@ class TaskSimulation:
 
     def _open_slot(self, replica: _Replica, micro_batch: int) -> None:
         stage = replica.stage
-        parts = self._parts[stage][micro_batch < self._schedule.sliced_count]
+        parts = self._parts[stage][self._schedule.get_slicing(micro_batch)]
         missing_counts = [self._source_counts[stage, part.phase] for part in parts]
         unit = _Unit(replica, micro_batch, parts, missing_counts, len(parts))
         self._units[stage, micro_batch] = unit
@@ -262,7 +260,7 @@ class TaskSimulation:
         return sum(n for other, n in counts.items() if other.phase == part.phase) == running_count
 
     def _release_flushes(self, replica: _Replica) -> None:
-        for part in self._parts[replica.stage][0]:
+        for part in self._parts[replica.stage][Slicing.NONE]:
             if self._is_final(replica, part, 0):
                 count = self._flows.segment_counts[replica.stage][part.phase]
                 stop = count * (part.piece + 1) // part.piece_count
@@ -347,25 +345,26 @@ class TaskSimulation:
         return replica.loads[phase]
 
 
-def _list_parts(assembly: Assembly, stage: int, row_count: float) -> list[list[_Part]]:
-    """Return the parts of a whole and of a sliced micro-batch of `row_count` rows in `stage`."""
+def _list_parts(assembly: Assembly, stage: int, row_count: float) -> dict[Slicing, list[_Part]]:
+    """Return the parts of a micro-batch of `row_count` rows in `stage`, for each slicing."""
     unit_count = assembly.schedule.micro_batch_count * len(assembly.profiles)
     max_count = min(_MAX_WEIGHT_PIECE_COUNT, max(1, _WEIGHT_PIECE_BUDGET // unit_count))
-    variants = assembly.lowering.list_variants(stage, 0)
-    counts = Counter(piece.phase for piece in variants[0].pieces)
-    whole = [
-        _Part(phase, piece, count, 1 / count)
-        for phase in counts
-        for count in [min(max_count, counts[phase])]
-        for piece in range(count)
-    ]
-    slices = [piece for piece in variants[-1].pieces if piece.phase == Phase.FORWARD]
-    factor = (row_count + len(slices) * rates.TASK_ROWS) / (row_count + rates.TASK_ROWS)
-    sliced = [
-        _Part(Phase.FORWARD, index, len(slices), factor * piece.fraction)
-        for index, piece in enumerate(slices)
-    ]
-    return [whole, sliced + whole[1:]]
+    variants = assembly.lowering.get_rank_variants(stage, 0)
+    whole = variants[Slicing.NONE]
+    parts: dict[Slicing, list[_Part]] = {}
+    for slicing in map(Slicing, range(1 + sum(Slicing))):
+        parts[slicing] = []
+        for phase in whole.task_phases:
+            is_weight = phase == Phase.WEIGHT_GRADIENT
+            template = whole if is_weight else variants.get(slicing, whole)
+            fractions = [piece.fraction for piece in template.pieces if piece.phase == phase]
+            count = min(max_count, len(fractions)) if is_weight else len(fractions)
+            factor = (row_count + count * rates.TASK_ROWS) / (row_count + rates.TASK_ROWS)
+            parts[slicing] += [
+                _Part(phase, index, count, 1 / count if is_weight else factor * fractions[index])
+                for index in range(count)
+            ]
+    return parts
 
 
 @cache

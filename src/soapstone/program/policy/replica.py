@@ -22,7 +22,10 @@ from soapstone.spec.plan import Phase, Schedule
 PHASE_PRIORITIES = {Phase.INPUT_GRADIENT: 0, Phase.FORWARD: 1, Phase.WEIGHT_GRADIENT: 2}
 """Lower numbers run first. Other stages wait for the first two, and input gradients free slots."""
 
-_WEIGHT_PRIORITY = PHASE_PRIORITIES[Phase.WEIGHT_GRADIENT]
+_DUE_PRIORITY = -1
+"""That of a forward task after an input gradient. Otherwise a stream of input gradients can delay
+it until its micro-batch has to cross the whole pipeline alone (journal/routing.md).
+"""
 
 
 class Unit:
@@ -63,13 +66,15 @@ class Replica:
         self._started_count = 0
         self._shapes = shapes
         self._index = index
-        self._sliced_count = schedule.sliced_count
+        self._schedule = schedule
         self._send_message = send_message
         self._send_command = send_command
         self._free_slots = list(reversed(range(schedule.slots[stage][index])))
         self._waiting: list[tuple[int, tuple[int, ...]]] = []
         self._units: dict[int, Unit] = {}
-        self._ready: list[tuple[int, int, int]] = []  # (priority, matrix order, micro-batch)
+        # Heaps of (matrix order, micro-batch), in the order of priority.
+        self._ready: dict[Phase, list[tuple[int, int]]] = {phase: [] for phase in PHASE_PRIORITIES}
+        self._is_forward_due = False
         self._assigned_count = 0
         self._is_closed = False
         self._has_gradient = stage == len(shapes) - 1
@@ -102,7 +107,8 @@ class Replica:
         if not (self._is_closed or self.is_routing or self._waiting):
             self._is_closed = True
             self._send_command(self.nodes, CloseStage(self.stage))
-            self._ready = sorted(self._get_key(self._units[number]) for *_, number in self._ready)
+            ready = self._ready[Phase.WEIGHT_GRADIENT]
+            ready[:] = sorted(self._get_key(self._units[number]) for _, number in ready)
 
     def get_priority(self) -> tuple[int, int, int] | None:
         """Return the rank of the best ready piece among those of the nodes' other stages.
@@ -110,29 +116,36 @@ class Replica:
         The stage that micro-batches pass first goes first, so that none falls behind and then runs
         alone (journal/slots.md). So do weight gradients that free a needed slot.
         """
-        if not self._ready:
+        if (phase := self._choose_phase()) is None:
             return None
-        priority = self._ready[0][0]
-        is_forward = priority == PHASE_PRIORITIES[Phase.FORWARD]
-        has_free_slot = priority == _WEIGHT_PRIORITY and not self._waiting
+        is_forward = phase == Phase.FORWARD
+        priority = _DUE_PRIORITY if is_forward and self._is_forward_due else PHASE_PRIORITIES[phase]
+        has_free_slot = phase == Phase.WEIGHT_GRADIENT and not self._waiting
         return priority, has_free_slot, self.stage if is_forward else -self.stage
 
     def start_piece(self) -> list[Unit]:
         """Return the micro-batch of the best ready piece, and those that run it jointly."""
-        priority, _, micro_batch = heapq.heappop(self._ready)
-        units = [unit := self._units[micro_batch]]
+        phase = self._choose_phase()
+        assert phase is not None
+        ready = self._ready[phase]
+        units = [unit := self._units[heapq.heappop(ready)[1]]]
         if not unit.piece:
             self.first_unit = self.first_unit or unit
             self._started_count += 1
+        is_last_piece = (
+            unit.piece + 1 == len(unit.pieces) or unit.pieces[unit.piece + 1].phase != phase
+        )
+        if is_last_piece and phase != Phase.WEIGHT_GRADIENT:
+            self._is_forward_due = phase == Phase.INPUT_GRADIENT
         max_count = self._shapes[self.stage].max_joint_count
-        if priority == _WEIGHT_PRIORITY and max_count > 1:
-            others = [self._units[number] for *_, number in sorted(self._ready)]
+        if phase == Phase.WEIGHT_GRADIENT and max_count > 1:
+            others = [self._units[number] for _, number in sorted(ready)]
             units += [
                 other
                 for other in others
                 if other.pieces is unit.pieces and other.piece == unit.piece
             ][: max_count - 1]
-            self._ready = [self._get_key(other) for other in others if other not in units]
+            ready[:] = [self._get_key(other) for other in others if other not in units]
         return units
 
     def end_piece(self, unit: Unit) -> None:
@@ -161,7 +174,7 @@ class Replica:
     def _open_slot(self, opening: OpenSlot) -> None:
         shape = self._shapes[self.stage]
         micro_batch = opening.micro_batch
-        pieces = shape.sliced_pieces if micro_batch < self._sliced_count else shape.pieces
+        pieces = shape.sliced_pieces.get(self._schedule.get_slicing(micro_batch), shape.pieces)
         self._units[micro_batch] = unit = Unit(opening, pieces, self._index, len(self.nodes))
         self._send_command(self.nodes, opening)
         for target in shape.gradient_targets:
@@ -171,10 +184,17 @@ class Replica:
 
     def _queue_if_ready(self, unit: Unit) -> None:
         if not unit.missing_counts[unit.piece]:
-            heapq.heappush(self._ready, self._get_key(unit))
+            heapq.heappush(self._ready[unit.pieces[unit.piece].phase], self._get_key(unit))
 
-    def _get_key(self, unit: Unit) -> tuple[int, int, int]:
+    def _choose_phase(self) -> Phase | None:
+        if self._is_forward_due and self._ready[Phase.FORWARD]:
+            return Phase.FORWARD
+        for phase, ready in self._ready.items():
+            if ready:
+                return phase
+        return None
+
+    def _get_key(self, unit: Unit) -> tuple[int, int]:
         """Once no slot is needed, weight gradients go by matrix, so that each is sent early."""
-        priority = PHASE_PRIORITIES[unit.pieces[unit.piece].phase]
-        is_by_matrix = self._is_closed and priority == _WEIGHT_PRIORITY
-        return priority, unit.piece - len(unit.pieces) if is_by_matrix else 0, unit.micro_batch
+        is_by_matrix = self._is_closed and unit.pieces[unit.piece].phase == Phase.WEIGHT_GRADIENT
+        return unit.piece - len(unit.pieces) if is_by_matrix else 0, unit.micro_batch

@@ -1,12 +1,12 @@
 """All that the task policy knows about a stage."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from soapstone.graph.operator import MAX_JOINT_COUNT
 from soapstone.program.instructions import Compute, Piece
 from soapstone.program.lowering import Lowering
-from soapstone.spec.plan import Phase
+from soapstone.spec.plan import Phase, Slicing
 
 
 class PieceShape(NamedTuple):
@@ -21,7 +21,7 @@ class PieceShape(NamedTuple):
 
 
 class StageShape(NamedTuple):
-    """The nodes of a stage, and the pieces of a whole and of a sliced micro-batch.
+    """The nodes of a stage, and the pieces of a whole micro-batch and of each sliced variant.
 
     `gradient_targets` are the earlier stages to which it sends gradients. A weight-gradient piece
     runs on up to `max_joint_count` micro-batches at once.
@@ -29,7 +29,7 @@ class StageShape(NamedTuple):
 
     replicas: Sequence[tuple[int, ...]]
     pieces: Sequence[PieceShape]
-    sliced_pieces: Sequence[PieceShape]
+    sliced_pieces: Mapping[Slicing, Sequence[PieceShape]]
     gradient_targets: Sequence[int]
     max_joint_count: int = 1
 
@@ -43,11 +43,15 @@ def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
     """Return the shape of each stage of `lowering`."""
     shapes = []
     for index, stage in enumerate(lowering.strategy.stages):
-        variants = [lowering.list_variants(index, rank) for rank in range(stage.width)]
-        whole, sliced = (_list_piece_shapes([v[n].pieces for v in variants]) for n in (0, -1))
-        sends = (send for item in variants for send in item[0].outbox[Phase.INPUT_GRADIENT])
+        templates = lowering.templates[index]
+        whole = _list_piece_shapes([template.pieces for template in templates])
+        sliced = {
+            slicing: _list_piece_shapes([variants[index].pieces])
+            for slicing, variants in lowering.sliced_templates.items()
+        }
+        sends = (send for item in templates for send in item.outbox[Phase.INPUT_GRADIENT])
         targets = sorted({send.peer.stage for send in sends})
-        deferred = (item for v in variants for item in v[0].phases[Phase.WEIGHT_GRADIENT])
+        deferred = (item for t in templates for item in t.phases[Phase.WEIGHT_GRADIENT])
         is_joint = any(type(item) is Compute and item.work.run_many for item in deferred)
         joint_count = MAX_JOINT_COUNT if is_joint else 1
         shapes.append(StageShape(stage.replicas, whole, sliced, targets, joint_count))
