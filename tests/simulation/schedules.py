@@ -3,6 +3,8 @@
 import contextlib
 from collections import Counter
 
+from msgspec.structs import replace
+
 from soapstone.controller import commands
 from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.protocol import api
@@ -164,6 +166,13 @@ class Schedule(ProcessFaults):
 
     def inject_unpin(self):
         self._send_command(commands.unpin_step, self.random.choice("ab"))
+
+    def inject_update(self):
+        def rename_job(machine):
+            job = replace(machine.job, name=f"name{next(self.world.sequence)}")
+            commands.update_job(machine, replace(machine.specification, job=job))
+
+        self._send_command(rename_job)
 
     def inject_pause(self):
         self._send_command(self.random.choice([commands.pause_job, commands.cancel_job]))

@@ -161,7 +161,7 @@ def count_irregular_steps(
 def update_job(
     machine: JobMachine, specification: api.Specification, sizing: Sizing | None = None
 ) -> None:
-    """Replace the specification by one with the same mathematics, and re-plan if it differs.
+    """Replace the specification by one with the same mathematics. Re-plan if it `affects_workers`.
 
     `skip_steps` may change after the committed step. The restart fences the workers that have the
     old ones. A failed job that gains a skipped step runs again.
@@ -183,12 +183,17 @@ def update_job(
         check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
         retention.check_added_steps(machine.job, specification.job, machine.record)
     is_resumed = updates.resumes_job(machine.record, machine.job, specification.job)
+    needs_restart = updates.affects_workers(machine.specification, specification)
+    previous_id = machine.record.specification_id
     updates.apply_checkpoint_settings(machine, machine.job, specification.job)
     specification_id = machine.writer.add_blob(compress_specification(specification))
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
-    updates.restart_updated_job(machine, is_resumed)
+    if needs_restart:
+        updates.restart_updated_job(machine, is_resumed)
+    else:
+        machine.plans.keep_plan(previous_id)
 
 
 def pause_job(machine: JobMachine) -> None:

@@ -285,6 +285,18 @@ class PlanSelector:
         self.cancel_requests()
         self.has_declined_growth = False
 
+    def keep_plan(self, previous_specification_id: str) -> None:
+        """Keep the plan of the previous specification valid, after an update that suits it."""
+        self.cancel_requests()
+        if self.current is not None and self.current.specification_id == previous_specification_id:
+            specification_id = self._context.writer.desired.specification_id
+            self.current = msgspec.structs.replace(self.current, specification_id=specification_id)
+            writer = self._context.writer
+            writer.update(plan_id=writer.add_blob(compress_value(self.current)))
+        if self.candidate is not None:
+            self.candidate = None
+            self._searched_offer = None
+
     def cancel_requests(self) -> None:
         """Ignore the planner's pending answers, and ask again when a plan is needed."""
         self._awaited.clear()

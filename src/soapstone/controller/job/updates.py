@@ -2,8 +2,11 @@
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import limit_waiting_steps, reschedule_backups
+from soapstone.protocol.api import Specification
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.job import Job
 
@@ -33,6 +36,19 @@ def resumes_job(record: JobRecord, previous: Job, job: Job) -> bool:
     """Return whether the job of `record` has failed, and runs again after the update to `job`."""
     is_resumable = record.visible_state == "failed" and record.wrong_step is None
     return is_resumable and has_new_skips(previous, job)
+
+
+def affects_workers(previous: Specification, updated: Specification) -> bool:
+    """Return whether `updated` changes more than the name, the priority and the time limit."""
+    resources = replace(
+        updated.job.resources,
+        priority=previous.job.resources.priority,
+        time_limit_seconds=previous.job.resources.time_limit_seconds,
+    )
+    job = replace(
+        updated.job, name=previous.job.name, resources=resources, invocation=previous.job.invocation
+    )
+    return replace(updated, job=job) != previous
 
 
 def restart_updated_job(machine: "JobMachine", is_resumed: bool) -> None:
