@@ -87,8 +87,6 @@ class Coordinator:
         self._name = name
         self._network = network
         self._running_jobs: list[JobMachine] = []
-        self._rejoined: set[str] = set()
-        self._departed: set[str] = set()
         if timeline not in (0, *registry.timelines):
             self.queue.update_registry(timelines=(*registry.timelines, timeline))
 
@@ -193,8 +191,6 @@ class Coordinator:
         if is_foreign_directory(join, self.queue.registry):
             join = remove_foreign_files(join)
         name, timeouts = join.node.name, self.timeouts
-        if name in self._departed:
-            self._rejoined.add(name)
         if name not in self.membership.known and not (join.has_cluster_file or join.job_ids):
             self.membership.checks.clean_times[name] = self.environment.get_unix_time()
         if join.miscomputation is not None:
@@ -221,11 +217,7 @@ class Coordinator:
             self.unknown_job_ids.add(job_id)
 
     def handle_disconnect(self, name: str) -> None:
-        """End the session of node `name`. A node that keeps disconnecting is avoided."""
-        session_seconds = self.environment.get_time() - self.membership.members[name].joined_at
-        if name in self._rejoined and session_seconds < self.timeouts.exclusion_seconds:
-            self.membership.exclude(name, "it disconnected repeatedly")
-        self._departed.add(name)
+        """End the session of node `name`."""
         self.membership.remove_member(name)
         self.archive.audit.forget_node(name)
         for job in self.jobs.values():

@@ -10,6 +10,7 @@ from math import inf
 from msgspec.structs import replace
 
 from soapstone.controller.check_ledger import CheckLedger
+from soapstone.controller.disconnections import DisconnectionLog
 from soapstone.controller.environment import Environment
 from soapstone.controller.node_identity import unify_hosts
 from soapstone.controller.stragglers.speeds import SpeedTracker
@@ -21,6 +22,8 @@ from soapstone.spec.cluster import Node
 
 MAX_EXCLUSION_DOUBLINGS = 6
 SUSPICION_SECONDS = 600.0
+# Disconnections count against a node for this many times `exclusion_seconds`.
+DISCONNECTION_PERIODS = 4
 MAX_SETTLE_PERIODS = 5
 MAX_NAMED_NODES = 20
 
@@ -137,6 +140,7 @@ class Membership:
         self._exclusions: dict[str, Exclusion] = {}
         self._excluded: set[str] = set()
         self._suspicions: dict[str, tuple[str, float]] = {}
+        self._disconnections = DisconnectionLog(DISCONNECTION_PERIODS * timeouts.exclusion_seconds)
         self._names_by_disk_id: dict[str, str] = {}
         self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
@@ -184,9 +188,12 @@ class Membership:
             self.version += 1
 
     def remove_member(self, name: str) -> None:
-        """End the session of node `name`."""
+        """End the session of node `name`. A node that keeps disconnecting is avoided."""
         self._names_by_disk_id.pop(self.members.pop(name).join.disk_id, None)
         now = self._environment.get_time()
+        self._disconnections.add_disconnection(name, now)
+        if self._disconnections.is_outlier(name, self.known.keys()):
+            self.exclude(name, "it disconnected repeatedly")
         if now - self._departed_at >= 2 * self._timeouts.repair_seconds:
             self._departed_at = now
         self.version += 1
