@@ -302,7 +302,28 @@ def test_refused_write_names_the_store(controller, job):
         assert (failure.kind, failure.peer) == ("store", "unfenced")
 
 
-def test_lost_session_kills_the_worker_and_joins_again(controller, job):
+def test_a_training_worker_outlives_its_session_and_repeats_its_last_report(controller, job):
+    expected = run_reference(job)
+    _, sessions = start_pair(controller)
+    generation = Generation(sessions, job, 1)
+    generation.run_workers()
+    generation.collect_step()
+    generation.broadcast(messages.StepCommitted, step=1)
+    generation.collect_step()
+    for session in sessions:
+        session.connection.close()
+    sessions = [controller.accept_session() for _ in sessions]
+    generation.sessions = sorted(sessions, key=lambda session: session.join.worker.node_index)
+    assert tuple(session.name for session in generation.sessions) == generation.plan.nodes
+    assert {(s.join.worker.generation, s.join.worker.committed_step) for s in sessions} == {(1, 1)}
+    assert generation.collect_step() == expected[1]
+    generation.broadcast(messages.Fence)
+    generation.collect(messages.Inventory)
+    generation.broadcast(messages.StepCommitted, step=2)
+    assert generation.collect_step() == expected[2]
+
+
+def test_lost_session_kills_a_loading_worker_and_joins_again(controller, job):
     processes, sessions = start_pair(controller)
     Generation(sessions, job, 1).start_workers()
     (worker,) = processes[0].children()[0].children()

@@ -1,5 +1,6 @@
 """Simulated agents and workers, which follow the protocol of `soapstone.protocol.messages`."""
 
+from soapstone.node.worker_history import WorkerHistory
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_value
@@ -30,13 +31,14 @@ class Agent(Process):
 
     def kill(self, is_silent=False):
         self.close_session(is_silent)
+        self.kill_worker()
         if not is_silent:
             self.witness.close_sessions()
         self.is_alive = False
 
     def close_session(self, is_silent=False):
         session, self.session = self.session, None
-        self.kill_worker()
+        self._keep_running_worker()
         if session is not None and not is_silent:
             controller = session.controller
             self.world.network.transmit(self, controller, controller.handle_close, session)
@@ -44,6 +46,12 @@ class Agent(Process):
     def kill_worker(self):
         if self.worker is not None:
             self.worker.is_alive, self.worker = False, None
+
+    def _keep_running_worker(self):
+        running = self.worker and self.worker.history.describe_worker()
+        if running is None:
+            self.kill_worker()
+        return running
 
     def send(self, message):
         if (session := self.session) is not None:
@@ -96,6 +104,7 @@ class Agent(Process):
                 self.kill_worker()
             case messages.ConnectMesh() | messages.RunSteps() | messages.StepCommitted():
                 if is_same_job and worker.generation == message.generation:
+                    worker.history.record_message(message, self.queue.now)
                     worker.schedule(0.0, worker.receive, message)
 
     def read_chunks(self, source):
@@ -127,6 +136,7 @@ class Agent(Process):
             cluster_id=self.store.disk.cluster_id,
             has_cluster_file=self.store.disk.has_cluster_file,
             miscomputation=self.store.disk.miscomputation,
+            worker=self._keep_running_worker(),
         )
 
     def _copy_chunks(self, session, request):
@@ -203,6 +213,8 @@ class Agent(Process):
             self.session = Session(self, self.queue.random.choice(controllers))
             self._heard_at = self.queue.now
             self.send(self.build_join())
+            if self.worker is not None and self.worker.history.last_report is not None:
+                self.send(self.worker.history.last_report)
 
 
 class Worker(Process):
@@ -212,6 +224,7 @@ class Worker(Process):
         super().__init__(agent.queue, agent.name)
         self.job_id, self.generation = start.job_id, start.generation
         self.applied_step = None
+        self.history = WorkerHistory(start, (), agent.queue.now)
         self._agent, self._world, self._start = agent, agent.world, start
         self._job = decompress_value(start.job, Job)
         self._peers, owners = decompress_value(start.plan, tuple[list[str], list[int]])
@@ -262,7 +275,9 @@ class Worker(Process):
             self._start_computing()
 
     def _report(self, message_type, **fields):
-        self._agent.send(message_type(job_id=self.job_id, generation=self.generation, **fields))
+        report = message_type(job_id=self.job_id, generation=self.generation, **fields)
+        self.history.record_message(report, self.queue.now)
+        self._agent.send(report)
 
     def _load_state(self):
         if (kind := self._world.node_errors.get(self.name)) is not None:

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from itertools import count
 
+from msgspec.structs import replace
+
 from soapstone.controller import succession
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.environment import (
@@ -195,6 +197,9 @@ class Coordinator:
             self.membership.checks.clean_times[name] = self.environment.get_unix_time()
         if join.miscomputation is not None:
             self._joined_reports[name] = join.miscomputation
+        stale_worker = None if self._is_adoptable(name, join.worker) else join.worker
+        if stale_worker is not None:
+            join = replace(join, worker=None)
         self.membership.add_member(join)
         if self.queue.registry.cluster_id is None and join.cluster_id is not None:
             self.queue.update_registry(cluster_id=join.cluster_id)
@@ -206,6 +211,11 @@ class Coordinator:
             data_roots=self._data_roots,
         )
         self.environment.send([name], welcome)
+        if stale_worker is not None:
+            stop = messages.StopWorker(
+                job_id=stale_worker.job_id, generation=stale_worker.generation
+            )
+            self.environment.send([name], stop)
         self.archive.audit.add_member(self.membership.members[name])
         return join
 
@@ -316,6 +326,12 @@ class Coordinator:
             job.writer.flush()
         self.archive.advance(jobs)
         self._running_jobs = [job for job in jobs if job.run is not None]
+
+    def _is_adoptable(self, name: str, worker: messages.RunningWorker | None) -> bool:
+        job = self.jobs.get(worker.job_id) if worker else None
+        if worker is None or job is None or job.adoption is None:
+            return False
+        return worker.data_roots == self._data_roots and job.adoption.is_expected(name, worker)
 
     def _load_parent(self, child: JobMachine) -> bool:
         """Return False while a job that `child` may have to load a step from is being restored."""

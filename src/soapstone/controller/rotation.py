@@ -58,7 +58,7 @@ class JobRotation:
         record = machine.record
         if machine.run is not None or machine.queue_view.grant.nodes or record.state == "starting":
             return True
-        if record.is_successor_due:
+        if record.is_successor_due or machine.adoption is not None:
             return True
         if not machine.replicas.is_surveyed:
             return self._membership.has_started() and machine.replicas.is_generation_confirmed

@@ -72,6 +72,7 @@ class Session:
         if self.cluster_file.refusal is None:
             await self._run_session(self.join)
             return
+        self.supervisor.stop_worker()
         try:
             await self._run_session(
                 replace(
@@ -82,7 +83,8 @@ class Session:
             self.cluster_file.refusal = None  # The next controller may be the directory's own.
 
     async def _run_session(self, join: messages.Join) -> None:
-        self.channel.send(join)
+        self.channel.send(replace(join, worker=self.supervisor.keep_running_worker()))
+        self.supervisor.redirect_reports(self._send_report)
         welcome = await self._receive_message(JOIN_TIMEOUT_SECONDS)
         if not isinstance(welcome, messages.Welcome):
             raise ConnectionError(f"expected Welcome, received {type(welcome).__name__}")
@@ -108,7 +110,7 @@ class Session:
             has_ended.set()
             heartbeats.cancel()
             self.service.set_grants(())  # No revocation would reach this node.
-            self.supervisor.stop_worker()
+            self.supervisor.keep_running_worker()
             self.service.cancel_copies()
             self.backups.cancel_backups()
 

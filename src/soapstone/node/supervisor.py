@@ -13,6 +13,7 @@ import msgspec
 
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.processes import describe_exit
+from soapstone.node.worker_history import WorkerHistory
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import (
@@ -45,8 +46,12 @@ class _Worker:
         self.channel: Channel | None = None
 
     def assign_start(
-        self, start: messages.StartWorker, report: Callable[[messages.FromWorker], None]
+        self,
+        start: messages.StartWorker,
+        settings: WorkerSettings,
+        report: Callable[[messages.FromWorker], None],
     ) -> None:
+        self.history = WorkerHistory(start, settings.data_roots, time.monotonic())
         self.start, self.generation, self.report = start, start.generation, report
         self.progress = messages.WorkerProgress(job_id=start.job_id, generation=start.generation)
         self.progress_time = time.monotonic()
@@ -92,7 +97,7 @@ class Supervisor:
         )
         if worker.start is None:
             self._meter.reset_peak()  # Heartbeats name the new worker before it is forked.
-            worker.assign_start(start, report)
+            worker.assign_start(start, settings, report)
 
     def start_standby(self, stop: messages.StopWorker, settings: WorkerSettings) -> None:
         """Replace the worker of `stop` by one for the next generation, with as much memory."""
@@ -102,6 +107,21 @@ class Supervisor:
             settings = msgspec.structs.replace(settings, reserved_bytes=previous.arena_bytes)
             worker = self._replace_worker(stop.job_id, stop.generation + 1, settings)
             asyncio.get_running_loop().call_later(STANDBY_SECONDS, self._expire_standby, worker)
+
+    def keep_running_worker(self) -> messages.RunningWorker | None:
+        """Describe the current worker if a controller can adopt it, and otherwise kill it."""
+        worker = self._worker
+        running = worker.history.describe_worker() if worker and worker.start else None
+        if running is None:
+            self.stop_worker()
+        return running
+
+    def redirect_reports(self, report: Callable[[messages.FromWorker], None]) -> None:
+        """Pass the last stored step of the running worker, and its further reports, to `report`."""
+        if (worker := self._worker) is not None:
+            worker.report = report
+            if worker.history.last_report is not None:
+                report(worker.history.last_report)
 
     def stop_worker(self) -> None:
         """Kill the current worker, if any. It reports nothing more."""
@@ -120,6 +140,7 @@ class Supervisor:
     def forward_message(self, message: messages.ToWorker) -> None:
         """Pass `message` to the worker of its job and generation, or drop it."""
         if (worker := self._get_worker(message)) and worker.start and worker.channel:
+            worker.history.record_message(message, time.monotonic())
             worker.channel.send(message)
 
     def get_progress(self) -> messages.WorkerProgress | None:
@@ -198,4 +219,5 @@ class Supervisor:
                 worker.progress, worker.progress_time = message.progress, time.monotonic()
                 worker.arena_bytes = message.arena_bytes
             elif worker is self._worker:
+                worker.history.record_message(message, time.monotonic())
                 worker.report(message)

@@ -3,8 +3,10 @@
 Session. An agent finds the active controller with `client.find_channel_address`, opens an
 authenticated channel and sends `Join`. After `Welcome` it sends a `Heartbeat` every
 `heartbeat_seconds` and the controller answers each with `Ping`. Either side closes the channel
-after `timeout_seconds` without a byte. When the channel closes, the agent kills its worker,
-cancels its copies and joins again. No message is carried over to another session.
+after `timeout_seconds` without a byte. When the channel closes, the agent cancels its copies
+and joins again. A worker that is training continues, and the `Join` describes it. The agent then
+repeats that worker's last `StepStored`; no other message is carried over to another session. A new
+controller may adopt the worker, and sends `StepCommitted`. Otherwise it sends `StopWorker`.
 
 Recovery, which is also how a job starts::
 
@@ -64,6 +66,23 @@ class JobMessage(Message, frozen=True, kw_only=True):
     generation: int
 
 
+class RunningWorker(msgspec.Struct, frozen=True, kw_only=True):
+    """A worker that has got `RunSteps`, `load_seconds` after its `StartWorker`, and has not failed.
+
+    `committed_step` is the last one that it may build on. It reads files only within `data_roots`.
+    """
+
+    job_id: str
+    generation: int
+    plan_hash: str
+    node_index: int
+    holders: tuple[str, ...]
+    start_step: int
+    committed_step: int
+    load_seconds: float
+    data_roots: tuple[str, ...]
+
+
 class Join(Message, frozen=True, kw_only=True):
     """The first message of an agent. Every version must decode it, to refuse a node by name.
 
@@ -94,6 +113,7 @@ class Join(Message, frozen=True, kw_only=True):
     free_disk_bytes: int | None = None
     has_legacy_jobs: bool = False
     is_foreign: bool = False  # A `Refusal` has said so, and the node offers none of its files.
+    worker: RunningWorker | None = None  # It has outlived the previous session.
 
 
 class Welcome(Message, frozen=True, kw_only=True):

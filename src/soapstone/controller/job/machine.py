@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import assert_never
 
+from soapstone.controller.job.adoption import Adoption, may_adopt_run
 from soapstone.controller.job.commit import handle_stored_step
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
@@ -51,7 +52,8 @@ class JobMachine:
     `RUNNING`. `moved_bytes` is the stored state that loads and copies have sent between nodes.
 
     An ended job keeps its generation: constructing its machine changes no field of the record
-    and decodes no blob. Any other job begins a new generation.
+    and decodes no blob. So does a running job, if its `adoption` succeeds, which ends with the
+    first commit. Any other job begins a new generation.
     """
 
     def __init__(
@@ -62,6 +64,7 @@ class JobMachine:
         self.created_at = context.environment.get_time()
         self.phase = get_initial_phase(self.record)
         self.run: Run | None = None
+        self.adoption: Adoption | None = None
         self.moved_bytes = 0
         self.replicas = Replicas(context, self._count_reserved_bytes)
         self.plans = PlanSelector(context)
@@ -77,10 +80,12 @@ class JobMachine:
         self._retry_at = 0.0
         self._stored_step: StoredStep | None = None
         self._logged_error: str | None = None
-        if self.phase is not JobPhase.ENDED:
+        if may_adopt_run(context):
+            self.phase = JobPhase.ADOPTING
+        elif self.record.state == "running":
+            self._abandon_previous_run()
+        elif self.phase is not JobPhase.ENDED:
             self._begin_generation()
-        if self.record.state == "running":
-            self._count_recovery("the controller changed")
         if self.is_active:
             with self.isolate_errors():
                 self._take_over()
@@ -142,6 +147,8 @@ class JobMachine:
                 self._handle_loss(name, message)
             case _ if self.run is not None and isinstance(message, messages.FromWorker):
                 self._handle_worker_message(self.run, name, message)
+            case _ if self.adoption is not None and isinstance(message, messages.FromWorker):
+                self.adoption.add_report(name, message)
 
     def handle_disconnect(self, name: str) -> None:
         """Recover if the job was using node `name`."""
@@ -176,6 +183,8 @@ class JobMachine:
         if self.run is not None:
             self.run.stop(is_restarting=state == "starting")
             self.run = None
+        elif self.adoption is not None:
+            self.adoption.stop_workers(is_restarting=state == "starting")
         self._begin_generation(floor)
         self.writer.update(state=state, reason=reason)
         self.policy.pause_reason = None
@@ -225,9 +234,18 @@ class JobMachine:
     def _take_over(self) -> None:
         self._specifications.get_specification()  # The queue reads it outside of this job's events.
         self.queue_view.assign_planned_nodes()
+        if self.phase is JobPhase.ADOPTING and self.plans.current is not None:
+            self.adoption = Adoption(self.context, self.plans.current.outline)
+            self.writer.update(controller=self._controller)
+
+    def _abandon_previous_run(self) -> None:
+        self._count_recovery("the controller changed")
+        self.restart("starting", self.record.reason)
 
     def _step_phase(self) -> None:
         match self.phase:
+            case JobPhase.ADOPTING:
+                self._step_adopting()
             case JobPhase.PREPARING:
                 self._step_preparing()
             case JobPhase.LOADING:
@@ -244,6 +262,17 @@ class JobMachine:
                 pass
             case _:
                 assert_never(self.phase)
+
+    def _step_adopting(self) -> None:
+        assert self.adoption is not None
+        if self.adoption.has_failed():
+            self._abandon_previous_run()
+        elif (run := self.adoption.try_adopt()) is not None:
+            self.run = run
+            self.phase = JobPhase.RUNNING
+            self.startup.continue_run(run)
+            for name, report in self.adoption.reports:
+                self.handle_message(name, report)
 
     def _step_preparing(self) -> None:
         membership = self.context.membership
@@ -313,12 +342,13 @@ class JobMachine:
     def _maintain_stored_steps(self) -> None:
         now = self.context.environment.get_time()
         self.writer.update(pins=self.pin_timers.remove_expired_pins(self.record.pins, now))
-        is_overdue = not self.context.membership.is_awaiting_return()
+        is_overdue = self.adoption is None and not self.context.membership.is_awaiting_return()
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
         if self.replicas.is_surveyed and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
 
     def _begin_generation(self, floor: int = 0) -> None:
+        self.adoption = None
         self.replicas.raise_generation(floor)
         self.writer.update(controller=self._controller)
 
@@ -376,8 +406,12 @@ class JobMachine:
             return
         if any(name in run.outline.nodes for name in self.context.membership.quarantines):
             return  # The node's suspect steps end with the last commit.
-        if (step := self._stored_step) is not None:
+        step = self._stored_step
+        if step is not None and self.adoption is not None:
+            step = self.adoption.verify_step(run, step, self.replicas.survey)
+        if step is not None:
             self._stored_step = None
+            self.adoption = None
             self.apply_restart(handle_stored_step(self, run, step))
 
     def _supervise_run(self) -> None:

@@ -10,6 +10,8 @@ from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 class JobPhase(Enum):
     """What a `JobMachine` is doing. Users see the coarser `JobState` of the record."""
 
+    ADOPTING = auto()
+    """Waiting for the workers of the previous controller to join."""
     PREPARING = auto()
     """Waiting for nodes, a plan and fenced stores."""
     LOADING = auto()

@@ -12,7 +12,13 @@ from soapstone.spec.cluster import Cluster, Node
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
 
-PHASES_WITH_NODES = (JobPhase.PREPARING, JobPhase.LOADING, JobPhase.RUNNING, JobPhase.BACKING_OFF)
+PHASES_WITH_NODES = (
+    JobPhase.ADOPTING,
+    JobPhase.PREPARING,
+    JobPhase.LOADING,
+    JobPhase.RUNNING,
+    JobPhase.BACKING_OFF,
+)
 
 
 class QueueView:
@@ -42,6 +48,8 @@ class QueueView:
         machine = self._machine
         if machine.run is not None:
             return frozenset(machine.run.outline.nodes)
+        if machine.adoption is not None:
+            return frozenset(machine.adoption.outline.nodes)
         return self._assigned_nodes if machine.record.state == "starting" else frozenset()
 
     @property

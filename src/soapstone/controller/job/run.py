@@ -117,6 +117,17 @@ class Run:
             )
             self._context.environment.send([name], message)
 
+    def adopt(self, step: int, start_step: int, start_seconds: float) -> None:
+        """Continue with running workers, and tell them that `step` is committed."""
+        self.step = step
+        self.start_step = start_step
+        self.start_seconds = start_seconds
+        self.is_running = True
+        self.running_at = self._phase_started_at
+        self.drained_at_start = frozenset()
+        self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
+        self._broadcast(messages.StepCommitted, step=step)
+
     def stop(self, is_restarting: bool) -> None:
         """Kill the workers."""
         self._context.membership.step_bytes.pop(self._context.job_id, None)

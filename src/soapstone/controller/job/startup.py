@@ -130,9 +130,13 @@ class Startup:
             return outcome
         run, start = outcome
         run.start(compress_value(job), start)
+        self.continue_run(run)
+        return run
+
+    def continue_run(self, run: Run) -> None:
+        """Remember `run`, which has been started or adopted, for the next one."""
         self._is_urgent = True
         self.partners.current = run.partners
-        return run
 
 
 def _is_expected(source: Source | BlockedReason | None) -> bool:

@@ -38,6 +38,10 @@ class Replicas:
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
         self._is_new = context.writer.confirmed is None
+        record = context.writer.desired
+        self._inherited_key = record.latest.checkpoint.key if record.latest else None
+        # The previous controller may still delete surplus copies in an adopted generation.
+        self._adopted_generation = record.generation if record.state == "running" else None
         self._begin_survey()
 
     @property
@@ -86,7 +90,8 @@ class Replicas:
         self.send_retain()
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
-            if not (self._context.is_sealed or self.conflict):
+            is_adopted = self.survey.generation == self._adopted_generation
+            if not (self._context.is_sealed or self.conflict or is_adopted):
                 self.trimming.advance()
 
     def handle_report(
@@ -146,7 +151,8 @@ class Replicas:
         self._informed.discard(name)
 
     def _is_found(self, checkpoint: Checkpoint) -> bool:
-        if checkpoint.key.generation == self.survey.generation:
+        key = checkpoint.key
+        if key.generation == self.survey.generation and key != self._inherited_key:
             return True
         return self.survey.is_complete and self.survey.is_available(checkpoint)
 

@@ -83,6 +83,11 @@ class Survey:
         self._send_fences(unasked)
         return not unfenced
 
+    def repeat_fences(self, names: list[str]) -> None:
+        """Ask the fenced nodes `names` for new inventories."""
+        self.fenced.difference_update(names)
+        self.fence(names)
+
     def handle_inventory(self, name: str, inventory: Inventory) -> bool:
         """Replace the holdings of node `name`. Return False for an inventory that is a repeat."""
         if inventory.generation != self.generation or name not in self._fence_sent_at:
