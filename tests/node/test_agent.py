@@ -124,7 +124,26 @@ def test_join_describes_the_node_and_sigterm_ends_it(controller):
     assert os.getpgid(zygote.pid) == process.pid and zygote.cpu_affinity() == [cpu_id]
     assert "llvmlite" not in Path(f"/proc/{process.pid}/maps").read_text()
     process.terminate()
+    session.receive(messages.Heartbeat, lambda h: h.is_leaving)
+    session.send(messages.MayLeave())
     assert process.wait(TIMEOUT_SECONDS) == 0 and has_ended(zygote)
+
+
+@pytest.mark.parametrize("ending", ["second signal", "lost session"])
+def test_workers_go_on_after_sigterm_to_all_processes_of_their_node(controller, job, ending):
+    processes, sessions = start_pair(controller)
+    generation = Generation(sessions, job, 1)
+    generation.run_workers()
+    generation.collect_step()
+    os.killpg(processes[0].pid, signal.SIGTERM)
+    sessions[0].receive(messages.Heartbeat, lambda h: h.is_leaving)
+    generation.broadcast(messages.StepCommitted, step=1)
+    assert generation.collect_step() == run_reference(job)[1]
+    if ending == "second signal":
+        processes[0].terminate()
+    else:
+        sessions[0].connection.close()
+    assert processes[0].wait(TIMEOUT_SECONDS / 2) == 0
 
 
 def test_training_resumes_from_stored_chunks_with_the_reference_digests(controller, job):
@@ -357,7 +376,8 @@ def test_a_refused_directory_is_offered_again(controller, is_own_cluster):
 
 def test_stuck_disk_does_not_stop_heartbeats_or_shutdown(controller):
     prelude = "import os, time; os.fdatasync = lambda _: time.sleep(3600)"
-    process = controller.start_nodes("a", prelude=prelude, store_only=True, io_timeout_seconds=1)
+    options = {"store_only": True, "io_timeout_seconds": 1, "grace_seconds": 0.1}
+    process = controller.start_nodes("a", prelude=prelude, **options)
     session = controller.accept_session()
     assert session.join.draining and not process.children()
     for generation in (1, 2):
@@ -369,7 +389,7 @@ def test_stuck_disk_does_not_stop_heartbeats_or_shutdown(controller):
 
 
 def test_nodes_of_a_group_fail_alone_and_stop_together(controller):
-    parent = controller.start_nodes("a", "b", "c")
+    parent = controller.start_nodes("a", "b", "c", grace_seconds=0.1)
     assert {controller.accept_session().name for _ in range(3)} == {"a", "b", "c"}
     agents, descendants = parent.children(), parent.children(recursive=True)
     assert [os.getpgid(agent.pid) for agent in agents] == [agent.pid for agent in agents]

@@ -26,6 +26,7 @@ class Agent(Process):
         self.store = Store(world, self, disk)
         self.witness = WitnessService(self)
         self.session = self.worker = None
+        self.is_leaving = False
         self._heard_at = 0.0
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
 
@@ -36,12 +37,22 @@ class Agent(Process):
             self.witness.close_sessions()
         self.is_alive = False
 
+    def terminate(self, grace_seconds=600.0):
+        if self.session is None or self.is_leaving:
+            self.kill()
+            return
+        self.is_leaving = True
+        self.send(self.build_heartbeat())
+        self.schedule(grace_seconds, self.kill)
+
     def close_session(self, is_silent=False):
         session, self.session = self.session, None
         self._keep_running_worker()
         if session is not None and not is_silent:
             controller = session.controller
             self.world.network.transmit(self, controller, controller.handle_close, session)
+        if session is not None and self.is_leaving:
+            self.kill()
 
     def kill_worker(self):
         if self.worker is not None:
@@ -71,6 +82,9 @@ class Agent(Process):
         match message:
             case messages.Welcome():
                 self.store.disk.record_join(message)
+            case messages.MayLeave():
+                self.world.checker.check_departure(self)
+                self.kill()
             case messages.Fence():
                 if is_same_job and worker.generation < message.generation:
                     self.kill_worker()
@@ -123,6 +137,7 @@ class Agent(Process):
             free_disk_bytes=self.node.disk_bytes,
             store_progress_count=self.store.progress_count,
             store_error="the disk is failing" if self.store.disk.is_failing else None,
+            is_leaving=self.is_leaving,
         )
 
     def build_join(self):
@@ -196,7 +211,7 @@ class Agent(Process):
         self.witness.connect_controllers()
         if self.queue.now - self._heard_at > timeouts.silence_seconds:
             self.close_session()
-        if self.session is None:
+        if self.session is None and self.is_alive:
             self.join_controller()
         else:
             self.send(self.build_heartbeat())
@@ -333,6 +348,7 @@ class Worker(Process):
         step = self._computed_step
         if self.applied_step != step - 1 or self._committed_step < step - 1:
             return
+        self._world.checker.check_update(self.job_id, step)
         error = self._world.miscompute(self.name, step)
         is_wrong = self._world.is_miscomputed(self.job_id, step, self.generation)
         gradient = Gradient(training.compute_gradient(self._job, step) + is_wrong, self._key)

@@ -48,6 +48,20 @@ class Checker:
         require(status.step >= seen_step, f"P2: clients saw step {seen_step}, then {status.step}")
         self._seen_steps[timeline, status.job_id] = status.step
 
+    def check_update(self, job_id, step):
+        """A worker is about to apply `step`, also one whose controller has changed."""
+        records = filter(None, (item.records.get(job_id) for item in self.log.released.values()))
+        is_released = any(item.is_deleted or item.step >= step - 1 for item in records)
+        require(is_released, f"P1: a worker built on the unreleased step {step - 1}")
+
+    def check_departure(self, agent):
+        """The controller has told the leaving `agent` to exit."""
+        coordinator = agent.session.controller.coordinator
+        runs = [job.run for job in coordinator.jobs.values() if job.run is not None]
+        is_used = any(agent.name in run.nodes for run in runs)
+        is_blocked = coordinator.membership.log_problem is not None
+        require(is_blocked or not is_used, f"node {agent.name} was released during a step")
+
     def list_needed_keys(self, job_id):
         """Return the states that the job's own timeline has released, or may be about to."""
         timeline = get_timeline(job_id)

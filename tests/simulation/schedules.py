@@ -29,6 +29,12 @@ class ProcessFaults:
     def inject_node_crash(self):
         self._stop_node(self._choose_agent(), 3.0)
 
+    def inject_node_termination(self):
+        agent = self._choose_agent()
+        grace_seconds = self.queue.draw_delay(4.0)
+        agent.schedule(0.0, agent.terminate, grace_seconds)
+        self.queue.schedule(grace_seconds + 0.1, self._revive_leaving_node, agent)
+
     def inject_power_loss(self):
         for process in [*self.world.agents.values(), *self.world.controllers]:
             process.kill(is_silent=True)
@@ -89,6 +95,10 @@ class ProcessFaults:
     def _revive_node(self, name):
         if not self.world.agents[name].is_alive:
             self.world.restart_node(name)
+
+    def _revive_leaving_node(self, agent):
+        if self.world.agents[agent.name] is agent:
+            self.world.restart_node(agent.name)
 
     def _stop_node(self, agent, mean_seconds):
         agent.kill(is_silent=self.random.random() < 0.5)

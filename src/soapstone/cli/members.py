@@ -19,6 +19,7 @@ from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.controller.timeouts import Timeouts
 from soapstone.data.roots import parse_root
 from soapstone.node.options import DEFAULT_IO_TIMEOUT_SECONDS, NodeOptions
+from soapstone.protocol.messages import DEFAULT_GRACE_SECONDS
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.settings import read_text_file
 
@@ -210,6 +211,9 @@ def run_node(
     io_timeout_seconds: Annotated[
         float, _build_float_option(1, "A disk or peer without progress for this long has failed.")
     ] = DEFAULT_IO_TIMEOUT_SECONDS,
+    grace_seconds: Annotated[
+        float, _build_float_option(0, "After SIGTERM, hand over work and copies for this long.")
+    ] = DEFAULT_GRACE_SECONDS,
 ) -> None:
     """Run one node of a real cluster, or several that share this host."""
     from soapstone.local import roles
@@ -233,6 +237,7 @@ def run_node(
         advertise_host=advertise,
         port=port,
         io_timeout_seconds=io_timeout_seconds,
+        grace_seconds=grace_seconds,
     )
     shares = divide_machine(directory, count, core_count, memory_bytes)
     roles.configure_logging()

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from soapstone.controller import succession
 from soapstone.controller.archive.archiver import Archiver
+from soapstone.controller.departures import may_leave
 from soapstone.controller.environment import (
     Environment,
     HistoryRequest,
@@ -89,6 +90,7 @@ class Coordinator:
         self._name = name
         self._network = network
         self._running_jobs: list[JobMachine] = []
+        self._departure_requests: set[str] = set()  # Each heartbeat causes one evaluation.
         if timeline not in (0, *registry.timelines):
             self.queue.update_registry(timelines=(*registry.timelines, timeline))
 
@@ -241,6 +243,8 @@ class Coordinator:
             handle_miscomputation(self, name, message)
         if isinstance(message, messages.Heartbeat):
             self.membership.record_heartbeat(name, message)
+            if message.is_leaving:
+                self._departure_requests.add(name)
             self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
             for job in self._running_jobs:
                 if job.run is not None and name in job.run.nodes:
@@ -326,6 +330,13 @@ class Coordinator:
             job.writer.flush()
         self.archive.advance(jobs)
         self._running_jobs = [job for job in jobs if job.run is not None]
+        self._answer_departure_requests()
+
+    def _answer_departure_requests(self) -> None:
+        names = sorted(self._departure_requests & self.membership.leaving)
+        self._departure_requests = set()
+        if released := [name for name in names if may_leave(self, name)]:
+            self.environment.send(released, messages.MayLeave())
 
     def _is_adoptable(self, name: str, worker: messages.RunningWorker | None) -> bool:
         job = self.jobs.get(worker.job_id) if worker else None

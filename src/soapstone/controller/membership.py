@@ -52,13 +52,14 @@ class Member:
     remeasurement_count: int = 0
     remeasured_at: float | None = None
     is_drained: bool = False
+    is_leaving: bool = False  # It has got SIGTERM, and exits once it has handed over.
     has_pooled_links: bool = False
     entry_counts: dict[str, int] = field(default_factory=dict)
 
     @property
     def is_draining(self) -> bool:
-        """Whether the node joined only to serve its store, or is drained or quarantined."""
-        return self.join.draining or self.is_drained
+        """Whether the node only serves its store, or is drained, quarantined or leaving."""
+        return self.join.draining or self.is_drained or self.is_leaving
 
     @property
     def needs_link_measurement(self) -> bool:
@@ -121,6 +122,7 @@ class Membership:
         self.known = {node.name: node for node in known}
         self.drained: frozenset[str] = frozenset()
         self.drained_by_operator: frozenset[str] = frozenset()  # Only these may never return.
+        self.leaving: set[str] = set()  # The members that are `is_leaving`.
         self.quarantines: dict[str, Quarantine] = {}
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
@@ -191,9 +193,12 @@ class Membership:
         """End the session of node `name`. A node that keeps disconnecting is avoided."""
         self._names_by_disk_id.pop(self.members.pop(name).join.disk_id, None)
         now = self._environment.get_time()
-        self._disconnections.add_disconnection(name, now)
-        if self._disconnections.is_outlier(name, self.known.keys()):
-            self.exclude(name, "it disconnected repeatedly")
+        if name in self.leaving:
+            self.leaving.remove(name)
+        else:
+            self._disconnections.add_disconnection(name, now)
+            if self._disconnections.is_outlier(name, self.known.keys()):
+                self.exclude(name, "it disconnected repeatedly")
         if now - self._departed_at >= 2 * self._timeouts.repair_seconds:
             self._departed_at = now
         self.version += 1
@@ -217,6 +222,10 @@ class Membership:
         """Keep `heartbeat` as the last one of node `name`."""
         member = self.members[name]
         if (heartbeat.store_error is None) != (member.heartbeat.store_error is None):
+            self.version += 1
+        if heartbeat.is_leaving and name not in self.leaving:
+            self.leaving.add(name)
+            member.is_leaving = True
             self.version += 1
         if heartbeat.disk_bytes > member.node.disk_bytes:
             self.set_profile(replace(member.node, disk_bytes=heartbeat.disk_bytes))
@@ -298,9 +307,10 @@ class Membership:
         return totals
 
     def list_writable(self) -> list[Member]:
-        """Return the members that can store chunks, draining ones included, by name."""
+        """Return the members that can store chunks, by name. Drained ones can, leaving ones not."""
         if self._writable[0] != self.version:
-            names = sorted(name for name in self.members if self.get_problem(name) is None)
+            staying = self.members.keys() - self.leaving
+            names = sorted(name for name in staying if self.get_problem(name) is None)
             self._writable = self.version, [self.members[name] for name in names]
         return list(self._writable[1])
 
@@ -314,7 +324,7 @@ class Membership:
             name
             for name, node in self.known.items()
             if node.gflops_per_core > 0 and name not in self.drained
-            if name not in self.members or not self.members[name].is_draining
+            if name not in self.members or not self.members[name].join.draining
         ]
 
     def get_addresses(self, names: Iterable[str]) -> dict[str, Address]:
@@ -333,6 +343,8 @@ class Membership:
     def _explain_unavailability(self, name: str) -> str | None:
         if name not in self.members:
             return "disconnected"
+        if name in self.leaving:
+            return "shutting down"
         if name in self.quarantines:
             return f"quarantined until `soapstone unquarantine`: {self.quarantines[name].reason}"
         return self.get_problem(name) or ("drained" if name in self.drained else None)

@@ -211,7 +211,7 @@ def list_nodes(
         status = api.NodeStatus(
             node=node,
             is_connected=True,
-            is_draining=member.join.draining or name in drained,
+            is_draining=member.join.draining or member.is_leaving or name in drained,
             problem=problem or membership.get_problem(name),
             quarantine=quarantine,
             job_id=job_ids.get(name),

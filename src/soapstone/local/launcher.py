@@ -257,6 +257,7 @@ class EmbeddedCluster:
             bind_host=LOOPBACK_HOST,
             store_only=index >= self._node_count,
             replica_directory=find_copied_replica(self._directory.state_path, name),
+            grace_seconds=0.0,  # All members stop together.
             replica_reserve_bytes=0,  # The metadata store is on the same disk.
         )
         node = self._shares.build_node(index, options) if self._shares else LocalNode(options)

@@ -8,6 +8,7 @@ import os
 import random
 import resource
 import signal
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
@@ -47,7 +48,7 @@ all the others, but waits until that one yields its core (journal/preemption.md)
 
 
 def run_node(options: NodeOptions) -> None:
-    """Run a node until SIGTERM or SIGINT. Call this on the main thread."""
+    """Run a node until SIGINT, or SIGTERM and a handover. Call this on the main thread."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     if isinstance(options.cores, tuple):
@@ -102,8 +103,9 @@ class _Agent:
     async def run_until_signal(self) -> None:
         task = asyncio.current_task()
         assert task is not None
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGINT, task.cancel)
+        loop.add_signal_handler(signal.SIGTERM, self._handle_termination, task.cancel)
         with suppress(asyncio.CancelledError):
             async with asyncio.TaskGroup() as task_group:
                 for url in self._options.controllers:
@@ -114,6 +116,15 @@ class _Agent:
                     speed = await self._zygote.wait_until_ready()
                 supervisor = Supervisor(self._zygote, self._meter, task_group)
                 await self._run_sessions(supervisor, speed)
+
+    def _handle_termination(self, exit_node: Callable[[], object]) -> None:
+        """Call `exit_node` after a handover, or at once if no controller can direct one."""
+        grace_seconds = self._options.grace_seconds
+        if grace_seconds and self._session and self._session.begin_handover(exit_node):
+            logger.info("handing over work and copies for up to %g s", grace_seconds)
+            asyncio.get_running_loop().call_later(grace_seconds, exit_node)
+        else:
+            exit_node()
 
     async def _run_sessions(self, supervisor: Supervisor, speed: ComputeSpeed) -> None:
         options, store = self._options, self._store

@@ -24,7 +24,7 @@ def run_nodes(
 
     `on_start` gets a node's index and the id of its group's leader, and `on_exit` its index and
     exit code. `prepare_child` gets the index in the new process, before the node starts. SIGTERM
-    and SIGINT stop every node, and the nodes die with this process. Call this on the main thread
+    and SIGINT reach every node, and the nodes die with this process. Call this on the main thread
     of a process that has no other children.
     """
     if not all(options.store_only for options in nodes):
@@ -36,10 +36,10 @@ def run_nodes(
         indices[process_id] = index
         on_start(index, process_id)
 
-    def stop_nodes(*_: object) -> None:
+    def stop_nodes(signal_number: int, _: object) -> None:
         for process_id in indices:
             with suppress(ProcessLookupError):
-                os.kill(process_id, signal.SIGTERM)
+                os.kill(process_id, signal_number)
                 os.killpg(process_id, signal.SIGCONT)
 
     for signal_number in _STOP_SIGNALS:

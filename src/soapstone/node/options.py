@@ -2,6 +2,8 @@
 
 import msgspec
 
+from soapstone.protocol.messages import DEFAULT_GRACE_SECONDS
+
 DEFAULT_IO_TIMEOUT_SECONDS = 20.0
 
 
@@ -31,6 +33,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         store_only: Serve the stored chunks, and run no worker.
         worker_niceness: How far the worker lowers its priority below the agent's.
         io_timeout_seconds: A disk, store or connection without progress for this long has failed.
+        grace_seconds: After SIGTERM, the node hands over its work and copies for up to this long.
         scrub_interval_seconds: The pause between two verifications of all stored chunks.
         replica_directory: Holds the replica of the metadata. Defaults to `directory`.
         replica_reserve_bytes: The space that a witness allocates for writes on a full disk.
@@ -54,6 +57,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     store_only: bool = False
     worker_niceness: int = 0
     io_timeout_seconds: float = DEFAULT_IO_TIMEOUT_SECONDS
+    grace_seconds: float = DEFAULT_GRACE_SECONDS
     scrub_interval_seconds: float = 600.0
     replica_directory: str | None = None
     replica_reserve_bytes: int = 16 << 20

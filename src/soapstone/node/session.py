@@ -4,6 +4,7 @@ import asyncio
 import logging
 import threading
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -64,6 +65,8 @@ class Session:
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._has_stored_step = False
+        self._is_joined = False
+        self._exit_node: Callable[[], object] | None = None
         self._entry_counts: Counter[str] = Counter()
         self.node = self.join.node
 
@@ -103,16 +106,31 @@ class Session:
             progress_interval_seconds=welcome.heartbeat_seconds / 2,
         )
         heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
+        self._is_joined = True
         try:
             while True:
                 self._dispatch_message(await self._receive_message(welcome.timeout_seconds))
         finally:
+            self._is_joined = False
+            if self._exit_node is not None:
+                self._exit_node()
             has_ended.set()
             heartbeats.cancel()
             self.service.set_grants(())  # No revocation would reach this node.
             self.supervisor.keep_running_worker()
             self.service.cancel_copies()
             self.backups.cancel_backups()
+
+    def begin_handover(self, exit_node: Callable[[], object]) -> bool:
+        """Ask to leave, and call `exit_node` at `MayLeave` or at the end of the session.
+
+        Return False, and do nothing, unless the session is joined and has not asked before.
+        """
+        if not self._is_joined or self._exit_node is not None:
+            return False
+        self._exit_node = exit_node
+        self._send_heartbeat()
+        return True
 
     def send_from_thread(self, message: messages.ToController) -> None:
         """Send `message` from any thread."""
@@ -133,6 +151,9 @@ class Session:
             case messages.SetGrants():
                 self.service.set_grants(message.grant_ids)
                 self.channel.send(messages.GrantsSet(version=message.version))
+            case messages.MayLeave() if self._exit_node is not None:
+                logger.info("node %s has handed over", self.join.node.name)
+                self._exit_node()
             case messages.MeasureLinks():
                 self._loop.run_in_executor(None, self._measure_links, message)
             case _ if self.cluster_file.refusal is not None:
@@ -228,6 +249,7 @@ class Session:
                 initial_entry_count=self.service.store.initial_entry_count,
                 set_aside_paths=self.service.store.set_aside_paths,
                 store_error=self.cluster_file.refusal or disk.get_error(),
+                is_leaving=self._exit_node is not None,
             )
         )
         self.supervisor.enforce_memory_limit(self.join.node.memory_bytes)

@@ -169,7 +169,6 @@ def _run_zygote(agent_socket: socket.socket) -> None:
 
 def _leave_zygote(zygote_socket: socket.socket) -> None:
     zygote_socket.close()
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
 
 

@@ -4,12 +4,18 @@ from collections.abc import Mapping
 
 from soapstone.controller.options import ETCD_CHECK_SECONDS, ETCD_QUOTA_BYTES
 from soapstone.operations.site import Site, format_url
+from soapstone.protocol.messages import DEFAULT_GRACE_SECONDS
+
+STOP_SECONDS = 30
+# A node hands over for its default `--grace-seconds`, and needs a controller meanwhile.
+NODE_STOP_SECONDS = int(DEFAULT_GRACE_SECONDS) + STOP_SECONDS
+NODE_PREDECESSORS = " soapstone-etcd.service soapstone-controller.service"
 
 UNIT = """\
 [Unit]
 Description=Soapstone {role}
 Wants=network-online.target
-After=network-online.target
+After=network-online.target{predecessors}
 RequiresMountsFor={site.state_directory}/{role}
 StartLimitIntervalSec=0
 
@@ -21,7 +27,7 @@ EnvironmentFile={site.config_directory}/{role}.env
 Restart=always
 RestartSec=2
 KillMode=mixed
-TimeoutStopSec=30
+TimeoutStopSec={stop_seconds}
 OOMPolicy=continue
 LimitNOFILE=524288
 NoNewPrivileges=yes
@@ -102,6 +108,13 @@ def build_node_files(site: Site) -> dict[str, str]:
 def _build_service(
     site: Site, role: str, command: list[str], variables: Mapping[str, object], guard: str = ""
 ) -> dict[str, str]:
-    unit = UNIT.format(site=site, role=role, guard=guard, command=" \\\n    ".join(command))
+    unit = UNIT.format(
+        site=site,
+        role=role,
+        guard=guard,
+        command=" \\\n    ".join(command),
+        predecessors=NODE_PREDECESSORS if role == "node" else "",
+        stop_seconds=NODE_STOP_SECONDS if role == "node" else STOP_SECONDS,
+    )
     environment = "".join(f'{name}="{value}"\n' for name, value in variables.items())
     return {f"soapstone-{role}.service": unit, f"{role}.env": environment}

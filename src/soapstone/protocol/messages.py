@@ -8,6 +8,8 @@ and joins again. A worker that is training continues, and the `Join` describes i
 repeats that worker's last `StepStored`; no other message is carried over to another session. A new
 controller may adopt the worker, and sends `StepCommitted`. Otherwise it sends `StopWorker`.
 
+An agent that has got SIGTERM sends heartbeats with `is_leaving`, and exits at `MayLeave`.
+
 Recovery, which is also how a job starts::
 
     Fence        ->                       stores refuse older generations from here on
@@ -53,6 +55,7 @@ from soapstone.spec.plan import Task
 from soapstone.spec.waits import WaitReason
 
 CHANNEL_LABEL = "controller"
+DEFAULT_GRACE_SECONDS = 600.0  # The longest wait of an agent for `MayLeave`.
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -180,12 +183,17 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     initial_entry_count: int = 0
     store_error: str | None = None
     set_aside_paths: tuple[str, ...] = ()  # Other histories' files, which only an operator deletes.
+    is_leaving: bool = False
 
 
 class Ping(Message, frozen=True, kw_only=True):
     """The controller's answer to a `Heartbeat`. Read credentials expire by its `unix_time`."""
 
     unix_time: float
+
+
+class MayLeave(Message, frozen=True, kw_only=True):
+    """The node that `is_leaving` has handed over its work and its copies."""
 
 
 class SetGrants(Message, frozen=True, kw_only=True):
@@ -596,6 +604,7 @@ ToAgent = (
     Welcome
     | Refusal
     | Ping
+    | MayLeave
     | SetGrants
     | MeasureLinks
     | ProbeStores

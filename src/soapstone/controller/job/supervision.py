@@ -19,8 +19,8 @@ def detect_fault(run: Run, policy: FaultPolicy, membership: Membership) -> Fault
 
 
 def find_preemption(run: Run, view: QueueView, membership: Membership) -> Restart | None:
-    """Return a restart if the queue has reassigned, or an operator drained, a node of `run`."""
-    drained = membership.drained - run.drained_at_start
+    """Return a restart if a node of `run` has been reassigned or drained, or is leaving."""
+    drained = (membership.drained - run.drained_at_start) | membership.leaving
     if view.grant.nodes.issuperset(run.outline.nodes) and drained.isdisjoint(run.nodes):
         return None
     if view.has_assigned_nodes:

@@ -1,8 +1,8 @@
 """Decides whether a drained node can be switched off without leaving a chunk short of copies."""
 
 from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
 
-from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.membership import Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
@@ -11,8 +11,11 @@ from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from soapstone.spec.errors import InputError
 
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
 
-def find_drain_blocker(coordinator: Coordinator, name: str) -> DrainBlocker | None:
+
+def find_drain_blocker(coordinator: "Coordinator", name: str) -> DrainBlocker | None:
     """Return why node `name` is still needed, or None. A permanent reason comes last."""
     permanent = None
     for blocker in filter(None, _iterate_blockers(coordinator, name)):
@@ -22,7 +25,7 @@ def find_drain_blocker(coordinator: Coordinator, name: str) -> DrainBlocker | No
     return permanent
 
 
-def remove_nodes(coordinator: Coordinator, names: Sequence[str]) -> None:
+def remove_nodes(coordinator: "Coordinator", names: Sequence[str]) -> None:
     """Forget the profiles of all of `names`, or raise InputError. The names stay drained."""
     membership = coordinator.membership
     for name in names:
@@ -37,7 +40,7 @@ def remove_nodes(coordinator: Coordinator, names: Sequence[str]) -> None:
     membership.forget_nodes(names)
 
 
-def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBlocker | None]:
+def _iterate_blockers(coordinator: "Coordinator", name: str) -> Iterator[DrainBlocker | None]:
     membership = coordinator.membership
     is_working = membership.has_working_store(name)
     stored_ids = membership.members[name].job_ids if name in membership.members else set()
@@ -68,7 +71,8 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
     has_inventory = name in survey.fenced and membership.has_working_store(name)
     # Until the first commit of a generation is confirmed, the step before it is the committed one.
     is_moving = _get_generation(machine.writer.confirmed or record) != _get_generation(record)
-    if is_moving or (machine.run is not None and name in machine.run.nodes):
+    is_adopting = machine.adoption is not None and machine.run is None
+    if is_moving or is_adopting or (machine.run is not None and name in machine.run.nodes):
         yield DrainBlocker(f"job {record.job_id} leaves it at its next commit")
     if machine.writer.confirmed and _list_pinned_keys(machine.writer.confirmed) - _list_pinned_keys(
         record

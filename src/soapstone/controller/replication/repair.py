@@ -235,7 +235,7 @@ class Repair:
         A drain does not count it, and would never end without that replacement.
         """
         holders = [self._context.membership.members[name] for name in shard.holders]
-        if any(member.is_drained for member in holders):
+        if any(member.is_drained or member.is_leaving for member in holders):
             return True
         return count_hosts(m.node for m in holders if is_readable_holder(m)) < COPY_COUNT
 
