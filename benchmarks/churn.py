@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 
@@ -30,21 +31,27 @@ POLL_SECONDS = 0.05
 MAX_STEP_COUNT = 100_000
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_run_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options of the cluster, of `start_long_job` and of `run_benchmark`."""
     add_job_arguments(parser)
     add_cluster_arguments(parser)
     add = parser.add_argument
-    add("--gaps", type=float, nargs="+", default=[2, 1, 0.5], help="mean times between kills")
-    add("--duration", type=float, default=32, help="of the kills at each gap")
-    add("--downtime", type=float, default=2, help="from a kill until the node's command starts")
-    add("--empty-disks", action="store_true", help="delete the directory of each killed node")
-    add("--seed", type=int, default=1, help="of the times and the nodes of the kills")
+    add("--seed", type=int, default=1, help="of the times and the nodes of the events")
     add("--baseline-steps", type=int, default=4, help="over which T is measured")
     add("--strategy", default="search")
     add("--reference-directory", type=Path, help="reuse the reference's output for this job")
     add("--directory", type=Path, help="keep the logs and the nodes' files here")
     parser.set_defaults(config=MODELS / "llama_28m.json", global_batch=120, sequence_length=256)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_run_arguments(parser)
+    add = parser.add_argument
+    add("--gaps", type=float, nargs="+", default=[2, 1, 0.5], help="mean times between kills")
+    add("--duration", type=float, default=32, help="of the kills at each gap")
+    add("--downtime", type=float, default=2, help="from a kill until the node's command starts")
+    add("--empty-disks", action="store_true", help="delete the directory of each killed node")
     return parser.parse_args()
 
 
@@ -60,6 +67,19 @@ def measure_step_seconds(cluster: LoopbackCluster, job_id: str, step_count: int)
         return (rows[-1]["committed_at"] - rows[0]["committed_at"]) / step_count
 
     return wait_until(compute_mean)
+
+
+def start_long_job(
+    cluster: LoopbackCluster, options: argparse.Namespace
+) -> tuple[Path, str, float]:
+    """Return the file and the id of a job that outlasts the benchmark, and its T in seconds."""
+    job_path = write_job(options, cluster.data_root)
+    job_path.write_text(job_path.read_text() + '[optimizer]\nschedule = "constant"\n')
+    job_id = cluster.run_command(
+        "submit", job_path, f"--set=steps={MAX_STEP_COUNT}", "--strategy", options.strategy
+    )
+    unit = measure_step_seconds(cluster, job_id, options.baseline_steps)
+    return job_path, job_id, unit
 
 
 def inject_kills(
@@ -147,12 +167,7 @@ def check_digests(
 
 def measure_churn(options: argparse.Namespace, directory: Path) -> dict:
     with LoopbackCluster(options, directory) as cluster:
-        job_path = write_job(options, cluster.data_root)
-        job_path.write_text(job_path.read_text() + '[optimizer]\nschedule = "constant"\n')
-        job_id = cluster.run_command(
-            "submit", job_path, f"--set=steps={MAX_STEP_COUNT}", "--strategy", options.strategy
-        )
-        unit = measure_step_seconds(cluster, job_id, options.baseline_steps)
+        job_path, job_id, unit = start_long_job(cluster, options)
         stages = cluster.get_json(f"/jobs/{job_id}/plan")["strategy"]["stages"]
         shape = [f"{len(stage['replicas'])}x{len(stage['replicas'][0])}" for stage in stages]
         print(f"fault-free step: {unit:.2f} s; replicas x ranks: {shape}", file=sys.stderr)
@@ -170,14 +185,16 @@ def measure_churn(options: argparse.Namespace, directory: Path) -> dict:
     }
 
 
-def main() -> int:
-    options = parse_arguments()
+def run_benchmark(
+    measure: Callable[[argparse.Namespace, Path], dict], options: argparse.Namespace
+) -> int:
+    """Print the result of `measure` in a temporary directory, and return the exit status."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     with tempfile.TemporaryDirectory(prefix="churn-") as directory:
-        result = measure_churn(options, options.directory or Path(directory))
+        result = measure(options, options.directory or Path(directory))
     print(json.dumps(result))
     return 0 if result["digests_equal"] else 1
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_benchmark(measure_churn, parse_arguments()))

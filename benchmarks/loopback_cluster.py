@@ -112,10 +112,11 @@ class LoopbackCluster:
         if deletes_directory:
             shutil.rmtree(self.directory / name, ignore_errors=True)
 
-    def run_command(self, *arguments: object) -> str:
-        """Return the standard output of a `soapstone` command for this cluster."""
+    def run_command(self, *arguments: object, token: str | None = None) -> str:
+        """Return the standard output of a `soapstone` command, by default the operator's."""
+        environment = self._environment | ({"SOAPSTONE_TOKEN": token} if token else {})
         command = [*self._program, *map(str, arguments)]
-        return subprocess.check_output(command, env=self._environment, text=True).strip()
+        return subprocess.check_output(command, env=environment, text=True).strip()
 
     def get_json(self, path: str) -> Any:
         """Return the API's response for `path`, or raise OSError."""
