@@ -33,6 +33,7 @@ class SimulatedController(Process):
         self.log = self.driver.log
         self.metadata = Metadata(self.driver)
         self.coordinator = self.stored_registry = None
+        self.pulse_resumes_at = 0.0
         self._world = world
         self._sessions = {}
         self._ended_sessions = set()
@@ -230,6 +231,8 @@ class SimulatedController(Process):
 
     def _write_pulse(self):
         self.schedule(PULSE_SECONDS, self._write_pulse)
+        if self.queue.now < self.pulse_resumes_at:
+            return
         if self.coordinator is not None and self.coordinator.queue.has_unrecorded_usage():
             self.coordinator.queue.update_registry()
         try:

@@ -25,6 +25,7 @@ class ProcessFaults:
         self.world = world
         self.queue = world.queue
         self.random = world.queue.random
+        self._terminated_agents = []
 
     def inject_node_crash(self):
         self._stop_node(self._choose_agent(), 3.0)
@@ -32,6 +33,7 @@ class ProcessFaults:
     def inject_node_termination(self):
         agent = self._choose_agent()
         grace_seconds = self.queue.draw_delay(4.0)
+        self._terminated_agents.append(agent)
         agent.schedule(0.0, agent.terminate, grace_seconds)
         self.queue.schedule(grace_seconds + 0.1, self._revive_leaving_node, agent)
 
@@ -78,6 +80,13 @@ class ProcessFaults:
         if self.world.controllers:
             self.world.controllers[-1].frozen_until = self.queue.now + self.queue.draw_delay(6.0)
 
+    def inject_stale_controller(self):
+        """The controller freezes, and its pulse does not tell it that it has been deposed."""
+        if self.world.controllers:
+            controller = self.world.controllers[-1]
+            controller.frozen_until = self.queue.now + self.random.uniform(4, 8)
+            controller.pulse_resumes_at = controller.frozen_until + self.queue.draw_delay(4.0)
+
     def inject_takeover(self):
         self.world.start_controller()
 
@@ -88,6 +97,8 @@ class ProcessFaults:
         world = self.world
         world.network.anomaly_rate = world.store.timeout_rate = 0.0
         world.network.blocked.clear()
+        for agent in self._terminated_agents:
+            self._revive_leaving_node(agent)
         for name, agent in world.agents.items():
             agent.store.disk.is_failing = False
             self._revive_node(name)
