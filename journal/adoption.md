@@ -33,7 +33,8 @@ are requested a second time if the first ones are older than the reports.
 A node that died during the failover may go unnoticed by workers that only wait for a commit. The old code restarted 1 s after the last
 join. Adoption waits 5 s after the first, because a restart for a node that is merely late would cost a step.
 
-The simulator found one mistake. The first step's time was measured from the adoption, which can be 0 s, and the planner divides by it.
+The simulator found two mistakes. A job that was starting took its stored plan's nodes, on which another job's workers were by then
+running, so a node's joined worker now decides who holds it. And the first step's time was measured from the adoption, which can be 0 s, and the planner divides by it.
 It is now the workers' own figure.
 
 ## SIGTERM

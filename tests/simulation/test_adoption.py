@@ -56,6 +56,22 @@ def test_successive_controllers_adopt_all_jobs_and_start_no_other_on_their_nodes
     assert [finish_job(world, job_id).recovery_count for job_id in job_ids] == [0, 0, 0]
 
 
+def test_a_job_whose_stored_plan_is_outdated_takes_no_node_of_a_running_job():
+    world = World(seed=1)
+    first_id = start_job(world, last_step=60)
+    world.plan_seconds = 5.0
+    second = build_job(60, seed=2, resources=Resources(min_nodes=2, max_nodes=2, priority=1))
+    second_id = world.submit_job(second, "second")
+    world.run_until(lambda: world.get_status(first_id).state == "starting")
+    world.plan_seconds = 0.0
+    world.coordinator.jobs[second_id].plans.cancel_requests()
+    world.wait_for_status(second_id, "running", 1)
+    assert world.get_status(first_id).state == "starting"
+    fail_over(world)
+    status = finish_job(world, second_id)
+    assert (status.recovery_count, status.latest.generation) == (0, 1)
+
+
 @pytest.mark.parametrize("fault", ["node", "worker", "failure"])
 def test_a_loss_during_the_failover_costs_one_recovery(fault):
     world = World(seed=1)

@@ -29,6 +29,7 @@ class QueueView:
         self.cluster = Cluster(())
         self._machine = machine
         self._assigned_nodes: frozenset[str] = frozenset()
+        self._is_assignment_inherited = False
         self._requirement_inputs: tuple[object, ...] = ()
         self._requirement: Requirement | None = None
 
@@ -49,8 +50,12 @@ class QueueView:
         if machine.run is not None:
             return frozenset(machine.run.outline.nodes)
         if machine.adoption is not None:
-            return frozenset(machine.adoption.outline.nodes)
-        return self._assigned_nodes if machine.record.state == "starting" else frozenset()
+            return self._exclude_other_workers(machine.adoption.outline.nodes)
+        if machine.record.state != "starting":
+            return frozenset()
+        if self._is_assignment_inherited:
+            return self._exclude_other_workers(self._assigned_nodes)
+        return self._assigned_nodes
 
     @property
     def quantum_seconds(self) -> float:
@@ -73,6 +78,7 @@ class QueueView:
         """Let the job keep the nodes that it had under the previous controller."""
         plan = self._machine.plans.current
         self._assigned_nodes = frozenset(plan.outline.nodes if plan else ())
+        self._is_assignment_inherited = True
 
     def select_avoided_nodes(self, usable: Collection[str], min_nodes: int) -> frozenset[str]:
         """Return the `usable` nodes that the job should not get, leaving at least `min_nodes`."""
@@ -116,5 +122,18 @@ class QueueView:
     def accept_grant(self, grant: Grant, cluster: Cluster) -> None:
         """Take the queue's decision. `cluster` describes `grant.available`."""
         self._assigned_nodes = grant.available or self.held_nodes & grant.nodes
+        self._is_assignment_inherited = False
         self.grant = grant
         self.cluster = cluster
+
+    def _exclude_other_workers(self, names: Collection[str]) -> frozenset[str]:
+        """Return `names` without the nodes that have joined with another job's worker.
+
+        The previous controller may have reassigned them before it recorded this job's new plan.
+        """
+        context = self._machine.context
+        members = context.membership.members
+        workers = ((name, members[name].join.worker) for name in names if name in members)
+        return frozenset(names).difference(
+            name for name, worker in workers if worker and worker.job_id != context.job_id
+        )
