@@ -13,13 +13,14 @@ from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple, TypeVar
-from urllib.parse import SplitResult, quote, urlsplit
+from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 import msgspec
 from msgspec.structs import replace
 
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import Address, HistoryRow
+from soapstone.protocol.events import MAX_LISTED_EVENTS, Event
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Limits, Reservation
@@ -317,6 +318,30 @@ class Client:
             if len(page) < api.MAX_HISTORY_ROWS:
                 return rows
             after_step = page[-1].metrics.step
+
+    def list_events(
+        self,
+        job_id: str | None = None,
+        node: str | None = None,
+        only_problems: bool = False,
+        after: int | None = None,
+        limit: int | None = MAX_LISTED_EVENTS,
+    ) -> list[Event]:
+        """Return the last `limit` (None: all) events of the job and the node, oldest first.
+
+        With `after`, the `number` of an event, return the first ones that follow it instead.
+        """
+        events: list[Event] = []
+        query = {"job_id": job_id, "node": node, "only_problems": only_problems, "after": after}
+        while True:
+            remaining_count = MAX_LISTED_EVENTS if limit is None else limit - len(events)
+            query["limit"] = min(remaining_count, MAX_LISTED_EVENTS)
+            parameters = {key: value for key, value in query.items() if value is not None}
+            page = self._call("GET", f"/events?{urlencode(parameters)}", list[Event])
+            events = page + events if after is None else events + page
+            if len(page) < MAX_LISTED_EVENTS:
+                return events
+            query |= {"before": page[0].number} if after is None else {"after": page[-1].number}
 
     def list_checkpoints(self, job_id: str) -> list[api.CheckpointStatus]:
         """Return the steps whose state is stored, in order."""

@@ -88,7 +88,7 @@ def test_the_job_hash_ignores_locations_but_not_content():
 
 def measure_start_seconds(join_times, **options):
     """Return when a controller that knows four nodes starts its jobs."""
-    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now, get_unix_time=float)
     nodes = [build_node(name) for name in "abcd"]
     membership = Membership(clock, Timeouts(), nodes, **options)
     while True:
@@ -112,7 +112,7 @@ def test_a_cold_start_waits_for_slow_nodes_and_a_failover_does_not_wait_for_dead
 
 @pytest.mark.parametrize(("share_bytes", "free_bytes"), [(10, 1000), (1000, 10), (1000, 0)])
 def test_a_joined_node_has_the_free_space_of_its_disk_not_its_share(share_bytes, free_bytes):
-    membership = Membership(SimpleNamespace(get_time=lambda: 0.0), Timeouts())
+    membership = Membership(SimpleNamespace(get_time=float, get_unix_time=float), Timeouts())
     node = replace(build_node("a"), disk_bytes=share_bytes)
     join = Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1))
     membership.add_member(replace(join, free_disk_bytes=free_bytes))
@@ -122,7 +122,7 @@ def test_a_joined_node_has_the_free_space_of_its_disk_not_its_share(share_bytes,
 
 
 def test_an_exclusion_doubles_when_the_node_fails_again():
-    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now, get_unix_time=float)
     membership = Membership(clock, Timeouts(exclusion_seconds=10))
     node = build_node("a")
     membership.add_member(Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1)))
@@ -139,7 +139,7 @@ def test_an_exclusion_doubles_when_the_node_fails_again():
 
 @pytest.mark.parametrize("departure_time", [1, 7, 60])
 def test_repairs_wait_for_the_first_node_that_leaves(departure_time):
-    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now, get_unix_time=float)
     membership, node = Membership(clock, Timeouts(repair_seconds=5)), build_node("a")
     membership.add_member(Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1)))
     clock.now = departure_time

@@ -24,6 +24,7 @@ RELEASED_VERSIONS = {
 ROOTS = {
     "Messages": (
         "protocol.api",
+        "protocol.events",
         "protocol.messages",
         "protocol.worker_messages",
         "runtime.peers",
@@ -44,6 +45,7 @@ ROOTS = {
         "protocol.api:Specification",
         "protocol.archive",
         "protocol.checkpoint",
+        "protocol.events:Event",
         "protocol.record",
         "protocol.registry",
         "spec.cluster:Node",

@@ -61,6 +61,8 @@ class ClosedLoop:
     def get_time(self):
         return self.now
 
+    get_unix_time = get_time
+
     def request_plan(self, request):
         self._requests.append(request)
 

@@ -14,6 +14,7 @@ import typer
 
 from soapstone.cli import (
     evaluate,
+    events,
     export,
     jobs,
     members,
@@ -53,6 +54,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "queue": queue.run_queue,
         "usage": queue.run_usage,
         "logs": jobs.run_logs,
+        "events": events.run_events,
         "samples": samples.run_samples,
         "pause": jobs.run_pause,
         "resume": jobs.run_resume,

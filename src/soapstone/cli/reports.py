@@ -87,7 +87,7 @@ def run_checkpoints(
         (
             str(checkpoint.row.metrics.step),
             _format_loss(checkpoint.row),
-            time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(checkpoint.row.committed_at)),
+            format_time(checkpoint.row.committed_at),
             checkpoint.row.digest,
             ", ".join(checkpoint.pins),
         )
@@ -230,12 +230,19 @@ def _format_speed(speed: Speed) -> str:
     return ", ".join([f"{speed.cpu:.0%}", *(f"{key} {rate:.0%}" for key, rate in slow if rate < 1)])
 
 
+def format_time(unix_time: float) -> str:
+    """Return `unix_time` in the local time zone, to a second."""
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
+
+
+def escape_cell(text: str) -> str:
+    """Return `text` in printable characters, so that no job's name can control the terminal."""
+    return text if text.isprintable() else repr(text)[1:-1]
+
+
 def print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
-    """Print one unwrapped line per row. Other users' job names cannot control the terminal."""
-    lines = [
-        header,
-        *([repr(cell)[1:-1] if not cell.isprintable() else cell for cell in row] for row in rows),
-    ]
+    """Print one unwrapped line per row."""
+    lines = [header, *(list(map(escape_cell, row)) for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
     for line in lines:
         print("  ".join(map(str.ljust, line, widths)).rstrip())

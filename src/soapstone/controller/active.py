@@ -23,6 +23,8 @@ from soapstone.controller.environment import (
     PlanRequest,
     RecordWrite,
 )
+from soapstone.controller.events.changes import record_registry_change
+from soapstone.controller.events.log import EventLog
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.listing_cache import ListingCache
@@ -127,6 +129,8 @@ class ActiveController:
             log.log.state.log_id if log.log.state else "",
         )
         self.read_grants = ReadGrants(self.coordinator, options.secret, options.token)
+        self.event_log = EventLog(membership.events, metadata, term, self._threads)
+        membership.events.record_event("controller_started", f"{term.controller} is active")
         self.listing = JobListing(self.coordinator)
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
@@ -155,6 +159,7 @@ class ActiveController:
         self._start_task(self._advance_forever())
         self._start_task(self._write_batches_forever())
         self._start_task(self._store_registry_forever())
+        self._start_task(self.event_log.store_events_forever(self.wait_for_advance))
         self._start_task(self.estimates.size_deferred_jobs_forever())
         if not self.options.awaits_client:  # `train` hashes the files of its job itself.
             self._start_task(self.corpus_hashes.upgrade_jobs_forever())
@@ -423,6 +428,7 @@ class ActiveController:
     async def _store_registry_forever(self) -> None:
         """Write an operator's change at once, and usage periodically while jobs hold nodes."""
         queue, written_at = self.coordinator.queue, time.monotonic()
+        events = self.coordinator.membership.events
         while True:
             await self._has_advanced.wait()
             is_due = time.monotonic() - written_at > USAGE_WRITE_SECONDS
@@ -432,6 +438,7 @@ class ActiveController:
             registry = queue.registry
             if registry.sequence > self.released_registry.sequence:
                 await self._repeat_call(self.metadata.write_registry, self._term, registry)
+                record_registry_change(events, self.released_registry, registry)
                 self.released_registry = registry
                 written_at = time.monotonic()
 

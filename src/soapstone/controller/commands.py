@@ -190,6 +190,7 @@ def update_job(
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
+    machine.context.record_event("updated", "its settings were changed")
     if needs_restart:
         updates.restart_updated_job(machine, is_resumed)
     else:

@@ -15,6 +15,7 @@ from soapstone.controller.environment import (
     PlanOutline,
     PlanRequest,
 )
+from soapstone.controller.events.changes import record_job_change, record_node_loss
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.lost_blobs import drop_lost_blobs
 from soapstone.controller.job.machine import JobMachine
@@ -136,7 +137,9 @@ class Coordinator:
         writer = self.deleted[job_id] = machine.writer
         with machine.isolate_errors():
             writer.update(deleted_steps=machine.participation.summarize_steps())
+        step = writer.desired.step
         writer.update(is_deleted=True, is_successor_due=False, latest=None, pins=(), plan_id=None)
+        machine.context.record_event("deleted", "with its stored steps", step=step)
         self.verdicts.publish_verdict(writer.desired)
         self.verdicts.update_deleted_job(writer.desired)
 
@@ -228,8 +231,9 @@ class Coordinator:
         elif job_id not in self.jobs and job_id not in self.archive.index.entries:
             self.unknown_job_ids.add(job_id)
 
-    def handle_disconnect(self, name: str) -> None:
+    def handle_disconnect(self, name: str, cause: str = "its connection closed") -> None:
         """End the session of node `name`."""
+        record_node_loss(self, name, cause)
         self.membership.remove_member(name)
         self.archive.audit.forget_node(name)
         for job in self.jobs.values():
@@ -273,6 +277,7 @@ class Coordinator:
             previous = job.writer.confirmed
             with job.isolate_errors():
                 job.handle_written()
+                record_job_change(job, previous)
             job.writer.flush()
             record = job.writer.confirmed
             self.verdicts.update_job(job)
@@ -283,6 +288,7 @@ class Coordinator:
         self.deleted[job_id].confirm()
         self.deleted[job_id].flush()
         if self.deleted[job_id].is_idle:
+            self.membership.events.release_events(self.deleted[job_id].desired)
             self.deleting.pop(job_id, None)
         if (origin := self.deleted[job_id].desired.origin) is not None:
             self.archive.load_job(origin.job_id)  # It may have a pin to release.
@@ -306,7 +312,7 @@ class Coordinator:
         """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""
         for name in self.membership.find_silent_members():
             self.environment.disconnect(name)
-            self.handle_disconnect(name)
+            self.handle_disconnect(name, f"it was silent for {self.timeouts.silence_seconds:g} s")
         self.membership.end_exclusions()
         request_link_measurements(self.environment, self.membership)
         while self._joined_reports:

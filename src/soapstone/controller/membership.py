@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from soapstone.controller.check_ledger import CheckLedger
 from soapstone.controller.disconnections import DisconnectionLog
 from soapstone.controller.environment import Environment
+from soapstone.controller.events.recorder import EventRecorder
 from soapstone.controller.node_identity import unify_hosts
 from soapstone.controller.stragglers.speeds import SpeedTracker
 from soapstone.controller.timeouts import Timeouts
@@ -125,6 +126,7 @@ class Membership:
         self.leaving: set[str] = set()  # The members that are `is_leaving`.
         self.quarantines: dict[str, Quarantine] = {}
         self.checks = CheckLedger()
+        self.events = EventRecorder(environment)
         self.speeds = SpeedTracker()
         self.step_bytes: dict[str, dict[str, int]] = {}
         self.needed_witnesses: frozenset[str] = frozenset()
@@ -172,6 +174,7 @@ class Membership:
             self.set_profile(node)
         self._names_by_disk_id[join.disk_id] = join.node.name
         self.speeds.forget_node(join.node.name)
+        self.events.record_event("node_joined", f"on host {join.node.host}", [join.node.name])
         self.version += 1
 
     def find_disk_user(self, disk_id: str) -> str | None:
@@ -206,7 +209,8 @@ class Membership:
     def forget_nodes(self, names: Iterable[str]) -> None:
         """Remove the disconnected nodes `names` from `known`."""
         for name in names:
-            self.known.pop(name, None)
+            if self.known.pop(name, None) is not None:
+                self.events.record_event("node_removed", "an operator removed it", [name])
             self._unjoined_names.discard(name)
         self.version += 1
 
@@ -223,6 +227,8 @@ class Membership:
         member = self.members[name]
         if (heartbeat.store_error is None) != (member.heartbeat.store_error is None):
             self.version += 1
+            if heartbeat.store_error is not None:
+                self.events.record_event("store_failed", heartbeat.store_error, [name])
         if heartbeat.is_leaving and name not in self.leaving:
             self.leaving.add(name)
             member.is_leaving = True
@@ -260,6 +266,7 @@ class Membership:
         seconds = self._timeouts.exclusion_seconds * 2**fault_count
         self._exclusions[name] = Exclusion(reason, now, now + seconds, fault_count)
         self._excluded.add(name)
+        self.events.record_event("node_avoided", f"for {seconds:g} s: {reason}", [name])
         self.version += 1
 
     def add_suspicion(self, name: str, user: str, reason: str) -> None:

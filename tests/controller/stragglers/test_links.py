@@ -26,6 +26,8 @@ class RecordingEnvironment:
     def get_time(self):
         return self.now
 
+    get_unix_time = get_time
+
     def send(self, names, message):
         self.requests += [(name, message) for name in names]
 

@@ -18,6 +18,7 @@ from soapstone.controller.http.admission_routes import ADMISSION_ROUTES
 from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
+from soapstone.controller.http.event_routes import EVENT_ROUTES
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
 from soapstone.controller.http.metadata_routes import (
     METADATA_ROUTES,
@@ -75,6 +76,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         *ADMISSION_ROUTES,
         *BACKUP_ROUTES,
         *LISTING_ROUTES,
+        *EVENT_ROUTES,
         *QUEUE_ROUTES,
         *ATTACHMENT_ROUTES,
         *RECOMPUTATION_ROUTES,

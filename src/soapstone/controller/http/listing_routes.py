@@ -17,6 +17,7 @@ from soapstone.protocol.identity import derive_job_id
 from soapstone.spec.errors import InputError
 
 Jobs = TypeVar("Jobs", bound=Sequence[ListedJob])
+Query = TypeVar("Query")
 
 
 class PageQuery(msgspec.Struct, frozen=True):
@@ -25,6 +26,14 @@ class PageQuery(msgspec.Struct, frozen=True):
     limit: Annotated[int, msgspec.Meta(ge=0, le=api.MAX_ENDED_JOBS)] = api.MAX_ENDED_JOBS
     before: str | None = None
     only_ended: bool | None = None
+
+
+def read_query(request: web.Request, query_type: type[Query]) -> Query:
+    """Return the parameters in the URL of `request`, or raise InputError."""
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid query: {error}") from error
 
 
 async def select_served_jobs(
@@ -77,10 +86,7 @@ async def find_submission(active: ActiveController, request: web.Request) -> api
 
 
 async def list_jobs(active: ActiveController, request: web.Request) -> object:
-    try:
-        query = msgspec.convert(dict(request.query), PageQuery, strict=False)
-    except msgspec.ValidationError as error:
-        raise InputError(f"invalid query: {error}") from error
+    query = read_query(request, PageQuery)
     listing = active.listing
 
     def select_page() -> list[ListedJob] | None:

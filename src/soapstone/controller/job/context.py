@@ -1,6 +1,6 @@
 """What the state machines of one job share."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -9,6 +9,7 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.timeouts import Timeouts
+from soapstone.protocol.events import EventKind
 
 
 @dataclass(frozen=True)
@@ -28,3 +29,9 @@ class JobContext:
     paused_steps: PausedSteps = field(default_factory=PausedSteps)
     reserve_taken_at: dict[str, float] = field(default_factory=dict)
     is_sealed: bool = False
+
+    def record_event(
+        self, kind: EventKind, message: str, nodes: Iterable[str] = (), step: int | None = None
+    ) -> None:
+        """Add an event of the job to the event log. `step` defaults to the job's last one."""
+        self.membership.events.record_job_event(self.writer, kind, message, nodes, step)

@@ -239,6 +239,7 @@ class JobMachine:
             self.writer.update(controller=self._controller)
 
     def _abandon_previous_run(self) -> None:
+        self.context.record_event("fault", "the controller changed")
         self._count_recovery("the controller changed")
         self.restart("starting", self.record.reason)
 
@@ -428,6 +429,8 @@ class JobMachine:
             self.apply_restart(None if can_reach_commit(run, membership) else preemption)
 
     def _handle_fault(self, fault: Fault) -> None:
+        if fault.kind != "disconnect":  # That has the event `node_lost`.
+            self.context.record_event("fault", fault.reason, fault.suspects)
         if (restart := self.recomputer.handle_fault(self.run, fault)) is not None:
             self.apply_restart(restart)
             return

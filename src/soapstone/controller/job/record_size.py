@@ -25,11 +25,15 @@ def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
 
 
 def _shorten_reason(reason: str | None) -> str | None:
-    """Keep both ends, because the cause follows a long path."""
-    if reason is None or len(reason) <= MAX_REASON_LENGTH:
-        return reason
-    length = MAX_REASON_LENGTH // 2 - 2
-    return f"{reason[:length]}...{reason[-length:]}"
+    return reason and shorten_text(reason, MAX_REASON_LENGTH)
+
+
+def shorten_text(text: str, max_length: int) -> str:
+    """Return `text` in `max_length` characters, with both ends: the cause follows a long path."""
+    if len(text) <= max_length:
+        return text
+    length = max_length // 2 - 2
+    return f"{text[:length]}...{text[-length:]}"
 
 
 def _bound_pin(pin: Pin) -> Pin:

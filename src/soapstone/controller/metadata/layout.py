@@ -11,6 +11,7 @@
 `jobs/ID`                  the job record, until it is archived
 `archive/...`              older ended and deleted jobs (`archive`)
 `attachments/`             tokenizer files, shared by jobs (`attachments`)
+`events/NUMBER`            compressed blocks of the event log (`events.log`)
 `history/ID/STEP`          one row per committed step, packed later (`history`)
 `blobs/ID/BLOB_ID/PART`    specifications, plans and placements (`blobs`)
 `file-list...`             lists of token files, shared by jobs (`file_lists`)

@@ -27,6 +27,7 @@ class CallKind(Enum):
     BATCH = auto()
     """A write that changes only a record, and shares a transaction with others."""
     ARCHIVE = auto()
+    EVENTS = auto()
     OTHER = auto()
 
 

@@ -180,6 +180,7 @@ class Backups:
             correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
             self._is_check_due = False
         self._remove_pin(pin)
+        self._context.record_event("backup_written", self._url, step=pin.stored.step)
         remove_missing_backup(self._context.writer, pin.stored.step)  # A commit may have listed it.
         self.error, self._failure_count = None, 0
 
@@ -311,6 +312,9 @@ class Backups:
             self._active = None
             return
         visibility = self._get_visibility(self._active[2]) if self._active else None
+        if self._active is not None and error != self.error:
+            step = self._active[2].stored.step
+            self._context.record_event("backup_failed", error, [self._last_writer], step)
         self._active, self.error = None, error
         if visibility and visibility.writer_hosts:
             self.error += (

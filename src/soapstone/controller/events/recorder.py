@@ -1,0 +1,88 @@
+"""Collects the events of the state machines, without I/O."""
+
+import json
+from collections import deque
+from collections.abc import Iterable
+from itertools import islice
+
+from soapstone.controller.environment import Environment
+from soapstone.controller.job.record_size import shorten_text
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.protocol.events import SEVERITIES, Event, EventKind
+from soapstone.protocol.record import JobRecord
+from soapstone.spec.redaction import redact_urls
+
+MAX_EVENT_COUNT = 100_000
+MAX_MESSAGE_LENGTH = 500
+MAX_JOB_NAME_LENGTH = 100
+MAX_NODE_COUNT = 32
+
+
+class EventRecorder:
+    """Keeps events in `pending` until the `EventLog` takes them.
+
+    `interrupted_at` has, by job id, the time of the first loss or fault since its last commit.
+    """
+
+    def __init__(self, environment: Environment) -> None:
+        self.pending: deque[Event] = deque(maxlen=MAX_EVENT_COUNT)
+        self.interrupted_at: dict[str, float] = {}
+        self._environment = environment
+        self._unconfirmed: dict[str, list[tuple[int, Event]]] = {}
+
+    def record_event(
+        self,
+        kind: EventKind,
+        message: str,
+        nodes: Iterable[str] = (),
+        record: JobRecord | None = None,
+        step: int | None = None,
+    ) -> None:
+        """Record an event about `nodes`, and about the job whose confirmed record is `record`."""
+        self.pending.append(self._build_event(kind, message, nodes, record, step))
+
+    def record_job_event(
+        self,
+        writer: RecordWriter,
+        kind: EventKind,
+        message: str,
+        nodes: Iterable[str] = (),
+        step: int | None = None,
+    ) -> None:
+        """Record an event of the job of `writer`, once the job's changes so far are confirmed."""
+        record = writer.desired
+        event = self._build_event(kind, message, nodes, record, step)
+        if writer.is_idle:
+            self.pending.append(event)
+        else:
+            self._unconfirmed.setdefault(record.job_id, []).append((record.sequence, event))
+
+    def release_events(self, record: JobRecord) -> None:
+        """Move the events that have waited for the confirmed `record` to `pending`."""
+        for sequence, event in self._unconfirmed.pop(record.job_id, ()):
+            if sequence <= record.sequence:
+                self.pending.append(event)
+            else:
+                self._unconfirmed.setdefault(record.job_id, []).append((sequence, event))
+
+    def _build_event(
+        self,
+        kind: EventKind,
+        message: str,
+        nodes: Iterable[str],
+        record: JobRecord | None,
+        step: int | None,
+    ) -> Event:
+        if record is not None and kind in ("node_lost", "fault"):
+            self.interrupted_at.setdefault(record.job_id, self._environment.get_time())
+        redacted = json.loads(redact_urls(json.dumps(message).encode()))
+        return Event(
+            time=self._environment.get_unix_time(),
+            kind=kind,
+            severity=SEVERITIES[kind],
+            message=shorten_text(redacted, MAX_MESSAGE_LENGTH),
+            nodes=tuple(islice(nodes, MAX_NODE_COUNT)),
+            job_id=record.job_id if record else None,
+            job_name=shorten_text(record.name, MAX_JOB_NAME_LENGTH) if record else None,
+            step=record.step if record and step is None else step,
+        )
