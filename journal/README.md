@@ -105,6 +105,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [embedded-cluster](embedded-cluster.md) | Start-up, shutdown and output files of `train` |
 | [queue](queue.md) | The fair-share policy against its alternatives; access control |
 | [installation](installation.md) | `init`, `doctor`, and how the operator's guide was checked |
+| [event-log](event-log.md) | A durable record of faults that no commit waits for |
 | [web-page](web-page.md) | A page that stays usable with 1,000 nodes and 100,000 steps |
 | [structure-review](structure-review.md) | A newcomer's reading of the code and the manual; three gaps in the queue |
 | [export-publishing](export-publishing.md) | Replacing an export as a whole, and outputs that destroyed inputs |

@@ -233,8 +233,20 @@ class Client:
         path = f"/submission?idempotency_key={quote(idempotency_key, safe='')}"
         return self._call("GET", path, api.JobStatus | None)  # type: ignore[arg-type]
 
-    def list_jobs(self, limit: int | None = api.MAX_ENDED_JOBS) -> list[api.JobStatus]:
-        """Return all unfinished jobs and the last `limit` ended ones (None: all), oldest first."""
+    def list_jobs(
+        self, limit: int | None = api.MAX_ENDED_JOBS, order: api.JobOrder = "submission"
+    ) -> list[api.JobStatus]:
+        """Return all unfinished jobs and the last `limit` ended ones (None: all), oldest first.
+
+        In the `order` "end", the unfinished jobs follow the ended ones.
+        """
+        if order == "end":
+            if limit is not None and limit <= api.MAX_ENDED_JOBS:
+                return self._call("GET", f"/jobs?order=end&limit={limit}", list[api.JobStatus])
+            jobs = self.list_jobs(None)  # Pages by end would miss a job that ends again meanwhile.
+            ended = [job for job in jobs if job.is_final]
+            ended.sort(key=lambda job: job.ended_at or job.submitted_at)
+            return ended[-(limit or 0) :] + [job for job in jobs if not job.is_final]
         statuses: dict[str, api.JobStatus] = {}
         remaining_count = sys.maxsize if limit is None else limit
         cursor = ""

@@ -1,6 +1,7 @@
 """Ended jobs leave the controller's memory, and keep every promise."""
 
 from functools import partial
+from math import inf
 
 import pytest
 from msgspec.structs import replace
@@ -132,6 +133,28 @@ def test_a_store_that_restarts_during_a_compaction_gets_the_retained_steps(world
     world.queue.run_for(20)
     assert retained_ids == {job_id}
     wait_for_archive(world)
+
+
+def test_archived_and_resident_jobs_are_ordered_by_their_ends(world):
+    old_id = submit_job(world, "operator", "old", 10_000)
+    world.run_command(commands.cancel_job, old_id)
+    job_ids = archive_jobs(world)
+    load_job(world, old_id)
+    world.step_errors[1] = "input"
+    world.run_command(commands.resume_job, old_id)
+    world.wait_for_status(old_id, "failed")
+    for _ in range(2):  # The failed job is first resident, and then archived.
+        listing = world.controllers[-1].listing
+        *earlier, last = map(listing.build_status, listing.select_by_end(inf, None, 9, True))
+        assert (sorted(job.job_id for job in earlier), last.job_id) == (sorted(job_ids), old_id)
+        assert earlier[0].ended_at < earlier[1].ended_at < earlier[2].ended_at < last.ended_at
+        page = listing.select_by_end(earlier[2].ended_at, "finished", 1, True)
+        assert list(map(listing.build_status, page)) == [earlier[1]]
+        assert len(listing.select_by_end(inf, "failed", 9, True)) == 1
+        assert listing.build_summary().recent_failure_count == 1
+        wait_for_archive(world)
+        fail_over(world)
+        world.run_until(lambda: world.coordinator.archive.is_surveyed)
 
 
 def test_pages_have_every_job_once_while_the_index_is_read(world):

@@ -236,6 +236,20 @@ def test_a_job_without_its_data_keeps_that_reason_while_it_waits_for_nodes():
         assert not any(iterate_starts(reports.build_queue_model(world.coordinator)))
 
 
+def test_a_job_without_its_data_is_queued_once_other_jobs_have_all_nodes():
+    world = World(seed=1, node_count=4)
+    world.step_errors[1] = "data_unavailable"
+    job_id = submit_job(world, "a", sizing=Sizing(1, None, 1000, 4.0))
+    world.wait_for_status(job_id, "paused")
+    world.run_until(lambda: not world.coordinator.jobs[job_id].queue_view.needs_nodes)
+    world.step_errors.clear()
+    other_id = submit_job(world, "b", "other", 10_000, resources=Resources(4, priority=1))
+    wait_for_steps(world, other_id)
+    assert "other users' jobs" in world.wait_for_status(job_id, "queued").reason
+    starts = iterate_starts(reports.build_queue_model(world.coordinator))
+    assert any(job_id in decided for decided in starts)
+
+
 def test_a_removed_users_job_is_not_charged_to_a_namesake():
     world = World(seed=1, node_count=4)
     accounts.add_account(world.coordinator, "a", Account("0" * 64))

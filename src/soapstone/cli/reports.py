@@ -140,7 +140,7 @@ def run_profile(
 
 
 def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
-    statuses = client.list_jobs(limit)
+    statuses = client.list_jobs(limit, order="end")
     if sum(status.is_final for status in statuses) == limit:
         omitted_count = sum(client.get_summary().job_counts.values()) - len(statuses)
         if omitted_count > 0:
@@ -149,12 +149,12 @@ def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
 
 
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:
-    """The columns that compare a sweep appear only if a job has a value for them."""
+    """An optional column appears only if a job has a value for it."""
     header = ["JOB", "NAME", "STATE", "STEP", "LOSS", "VALIDATION", "TOKENS/S", "ETA", "NODES"]
-    header += ["OVERRIDES", "REASON"]
+    header += ["ENDED", "OVERRIDES", "REASON"]
     rows = list(map(_format_job, statuses))
     is_shown = [
-        name not in ("VALIDATION", "OVERRIDES") or any(row[index] for row in rows)
+        name not in ("VALIDATION", "ENDED", "OVERRIDES") or any(row[index] for row in rows)
         for index, name in enumerate(header)
     ]
     print_table(list(compress(header, is_shown)), [list(compress(row, is_shown)) for row in rows])
@@ -181,6 +181,7 @@ def _format_job(status: JobStatus) -> Sequence[str]:
         "" if status.tokens_per_second is None else f"{status.tokens_per_second:,.0f}",
         eta,
         str(len(status.nodes)),
+        "" if status.ended_at is None else format_time(status.ended_at),
         " ".join(status.overrides),
         "; ".join(
             filter(

@@ -1,9 +1,12 @@
 """Lists jobs from the controller's memory, at a cost that does not depend on older ended jobs."""
 
+import heapq
 from collections import Counter
-from collections.abc import Sequence
-from itertools import islice
+from collections.abc import Iterator, Sequence
+from itertools import islice, takewhile
+from math import inf
 from operator import itemgetter
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -14,12 +17,19 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol import api
 from soapstone.protocol.archive import ArchiveEntry, format_sort_key
-from soapstone.protocol.record import FINAL_STATES
+from soapstone.protocol.record import FINAL_STATES, JobState
 
 MAX_SUMMARIZED_JOBS = 100
 MAX_LOST_JOBS = 1000
+RECENT_FAILURE_SECONDS = 24 * 3600
 
 ListedJob = JobMachine | ArchiveEntry
+
+
+class _EndedJob(NamedTuple):
+    end_key: tuple[float, str]
+    state: JobState | None
+    job: ListedJob
 
 
 class JobListing:
@@ -70,6 +80,37 @@ class JobListing:
                     jobs.append((sort_key, machine))
         page = sorted(ended, key=itemgetter(0))[:limit] + ([] if is_only_ended else unfinished)
         return [job for _, job in sorted(page, key=itemgetter(0), reverse=True)]
+
+    def select_by_end(
+        self, ended_before: float, state: JobState | None, limit: int, is_only_ended: bool
+    ) -> list[ListedJob] | None:
+        """Return the `limit` jobs that ended last before `ended_before`, in order of their ends.
+
+        Unless `is_only_ended`, all unfinished jobs follow. None: the index is still being read.
+        """
+        if not self._archive.index.is_complete:
+            return None
+        ended = self._iterate_ended_jobs(ended_before)
+        page = list(islice((item.job for item in ended if state in (None, item.state)), limit))
+        unfinished = [] if is_only_ended else self._list_machines()
+        return page[::-1] + [m for m in unfinished if _is_stored(m) and not _is_shown_as_ended(m)]
+
+    def _iterate_ended_jobs(self, ended_before: float) -> Iterator[_EndedJob]:
+        """Yield the jobs that ended before that Unix time, the latest first."""
+        resident = [
+            _EndedJob((record.end_order, record.job_id), record.visible_state, machine)
+            for machine in filter(_is_shown_as_ended, self._list_machines())
+            if (record := machine.writer.confirmed) and record.end_order < ended_before
+        ]
+        resident.sort(key=itemgetter(0), reverse=True)
+        entries = self._archive.index.iterate_by_end(ended_before)
+        archived = (_EndedJob(entry.get_end_key(), entry.state, entry) for entry in entries)
+        yield from heapq.merge(resident, archived, key=itemgetter(0), reverse=True)
+
+    def _count_recent_failures(self) -> int:
+        since = self._coordinator.environment.get_unix_time() - RECENT_FAILURE_SECONDS
+        recent = takewhile(lambda item: item.end_key[0] >= since, self._iterate_ended_jobs(inf))
+        return sum(item.state == "failed" for item in recent)
 
     def are_served(self, jobs: Sequence[ListedJob]) -> bool:
         """Return whether `jobs` may be shown. A new controller first hears from the stores."""
@@ -126,6 +167,8 @@ class JobListing:
             underreplicated_count=len(job_ids) + sum(item.is_underreplicated for item in statuses),
             jobs_at_risk=lost[:MAX_LOST_JOBS] + others[: max(0, MAX_SUMMARIZED_JOBS - len(lost))],
             is_counted=archive.is_surveyed,
+            lost_count=len(lost_ids) + sum(map(_has_lost_step, statuses)),
+            recent_failure_count=self._count_recent_failures(),
         )
 
     def _list_machines(self) -> list[JobMachine]:
@@ -140,6 +183,11 @@ def _has_lost_step(job: api.JobStatus) -> bool:
 
 def _is_stored(machine: JobMachine) -> bool:
     return machine.writer.confirmed is not None and not machine.writer.confirmed.is_deleted
+
+
+def _is_shown_as_ended(machine: JobMachine) -> bool:
+    record = machine.writer.confirmed
+    return record is not None and record.visible_state in FINAL_STATES
 
 
 def _has_ended(machine: JobMachine) -> bool:

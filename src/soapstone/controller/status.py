@@ -80,6 +80,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         reason=reason,
         is_input_error=record.is_input_error,
         submitted_at=record.submitted_at,
+        ended_at=record.ended_at,
         generation=record.generation,
         start_step=record.start_step,
         step=record.step,

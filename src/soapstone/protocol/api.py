@@ -1,6 +1,6 @@
 """The bodies of the HTTP API's requests and responses."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -33,6 +33,7 @@ MAX_SMALL_REQUEST_BYTES = 256 * 2**10
 MAX_HISTORY_ROWS = 1000
 MAX_ENDED_JOBS = 1000
 """The default and the largest number of ended jobs in one listing."""
+JobOrder = Literal["submission", "end"]
 
 
 MAX_SEARCH_SECONDS = 300
@@ -134,6 +135,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `validation_loss` and `loss_spike` are the latest ones. `overrides` are the `--set` arguments,
     without long ones and URLs. The users `shared_with` may export the job and resume from it.
+    `ended_at` is in Unix seconds, and None unless the job has ended under this or a later release.
     """
 
     job_id: str
@@ -178,6 +180,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     loss_spike: LossSpike | None = None
     overrides: tuple[str, ...] = ()
     shared_with: tuple[str, ...] = ()
+    ended_at: float | None = None
 
     @property
     def is_final(self) -> bool:
@@ -193,13 +196,16 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Totals over all jobs. `jobs_at_risk` has up to 100 that lack copies or whose backup fails.
 
-    Unless `is_counted`, the controller is still counting the copies of archived jobs.
+    `lost_count` jobs have a stored step without a reachable copy, and `recent_failure_count` have
+    failed in the last 24 hours. Unless `is_counted`, the controller is still reading the archive.
     """
 
     job_counts: dict[JobState, int]
     underreplicated_count: int
     jobs_at_risk: list[JobStatus]
     is_counted: bool
+    lost_count: int = 0
+    recent_failure_count: int = 0
 
 
 class QueueEntry(JobStatus, frozen=True, kw_only=True):

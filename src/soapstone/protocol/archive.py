@@ -42,6 +42,7 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     sort_key: str
     owner: str
     state: JobState | None
+    end_order: float | None = None  # Earlier releases have none, and use the submission's time.
     generation: int = 0
     keys: tuple[StateKey, ...] = ()
     groups: tuple[HolderGroup, ...] = ()
@@ -52,6 +53,10 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     deleted_steps: DeletedSteps | None = None
     wrong_step: int | None = None
     suspect_steps: tuple[int, int] | None = None
+
+    def get_end_key(self) -> tuple[float, str]:
+        """Return a key by which jobs sort from the first that ended to the last."""
+        return self.end_order or parse_submission_time(self.sort_key), self.job_id
 
 
 class ArchiveTotals(msgspec.Struct, frozen=True):

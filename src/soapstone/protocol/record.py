@@ -198,6 +198,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     # Marks a failure that bad input has caused.
     is_input_error: bool = False
     is_deleted: bool = False
+    # When the `visible_state` became final, unless it is not, or an earlier release ended the job.
+    ended_at: float | None = None
     # The current or the last `rebuild` or `verify`.
     recomputation: Recomputation | None = None
     # The job that continues this sealed one, and whether that job has yet to be created.
@@ -257,6 +259,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The state that users see. A job that has stopped keeps its state in a recomputation."""
         previous = self.recomputation.previous if self.recomputation else None
         return previous.state if previous and self.state not in FINAL_STATES else self.state
+
+    @property
+    def end_order(self) -> float:
+        """The Unix time by which ended jobs are ordered."""
+        return self.ended_at or self.submitted_at
 
     @property
     def stop_reason(self) -> str | None:

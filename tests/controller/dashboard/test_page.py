@@ -22,6 +22,7 @@ from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import Heartbeat
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
+from tests.controller.dashboard.conftest import sign_in
 from tests.end_to_end.test_cluster_commands import start_local
 from tests.simulation.world import build_node
 from tests.support.commands import wait_until, write_job_file
@@ -33,11 +34,6 @@ from tests.support.stub_nodes import run_stub_nodes
 pytestmark = pytest.mark.exclusive
 
 MARKUP_NAME = '<img src=x onerror="document.title=1"> & <b>naïve</b>'
-
-
-def sign_in(page, token):
-    page.fill("#token", token)
-    page.press("#token", "Enter")
 
 
 def send_get(url, token):

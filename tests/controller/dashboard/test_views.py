@@ -16,6 +16,7 @@ from soapstone.controller.dashboard.picture import draw_job_plan
 from soapstone.controller.dashboard.routes import PAGE_HEADERS, PlanPicture
 from soapstone.planner.planning import plan_job
 from soapstone.protocol import api
+from soapstone.protocol.events import SEVERITIES, Event
 from soapstone.protocol.registry import Quarantine
 from soapstone.protocol.speed import Speed
 from soapstone.spec.cluster import Cluster
@@ -71,6 +72,7 @@ class StubSite:
         self.nodes = [build_node_status("node0", job_id="job0")]
         self.rows = [generate_row(step) for step in range(1, 201)]
         self.picture = None
+        self.events = []
         page.route("**/*", self._handle_request)
         page.add_init_script("sessionStorage.setItem('token', 'test')")
 
@@ -86,6 +88,7 @@ class StubSite:
         start_at = time.time() + 10 * 86400
         responses = {
             "nodes": self.nodes,
+            "events": self.events,
             "queue": [
                 api.build_queue_entry(job, start_at) for job in self.jobs if not job.is_final
             ],
@@ -271,6 +274,62 @@ def test_skipped_steps_are_marked(page, site):
     assert page.get_attribute(".marks", "d").count("M") == 1
     site.rows = [row]
     site.refresh_view("No step has a value yet")
+
+
+def test_recoveries_and_loss_spikes_are_marked(page, site, tmp_path):
+    kinds_by_step = {50: "node_lost", 51: "fault", 90: "preempted", 120: "loss_spike", 900: "fault"}
+    site.events = [
+        Event(
+            number=step,
+            time=1.7e9,
+            kind=kind,
+            severity=SEVERITIES[kind],
+            message=MARKUP,
+            nodes=("node7",),
+            job_id="job0",
+            job_name="name of job0",
+            step=step,
+        )
+        for step, kind in kinds_by_step.items()
+    ]
+    site.open_view("jobs/job0")
+    chart = page.locator(".chart").first
+    expect(chart.locator(".mark")).to_have_count(2)
+    expect(page.locator(".legend").first).to_contain_text("recoveryloss spike")
+    expect(chart.locator(".recovery title")).to_contain_text(f"step 50: node7: {MARKUP}")
+    for kind, step in [("recovery", 51), ("spike", 120)]:
+        flag = chart.locator(f".{kind} .flag").bounding_box()
+        column = chart.locator(".column").nth(step - 1).bounding_box()
+        assert flag["x"] < column["x"] + column["width"] / 2 < flag["x"] + flag["width"]
+    page.screenshot(path=tmp_path / "marks.png", full_page=True)
+
+
+def test_back_forward_and_reload_keep_the_page_and_the_scroll_position(page, site, tmp_path):
+    job = build_tiny_job(tmp_path)
+    plan = plan_job(job, Cluster(tuple(map(build_node, ["node0", "node1"]))), "pipeline")
+    site.picture = PlanPicture(draw_job_plan(job, plan), plan.predicted)
+    site.jobs = [build_status(f"job{index}", plan_id="plan0") for index in range(160)]
+    site.open_view()
+    page.click("text=Next")
+    link = page.get_by_text("name of job80")
+    link.scroll_into_view_if_needed()
+    queue_position = page.evaluate("scrollY")
+    link.click()
+    page.locator("main img").evaluate("image => image.decode()")
+    assert page.evaluate("scrollY") == 0
+    job_position = page.evaluate("scrollTo(0, 1e6), scrollY")
+    assert min(queue_position, job_position) > 500
+    for navigate, position, text in [
+        (page.go_back, queue_position, "51 to 100 of 160"),
+        (page.reload, queue_position, "51 to 100 of 160"),
+        (page.go_forward, job_position, "Seconds per step"),
+        (page.reload, job_position, "Seconds per step"),
+    ]:
+        navigate()
+        expect(page.locator("main")).to_contain_text(text)
+        expect(page.locator("html")).to_have_js_property("scrollTop", position)
+    page.click("nav >> text=Queue")
+    expect(page.locator(".pager")).to_contain_text("1 to 50 of 160")
 
 
 def test_the_picture_names_nodes_and_layers(page, site, tmp_path):

@@ -51,6 +51,7 @@ def build_entry(machine: JobMachine) -> ArchiveEntry:
         sort_key=format_sort_key(record.submitted_at, record.job_id),
         owner=record.owner,
         state=record.state,
+        end_order=record.end_order,
         generation=record.generation,
         keys=tuple(stored.checkpoint.key for stored in record.list_checkpoints()),
         groups=_group_holders(machine),

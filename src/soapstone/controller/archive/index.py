@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
+from collections.abc import Iterator
 from operator import attrgetter
 
 from soapstone.protocol.archive import ArchiveEntry
@@ -21,6 +22,7 @@ class ArchiveIndex:
         self.cursor = ""
         self.is_complete = True
         self._listed: list[ArchiveEntry] = []
+        self._end_keys: list[tuple[float, str]] = []
 
     def add_entry(self, entry: ArchiveEntry) -> None:
         """Add `entry`, unless its job has one."""
@@ -28,6 +30,7 @@ class ArchiveIndex:
             return
         if entry.state is not None:
             insort(self._listed, entry, key=_get_sort_key)
+            insort(self._end_keys, entry.get_end_key())
         for group in entry.groups:
             for name in group.holders:
                 self.job_ids_by_holder[name].add(entry.job_id)
@@ -38,9 +41,15 @@ class ArchiveIndex:
             return
         if entry.state is not None:
             del self._listed[bisect_left(self._listed, entry.sort_key, key=_get_sort_key)]
+            del self._end_keys[bisect_left(self._end_keys, entry.get_end_key())]
         for group in entry.groups:
             for name in group.holders:
                 self.job_ids_by_holder[name].discard(job_id)
+
+    def iterate_by_end(self, ended_before: float) -> Iterator[ArchiveEntry]:
+        """Yield the undeleted jobs that ended before that Unix time, the latest first."""
+        for index in reversed(range(bisect_left(self._end_keys, (ended_before, "")))):
+            yield self.entries[self._end_keys[index][1]]
 
     def list_entries(self, after: str, limit: int) -> list[ArchiveEntry] | None:
         """Return the first `limit` undeleted jobs above the sort key `after`, or None if unread."""

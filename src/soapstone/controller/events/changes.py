@@ -65,13 +65,14 @@ def record_job_change(machine: JobMachine, previous: JobRecord | None) -> None:
     events.release_events(record)
     if previous is None:
         return
+    change = _describe_state_change(machine, previous, record)  # Before a commit ends a recovery.
     if record.step > previous.step:
         _record_commit(machine.context, previous, record)
     if record.recomputation != previous.recomputation:
         _record_recomputation(events, previous, record)
     if record.missing_backups.count > previous.missing_backups.count:
         _record_skipped_backups(events, previous, record)
-    if (change := _describe_state_change(machine, previous, record)) is not None:
+    if change is not None:
         events.record_event(*change, record=record)
     if record.state in FINAL_STATES or record.is_held:
         events.interrupted_at.pop(record.job_id, None)
@@ -137,7 +138,7 @@ def _describe_state_change(
     if state == "running":
         nodes = f" on {_format_node_count(len(machine.run.outline.nodes))}" if machine.run else ""
         return "started", f"training{nodes}"
-    if state == "queued" and (previous_state == "running" or record.plan_id is not None):
+    if state == "queued" and previous_state != "paused" and record.plan_id is not None:
         return "preempted", reason
     return ("replanned", reason) if previous_state == "running" else None
 

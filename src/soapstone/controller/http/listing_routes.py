@@ -1,7 +1,8 @@
 """The routes that clients poll. They restore no archived job, and share their metadata reads."""
 
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from typing import Annotated, TypeVar
+from math import inf
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -21,11 +22,23 @@ Query = TypeVar("Query")
 
 
 class PageQuery(msgspec.Struct, frozen=True):
-    """The query of `GET /jobs`. `before` is a job id, and makes `only_ended` true by default."""
+    """The query of `GET /jobs`. `before` is a job id, and makes `only_ended` true by default.
+
+    `ended_before`, in Unix seconds, and `state` are for the `order` "end".
+    """
 
     limit: Annotated[int, msgspec.Meta(ge=0, le=api.MAX_ENDED_JOBS)] = api.MAX_ENDED_JOBS
     before: str | None = None
     only_ended: bool | None = None
+    order: api.JobOrder = "submission"
+    ended_before: float = inf
+    state: Literal["finished", "failed", "cancelled"] | None = None
+
+    def __post_init__(self) -> None:
+        if self.order == "end" and self.before is not None:
+            raise ValueError("order=end takes ended_before, not before")
+        if self.order != "end" and (self.ended_before, self.state) != (inf, None):
+            raise ValueError("ended_before and state need order=end")
 
 
 def read_query(request: web.Request, query_type: type[Query]) -> Query:
@@ -90,6 +103,11 @@ async def list_jobs(active: ActiveController, request: web.Request) -> object:
     listing = active.listing
 
     def select_page() -> list[ListedJob] | None:
+        if query.order == "end":
+            is_only_ended = query.only_ended is True
+            return listing.select_by_end(
+                query.ended_before, query.state, query.limit, is_only_ended
+            )
         if query.before is None:
             return listing.select_page("", query.limit, query.only_ended is True)
         if (sort_key := listing.find_sort_key(query.before)) is not None:

@@ -51,6 +51,13 @@ class Avoidance:
             return names
         return [name for name in names if name not in self._slow_names]
 
+    def has_idle_node(self) -> bool:
+        """Return whether the job avoids a usable node on which no other job has a worker."""
+        avoided = set(self.list_avoided())
+        members = self._context.membership.list_writable()
+        workers = (m.heartbeat.worker for m in members if m.node.name in avoided)
+        return any(not worker or worker.job_id == self._context.job_id for worker in workers)
+
     def probe_links(self, workers: Sequence[str]) -> None:
         """Probe the suspects whose time is over, against `workers` or else the trusted nodes."""
         now = self._context.environment.get_time()

@@ -124,8 +124,9 @@ class Startup:
         ).try_start()
         if isinstance(outcome, BlockedReason) and outcome.state == "queued":
             self._is_urgent = False
-            if machine.policy.pause_reason is not None:  # The fault is why it avoids idle nodes.
+            if machine.policy.pause_reason and machine.policy.avoidance.has_idle_node():
                 return BlockedReason("paused", machine.policy.pause_reason)
+            machine.policy.pause_reason = None  # Only other jobs delay the next attempt.
         if not isinstance(outcome, tuple):
             return outcome
         run, start = outcome

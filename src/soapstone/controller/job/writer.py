@@ -9,7 +9,7 @@ from soapstone.controller.environment import Environment, RecordWrite
 from soapstone.controller.job.record_size import bound_changes
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.specification_blobs import BlobTable
 
 
@@ -61,6 +61,7 @@ class RecordWriter:
         """Start writing the desired record, unless it is confirmed or a write is in flight."""
         if self.is_idle or self._in_flight is not None:
             return
+        self._update_end_time()
         stored_ids = self.confirmed.get_blob_ids() if self.confirmed else set()
         needed_ids = self.desired.get_blob_ids()
         for blob_id in set(self.blobs) - stored_ids - needed_ids:
@@ -77,3 +78,9 @@ class RecordWriter:
     def confirm(self) -> None:
         """Note that the write in flight has been released."""
         self.confirmed, self._in_flight = self._in_flight, None
+
+    def _update_end_time(self) -> None:
+        state = self.desired.visible_state
+        if self.confirmed is None or state != self.confirmed.visible_state:
+            ended_at = self._environment.get_unix_time() if state in FINAL_STATES else None
+            self.desired = replace(self.desired, ended_at=ended_at)

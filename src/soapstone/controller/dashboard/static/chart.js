@@ -1,12 +1,14 @@
 // Line charts over steps, as SVG.
 
 import { createCard, createElement, createLabel, createNote, fillElement } from "./elements.js";
-import { formatInteger } from "./formats.js";
+import { formatInteger, formatTime } from "./formats.js";
 
 const TICK_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 6 });
 const HEIGHT = 230;
 const CARD = { minWidth: 440, gap: 16, inset: 19 }; // As `.charts` and `.card` in style.css.
-const MARGIN = { left: 50, right: 32, top: 10, bottom: 24 };
+const MARGIN = { left: 50, right: 32, top: 14, bottom: 24 };
+const MARK_WIDTH = 10;
+const MAX_TOOLTIP_EVENTS = 5;
 
 function createShape(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
@@ -49,6 +51,20 @@ function drawTooltips(allSeries, points, scaleX, width, format) {
   });
 }
 
+/** Draws a line with a flag at the step of each of `events`. Events that would overlap share one. */
+function drawMarks({ kind, events }, scaleX) {
+  return [...Map.groupBy(events, (event) => Math.floor(scaleX(event.step) / MARK_WIDTH)).values()].map((group) => {
+    const lines = group.slice(0, MAX_TOOLTIP_EVENTS).map((event) =>
+      `${formatTime(event.time)}, step ${formatInteger(event.step)}: ${[...event.nodes, event.message].join(": ")}`);
+    if (group.length > lines.length) lines.push(`and ${formatInteger(group.length - lines.length)} more`);
+    const x = scaleX(group[0].step);
+    return createShape("g", { class: `mark ${kind}` },
+      createShape("title", {}, lines.join("\n")),
+      createShape("path", { class: "stem", d: `M${x} ${MARGIN.top}V${HEIGHT - MARGIN.bottom}` }),
+      createShape("path", { class: "flag", d: `M${x} ${MARGIN.top}l${-MARK_WIDTH / 2} -11h${MARK_WIDTH}z` }));
+  });
+}
+
 /** Returns the pixel width of a chart in a row of up to `maxColumnCount` cards, so that its labels are not scaled. */
 export function computeChartWidth(maxColumnCount) {
   const main = document.querySelector("main");
@@ -57,8 +73,11 @@ export function computeChartWidth(maxColumnCount) {
   return rowWidth / columnCount - CARD.gap - 2 * CARD.inset;
 }
 
-/** Each series has a `kind`, a `label`, `getValue`, and optionally `isSparse` or a `band` of two getters. */
-export function createChart(title, points, series, { format, width, includesZero = false, marksSkippedSteps = false }) {
+/**
+ * Each series has a `kind`, a `label`, `getValue`, and optionally `isSparse` or a `band` of two getters.
+ * Each of `marks` has a `kind`, a `label` and `events`.
+ */
+export function createChart(title, points, series, { format, width, marks, includesZero = false, marksSkippedSteps = false }) {
   const listValues = (getValue) => points.map(getValue).filter(Number.isFinite);
   const present = series.filter((item) => listValues(item.getValue).length);
   const values = present.flatMap((item) => [item.getValue, ...(item.band ?? [])].flatMap(listValues));
@@ -77,10 +96,12 @@ export function createChart(title, points, series, { format, width, includesZero
   const skipped = marksSkippedSteps ? points.filter((point) => point.skipped_count) : [];
   const skipMarks = createShape("path",
     { class: "marks skipped", d: skipped.map((point) => `M${scaleX(point.step)} ${HEIGHT - MARGIN.bottom}v-8`).join("") });
+  const isInRange = (event) => event.step >= firstStep && event.step <= lastStep;
+  const shownMarks = marks.map((mark) => ({ ...mark, events: mark.events.filter(isInRange) })).filter((mark) => mark.events.length);
   const chart = createShape("svg", { class: "chart", viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": title },
     yAxis, xAxis, skipMarks, present.flatMap((item) => drawSeries(item, points, scaleX, scaleY)),
-    drawTooltips(present, points, scaleX, width, format));
-  const legend = present.map((item) => createLabel(item.kind, item.label));
+    drawTooltips(present, points, scaleX, width, format), shownMarks.flatMap((mark) => drawMarks(mark, scaleX)));
+  const legend = [...present, ...shownMarks].map((item) => createLabel(item.kind, item.label));
   const skippedCount = skipped.reduce((sum, point) => sum + point.skipped_count, 0);
   if (skippedCount) legend.push(createLabel("skipped", `skipped steps: ${formatInteger(skippedCount)}`));
   return createCard(title, chart, createElement("div", { class: "legend" }, legend));

@@ -1,14 +1,9 @@
 // Builds DOM nodes. Strings always become text nodes, so no name can become markup.
 
 import { patchNode } from "./patch.js";
+import { pageIndices } from "./positions.js";
 
 const PAGE_SIZE = 50;
-const pageIndices = new Map();
-
-/** Lets every table begin at its first page, as a new view must. */
-export function resetPages() {
-  pageIndices.clear();
-}
 
 export function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -32,10 +27,19 @@ export function createLabel(kind, text = kind) {
   return createElement("span", { class: `label ${kind}` }, text);
 }
 
-/** `tiles` are [title, value, detail] triples. */
+/** Links to the view with the name `view` and the URL parameters `parameters`. */
+export function createLink(text, view, parameters) {
+  return createElement("a", { href: `#/${view}?${new URLSearchParams(parameters)}` }, text);
+}
+
+export function createNodeLink(name) {
+  return fillElement(createLink(name, "events", { node: name }), { class: "name" }, []);
+}
+
+/** Each of `tiles` has a title, a value, a detail, and optionally whether it `isAlarming`. */
 export function createTiles(tiles) {
-  const cards = tiles.map(([title, value, detail]) =>
-    createElement("div", { class: "card" },
+  const cards = tiles.map(([title, value, detail, isAlarming]) =>
+    createElement("div", { class: isAlarming ? "card alarming" : "card" },
       createNote(title), createElement("strong", {}, value), createNote(detail)));
   return createElement("div", { class: "tiles" }, cards);
 }

@@ -2,6 +2,7 @@
 
 const INTEGER = new Intl.NumberFormat("en");
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const TIME = new Intl.DateTimeFormat("sv", { dateStyle: "short", timeStyle: "medium" }); // As in ISO 8601.
 const DURATION_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1], ["ms", 0.001]];
 const BYTE_UNITS = [["TiB", 2 ** 40], ["GiB", 2 ** 30], ["MiB", 2 ** 20]];
 
@@ -25,6 +26,7 @@ export const formatCompact = allowMissing(COMPACT.format);
 export const formatLoss = allowMissing((loss) => loss.toFixed(4));
 export const formatRatio = allowMissing((ratio) => `${ratio.toFixed(2)}×`);
 export const formatSeconds = allowMissing((seconds) => formatQuantity(seconds, DURATION_UNITS));
+export const formatTime = allowMissing((unixTime) => TIME.format(1000 * unixTime));
 export const formatTimeUntil = (unixTime) => formatSeconds(Math.max(1, unixTime - getControllerTime()));
 export const formatTimeSince = (unixTime) => formatSeconds(Math.max(1, Math.round(getControllerTime() - unixTime)));
 export const formatJobName = (job) => (job.name.trim() ? job.name : job.job_id);

@@ -2,9 +2,17 @@
 
 import { computeChartWidth, createChart } from "./chart.js";
 import { createCard, createElement, createLabel, createNote, createTiles } from "./elements.js";
-import { formatBytes, formatCompact, formatInteger, formatJobName, formatLoss, formatRatio, formatSeconds, formatTimeUntil } from "./formats.js";
+import { createEventCard, fetchEvents } from "./events.js";
+import { formatBytes, formatCompact, formatInteger, formatJobName, formatLoss, formatRatio, formatSeconds, formatTime, formatTimeUntil } from "./formats.js";
 import { createNodeTable } from "./nodes.js";
 import { createProblemCard } from "./problems.js";
+
+const LISTED_EVENT_LIMIT = 10;
+const MARKED_EVENT_LIMIT = 1000;
+const MARKS = [
+  { kind: "recovery", label: "recovery", eventKinds: ["node_lost", "fault"] },
+  { kind: "spike", label: "loss spike", eventKinds: ["loss_spike"] },
+];
 
 let cachedPlan = null;
 
@@ -59,8 +67,9 @@ function createFigures(job, predicted) {
   ]);
 }
 
-function createCharts({ points, is_complete }, predicted) {
+function createCharts({ points, is_complete }, predicted, problems) {
   if (!points.length) return [createCard("Loss", createNote("No step is committed yet."))];
+  const marks = MARKS.map((mark) => ({ ...mark, events: problems.filter((event) => mark.eventKinds.includes(event.kind)) }));
   const stepCount = points[0].step_count;
   const loss = createChart(is_complete ? "Loss" : "Loss (loading the history)", points, [
     {
@@ -70,22 +79,26 @@ function createCharts({ points, is_complete }, predicted) {
       band: [(point) => point.min_loss, (point) => point.max_loss],
     },
     { kind: "validation", label: "validation", getValue: (point) => point.validation_loss, isSparse: true },
-  ], { format: formatLoss, width: computeChartWidth(1), marksSkippedSteps: true });
+  ], { format: formatLoss, width: computeChartWidth(1), marks, marksSkippedSteps: true });
   const getRate = (point) => point.target_tokens / point.step_count / point.step_seconds;
   const throughput = createChart("Tokens per second", points, [
     { kind: "throughput", label: "measured", getValue: getRate },
-  ], { format: formatCompact, width: computeChartWidth(2), includesZero: true });
+  ], { format: formatCompact, width: computeChartWidth(2), marks, includesZero: true });
   const stepTime = createChart("Seconds per step", points, [
     { kind: "measured", label: "measured", getValue: (point) => point.step_seconds },
     { kind: "predicted", label: "predicted for the current plan", getValue: () => predicted?.step_seconds },
-  ], { format: formatSeconds, width: computeChartWidth(2), includesZero: true });
+  ], { format: formatSeconds, width: computeChartWidth(2), marks, includesZero: true });
   return [loss, createElement("div", { class: "charts" }, throughput, stepTime)];
 }
 
 export async function buildJobView(fetchJson, jobId) {
-  const [job, curves, nodes] = await Promise.all([`jobs/${jobId}`, `jobs/${jobId}/curves`, "nodes"].map(fetchJson));
+  const filters = { job_id: jobId };
+  const [job, curves, nodes, events, problems] = await Promise.all([
+    ...[`jobs/${jobId}`, `jobs/${jobId}/curves`, "nodes"].map(fetchJson),
+    fetchEvents(fetchJson, filters, LISTED_EVENT_LIMIT),
+    fetchEvents(fetchJson, { ...filters, only_problems: true }, MARKED_EVENT_LIMIT)]);
   const [plan, waitCard] = await Promise.all([loadPlan(fetchJson, job), fetchWaitCard(fetchJson, job)]);
-  const details = [job.job_id, job.user, !waitCard && job.reason].filter(Boolean);
+  const details = [job.job_id, job.user, job.ended_at && `ended ${formatTime(job.ended_at)}`, !waitCard && job.reason].filter(Boolean);
   return {
     isPartial: !curves.is_complete,
     elements: [
@@ -95,7 +108,8 @@ export async function buildJobView(fetchJson, jobId) {
       waitCard,
       createSlowdownCard(job),
       createFigures(job, plan?.predicted),
-      ...createCharts(curves, plan?.predicted),
+      ...createCharts(curves, plan?.predicted, problems),
+      createEventCard("Latest events", events, filters),
       createPlanCard(plan),
       createNodeTable("Workers", nodes.filter((node) => node.job_id === jobId)),
     ],

@@ -1,10 +1,11 @@
 // Signs in, selects the view from the URL's fragment, and refreshes it.
 
-import { resetPages } from "./elements.js";
+import { buildEventsView } from "./events.js";
 import { setControllerTime } from "./formats.js";
 import { buildJobView } from "./job.js";
 import { buildNodesView } from "./nodes.js";
 import { patchChildren } from "./patch.js";
+import { loadPosition, restoreScroll, savePosition } from "./positions.js";
 import { buildEndedView, buildQueueView, buildSearchView } from "./queue.js";
 
 const REFRESH_MILLISECONDS = 3000;
@@ -12,6 +13,7 @@ const PARTIAL_REFRESH_MILLISECONDS = 200;
 const RESIZE_DELAY_MILLISECONDS = 200;
 const REQUEST_TIMEOUT_MILLISECONDS = 10000;
 const MAX_TOKEN_LENGTH = 8000;
+const VIEW_BUILDERS = new Map([["nodes", buildNodesView], ["events", buildEventsView], ["ended", buildEndedView]]);
 
 const [main, errorBanner, signInForm, signOutButton, tokenInput] =
   ["main", "#error", "#sign-in", "#sign-out", "#token"].map((selector) => document.querySelector(selector));
@@ -34,11 +36,21 @@ async function fetchJson(path) {
 function buildView() {
   const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
   if (jobId) return buildJobView(fetchJson, jobId);
-  const beforeId = location.hash.match(/^#\/before\/([\w-]+)$/)?.[1];
-  if (beforeId) return buildEndedView(fetchJson, beforeId);
-  const query = new URLSearchParams(location.hash.match(/^#\/search\?(.*)$/)?.[1]).get("query");
-  if (query) return buildSearchView(fetchJson, query);
-  return location.hash === "#/nodes" ? buildNodesView(fetchJson) : buildQueueView(fetchJson);
+  const { name, parameters } = parseFragment();
+  if (name === "search" && parameters.get("query")) return buildSearchView(fetchJson, parameters.get("query"));
+  return (VIEW_BUILDERS.get(name) ?? buildQueueView)(fetchJson, parameters);
+}
+
+function parseFragment() {
+  const [, name, query] = location.hash.match(/^#\/(\w+)(?:\?(.*))?$/) ?? [];
+  return { name, parameters: new URLSearchParams(query) };
+}
+
+function openView() {
+  loadPosition();
+  queryInput.value = parseFragment().parameters.get("query") ?? "";
+  main.replaceChildren();
+  refreshView();
 }
 
 function showError(message) {
@@ -75,7 +87,12 @@ async function refreshView() {
   // A row that moved between the press and the release of a button would lose the click.
   const isPressed = main.querySelector("a:active, button:active") !== null;
   if (view.error?.status === 404) main.replaceChildren();
-  if (!view.error && !isPressed) patchChildren(main, view.elements.filter(Boolean));
+  if (!view.error && !isPressed) {
+    patchChildren(main, view.elements.filter(Boolean));
+    await Promise.allSettled([...main.querySelectorAll("img")].map((image) => image.decode()));
+    if (refreshIndex !== refreshCount) return;
+    restoreScroll();
+  }
   scheduleRefresh(view.isPartial ? PARTIAL_REFRESH_MILLISECONDS : REFRESH_MILLISECONDS);
 }
 
@@ -101,10 +118,10 @@ signOutButton.onclick = () => {
   refreshView();
 };
 window.onhashchange = () => {
-  resetPages();
-  main.replaceChildren();
-  refreshView();
+  savePosition();
+  openView();
 };
+window.onpagehide = savePosition;
 window.onresize = () => scheduleRefresh(RESIZE_DELAY_MILLISECONDS);
 document.onvisibilitychange = refreshView;
-refreshView();
+openView();

@@ -1,6 +1,6 @@
 // The health of the nodes.
 
-import { createCard, createElement, createLabel, createNote, createTable } from "./elements.js";
+import { createCard, createElement, createLabel, createNodeLink, createNote, createTable } from "./elements.js";
 import { formatBytes, formatRatio } from "./formats.js";
 
 const STRAGGLER_RATIO = 1.25;
@@ -9,7 +9,7 @@ const RESOURCE_NAMES = { cpu: "CPU", link: "link", disk: "disk" };
 const STATES = ["quarantined", "faulty", "disconnected", "straggler", "draining", "busy", "idle"];
 
 const COLUMNS = {
-  Node: ({ node }) => createElement("span", { class: "name" }, node.name),
+  Node: ({ node }) => createNodeLink(node.name),
   State: (status) => createLabel(getNodeState(status)),
   Rack: ({ node }) => node.rack,
   Job: ({ job_id }) => job_id && createElement("a", { href: `#/jobs/${job_id}` }, job_id),

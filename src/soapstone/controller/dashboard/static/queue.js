@@ -1,13 +1,16 @@
 // The first page: totals, problems, the queue, the nodes and the ended jobs. Also the job search.
 
-import { createCard, createElement, createLabel, createNote, createTable, createTiles } from "./elements.js";
-import { formatCompact, formatInteger, formatJobName, formatLoss, formatTimeSince, formatTimeUntil } from "./formats.js";
+import { createCard, createElement, createLabel, createLink, createNote, createTable, createTiles } from "./elements.js";
+import { createEventCard, fetchEvents } from "./events.js";
+import { formatCompact, formatInteger, formatJobName, formatLoss, formatTime, formatTimeSince, formatTimeUntil } from "./formats.js";
 import { createNodeMap, createNodeTable, needsAttention } from "./nodes.js";
 import { createProblemLines, listProblems } from "./problems.js";
 
 const CURRENT_STATES = ["running", "starting", "paused", "queued"];
 const ENDED_JOB_LIMIT = 100;
 const SEARCHED_JOB_LIMIT = 1000;
+const RECENT_PROBLEM_LIMIT = 5;
+const PROBLEM_FILTERS = { only_problems: true };
 
 const COLUMNS = {
   Job: (job) => [
@@ -25,6 +28,14 @@ const COLUMNS = {
   Nodes: (job) => formatInteger(job.nodes.length || null),
   Submitted: (job) => `${formatTimeSince(job.submitted_at)} ago`,
   Reason: (job) => describeReason(job) && createElement("span", { class: "reason" }, describeReason(job)),
+};
+const ENDED_COLUMNS = {
+  ...Object.fromEntries(["Job", "User", "State", "Step", "Loss", "Submitted"].map((title) => [title, COLUMNS[title]])),
+  Ended: (job) => job.ended_at && [
+    createElement("time", { class: "name" }, formatTime(job.ended_at)),
+    createElement("small", { class: "muted" }, `${formatTimeSince(job.ended_at)} ago`),
+  ],
+  Reason: COLUMNS.Reason,
 };
 const PROBLEM_COLUMNS = { Job: COLUMNS.Job, User: COLUMNS.User, State: COLUMNS.State, Problem: createProblemLines };
 
@@ -63,23 +74,30 @@ function createTotals(summary, queue, nodes) {
     ["Tokens per second", formatCompact(running.reduce((sum, job) => sum + job.tokens_per_second, 0)), "all running jobs"],
     ["Busy nodes", formatInteger(nodes.filter((node) => node.job_id).length), `of ${formatInteger(connectedCount)} connected`],
     ["Nodes with problems", nodes.filter(needsAttention).length, "faulty, quarantined, disconnected or slow"],
-    ["Under-replicated jobs", summary.underreplicated_count, "fewer than two copies"],
+    ["Failed in 24 hours", formatInteger(summary.recent_failure_count),
+      createLink(`${formatInteger(countJobs("failed"))} failed in all`, "ended", { state: "failed" }),
+      summary.recent_failure_count > 0],
+    ["Jobs without a copy", formatInteger(summary.lost_count),
+      `${formatInteger(summary.underreplicated_count)} with fewer than two`, summary.lost_count > 0],
   ]);
 }
 
-/** `ended` are in order of submission. If `hasOlderJobs`, a link leads to the jobs before them. */
-function createEndedCard(ended, hasOlderJobs) {
-  const link = hasOlderJobs ? createElement("a", { href: `#/before/${ended[0].job_id}` }, "Older jobs") : null;
-  return createCard("Ended jobs", createJobTable("ended", [...ended].reverse()), link);
+/** Returns the `limit` jobs that ended last, the latest first. `filters` may have a `state` and `ended_before`. */
+async function fetchEndedJobs(fetchJson, filters, limit) {
+  return (await fetchJson(`jobs?${new URLSearchParams({ ...filters, only_ended: true, order: "end", limit })}`)).reverse();
 }
 
-async function fetchEndedCard(fetchJson, query = "") {
-  const jobs = await fetchJson(`jobs?only_ended=true&limit=${ENDED_JOB_LIMIT + 1}${query}`);
-  return jobs.length ? createEndedCard(jobs.slice(-ENDED_JOB_LIMIT), jobs.length > ENDED_JOB_LIMIT) : null;
+async function fetchEndedCard(fetchJson, filters = {}) {
+  const fetched = await fetchEndedJobs(fetchJson, filters, ENDED_JOB_LIMIT + 1);
+  if (!fetched.length) return null;
+  const jobs = fetched.slice(0, ENDED_JOB_LIMIT);
+  const olderFilters = { ...filters, ended_before: jobs.at(-1).ended_at ?? jobs.at(-1).submitted_at };
+  return createCard(filters.state === "failed" ? "Failed jobs" : "Ended jobs", createJobTable("ended", jobs, ENDED_COLUMNS),
+    fetched.length > jobs.length ? createLink("Older jobs", "ended", olderFilters) : null);
 }
 
-export async function buildEndedView(fetchJson, beforeId) {
-  return { elements: [(await fetchEndedCard(fetchJson, `&before=${beforeId}`)) ?? createNote("There are no older jobs.")] };
+export async function buildEndedView(fetchJson, parameters) {
+  return { elements: [(await fetchEndedCard(fetchJson, Object.fromEntries(parameters))) ?? createNote("There are no such jobs.")] };
 }
 
 /** Returns the job with the id `jobId` in a list, which is empty if there is none. */
@@ -94,8 +112,8 @@ async function fetchJobsById(fetchJson, jobId) {
 
 export async function buildSearchView(fetchJson, query) {
   const [queue, ended, exactMatches] = await Promise.all([
-    fetchJson("queue"), fetchJson(`jobs?only_ended=true&limit=${SEARCHED_JOB_LIMIT}`), fetchJobsById(fetchJson, query)]);
-  const matches = [...queue, ...exactMatches, ...ended.reverse()].filter((job) =>
+    fetchJson("queue"), fetchEndedJobs(fetchJson, {}, SEARCHED_JOB_LIMIT), fetchJobsById(fetchJson, query)]);
+  const matches = [...queue, ...exactMatches, ...ended].filter((job) =>
     [job.job_id, job.name, job.user].some((text) => text.toLowerCase().includes(query.toLowerCase())));
   return {
     elements: [createCard(`Jobs that match “${query}”`,
@@ -106,13 +124,15 @@ export async function buildSearchView(fetchJson, query) {
 }
 
 export async function buildQueueView(fetchJson) {
-  const [endedCard, summary, queue, nodes] =
-    await Promise.all([fetchEndedCard(fetchJson), ...["summary", "queue", "nodes"].map(fetchJson)]);
+  const [endedCard, problems, summary, queue, nodes] = await Promise.all([
+    fetchEndedCard(fetchJson), fetchEvents(fetchJson, PROBLEM_FILTERS, RECENT_PROBLEM_LIMIT),
+    ...["summary", "queue", "nodes"].map(fetchJson)]);
   const current = CURRENT_STATES.flatMap((state) => queue.filter((job) => job.state === state));
   return {
     elements: [
-      createRiskCard(summary, queue),
       createTotals(summary, queue, nodes),
+      createRiskCard(summary, queue),
+      createEventCard("Latest warnings and errors", problems, PROBLEM_FILTERS),
       createCard("Queue", current.length ? createJobTable("queue", current) : createNote("No job is running or waiting.")),
       createNodeMap(nodes),
       createNodeTable("Problems", nodes.filter(needsAttention)),
