@@ -23,9 +23,11 @@ class LinearCrossEntropy(Operator):
     """Project `source` to logits through `weight`, and add their cross-entropy to the loss.
 
     The one dimension is the vocabulary, which is `weight.rows`. The gradients of the summed loss
-    are computed in the forward phase, so only one tile of logits exists at a time. They include
-    those of `z_loss` * log(sum of exp(logit)) ** 2 for each token, which the reported loss omits.
-    A masked target adds nothing to the loss or to any gradient.
+    are computed in the forward phase, so only one tile of logits exists at a time. If a micro-batch
+    is one tile, the weight's gradient keeps its own phase, so that a pipeline can defer it.
+
+    The gradients include those of `z_loss` * log(sum of exp(logit)) ** 2 for each token, which the
+    reported loss omits. A masked target adds nothing to the loss or to any gradient.
     """
 
     totals = (LOSS, TOKENS)
@@ -57,11 +59,15 @@ class LinearCrossEntropy(Operator):
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the logits, the softmax passes, and the two gradient products."""
-        logits, *gradients = self._projection.list_passes(self._get_projection_shard(shard))
+        products = self._projection.list_passes(self._get_projection_shard(shard))
+        logits, source_gradient, weight_gradient = products
+        is_tiled = shard.batch_tokens > (self.tile_tokens or 0)
+        weight_phase = Phase.FORWARD if is_tiled else Phase.WEIGHT_GRADIENT
         return [
             logits,
             *self._list_softmax_passes(shard),
-            *(self._move_to_forward_phase(product) for product in gradients),
+            self._move_product(source_gradient, Phase.FORWARD),
+            self._move_product(weight_gradient, weight_phase),
         ]
 
     def list_preparations(self, shard: Shard) -> list[Preparation]:
@@ -73,13 +79,13 @@ class LinearCrossEntropy(Operator):
     def _get_projection_shard(self, shard: Shard) -> Shard:
         return shard._replace(features=(*shard.features, self.inputs[0].features.root))
 
-    def _move_to_forward_phase(self, product: Pass) -> Pass:
+    def _move_product(self, product: Pass, phase: Phase) -> Pass:
         """Return a gradient product that reads the logit gradient from the logits' own buffer."""
         reads = tuple(
             read._replace(tensor=self._logits) if read.tensor is self._logits.gradient else read
             for read in product.reads
         )
-        return replace(product, phase=Phase.FORWARD, reads=reads)
+        return replace(product, phase=phase, reads=reads)
 
     def _list_softmax_passes(self, shard: Shard) -> list[Pass]:
         (vocabulary,), tokens = shard.features, shard.tokens
