@@ -214,22 +214,11 @@ def run_optimum(options: argparse.Namespace) -> None:
 
 def remove_part(name: str) -> ExitStack:
     """Return a context in which the search lacks the part `name`."""
-    stack, enumerate_shape = ExitStack(), Explorer._enumerate_shape
+    stack = ExitStack()
     if name == "walk":
-        stack.enter_context(patch.object(Explorer, "_walk", lambda _: False))
-    elif name == "enumeration":
-
-        def enumerate_first(explorer: Explorer) -> bool:
-            return not explorer.candidates and enumerate_shape(explorer)
-
-        stack.enter_context(patch.object(Explorer, "_enumerate_shape", enumerate_first))
-        stack.enter_context(
-            patch.object(
-                Explorer,
-                "_list_width",
-                lambda e: not e.candidates and e._enumerator.list_next_width(1e99),
-            )
-        )
+        stack.enter_context(patch.object(Explorer, "draw_neighbor", lambda *_: None))
+    elif name == "descent":
+        stack.enter_context(patch.object(Explorer, "_extend_descent", lambda _: False))
     elif name == "dynamic programming":
         create = StyleSearch.__init__
         stack.enter_context(patch.object(StyleSearch, "__init__", lambda *a: create(*a[:-1], True)))
@@ -245,7 +234,7 @@ def run_methods(options: argparse.Namespace) -> None:
         "batch64": (read_job(64, 2048), servers),
     }
     for name in options.cases or cases:
-        for part in ("nothing", "walk", "enumeration", "dynamic programming"):
+        for part in ("nothing", "walk", "descent", "dynamic programming"):
             with remove_part(part):
                 report_plan(f"{name} without {part}", search_nodes(*cases[name], search_seconds=30))
 

@@ -10,10 +10,10 @@ from soapstone.planner.layout import Recomputation
 from soapstone.planner.planning import plan_job, search_nodes
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Explorer
-from soapstone.planner.search.enumeration import BASELINE_NAMES
 from soapstone.planner.search.finalists import simulate_strategy
 from soapstone.planner.search.moves import Proposer
-from soapstone.planner.search.shapes import Shape
+from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.planner.search.space import BASELINE_NAMES, Space
 from soapstone.planner.workload import list_token_budgets
 from soapstone.program.checker import check_strategy
 from soapstone.spec.job import Resources
@@ -126,10 +126,11 @@ def test_an_estimate_is_close_to_the_simulation(width, stage_count):
     job = describe_job(1024, 12, batch_size=48)
     problem = Problem(job, describe_cluster(24, network_gbit_s=25.0))
     explorer = Explorer(problem, "search")
-    style = explorer.builder.get_styles(width, 256).get_frontier(Recomputation.NONE)[0]
-    shape = Shape(style, 24 // width, 4, stage_count, is_deferred=True)
+    shape = Shape(width, 256, 24, 4, stage_count, is_deferred=True)
     layout, _, estimate, *_ = explorer.add_layout(explorer.builder.build_layout(shape), shape)
-    simulation = simulate_strategy(problem, layout.build_strategy(problem.hardware), {}).simulation
+    simulation = simulate_strategy(
+        problem, layout.build_strategy(problem.hardware), {}, 1
+    ).simulation
     assert estimate.step_seconds == pytest.approx(simulation.step_seconds, rel=0.1)
 
 
@@ -141,12 +142,15 @@ def test_moves_keep_strategies_valid_and_groups_disjoint(mean_sample_tokens):
     explorer = Explorer(problem := Problem(job, cluster), "search")
     explorer.explore(0)
     ((layout, shape, *_),) = explorer.candidates.values()
-    proposer = Proposer(explorer.builder, Random(0))
+    space, random = Space(problem, "search", 8), Random(0)
+    proposer = Proposer(explorer.builder, random)
     proposer.saves_memory = True
     widths, stage_counts = set(), set()
     for index in range(600):
-        if index % 50 == 49 and (other := proposer.propose_shape(shape)):
-            layout = explorer.builder.build_layout(shape := other)
+        if index % 20 == 19:
+            other = random.choice(space.list_neighbors(shape, saves_memory=True))
+            if built := explorer.builder.build_layout(other):
+                layout, shape = built, other
         layout = proposer.propose_layout(layout, shape) or layout
         check_strategy(job, problem.graph, layout.build_strategy(problem.hardware), 8)
         nodes = [node for group in layout.list_groups() for node in group.nodes]
@@ -161,8 +165,7 @@ def test_moves_keep_strategies_valid_and_groups_disjoint(mean_sample_tokens):
 def test_groups_mix_slow_and_fast_nodes_if_their_speeds_are_uncertain(speed_deviation, max_ratio):
     speeds = [100.0 + 2 * node for node in range(16)]
     cluster = describe_cluster(16, gflops_per_core=speeds, speed_deviation=speed_deviation)
-    builder = Explorer(problem := Problem(describe_job(), cluster), "search").builder
-    styles = builder.get_styles(1, problem.job.data.max_sample_tokens)
-    layout = builder.build_layout(Shape(styles.get_frontier(Recomputation.NONE)[0], 16, 4, 4))
+    builder = LayoutBuilder(problem := Problem(describe_job(), cluster))
+    layout = builder.build_layout(Shape(1, problem.job.max_sample_tokens, 16, 4, 4, sizing="even"))
     sums = [sum(speeds[node] for node in group.nodes) for group in layout.list_groups()]
     assert max_ratio - 0.05 <= max(sums) / min(sums) < max_ratio

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from soapstone.planner.assembly import Assembler
+from soapstone.planner.cost.operator_costs import StageCost
 from soapstone.planner.layout import Recomputation
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.elimination import minimize_sum
@@ -44,7 +45,10 @@ def test_a_long_context_cuts_attention_by_heads_and_the_rest_by_tokens(long_cont
 
 
 def test_the_frontier_trades_transfers_for_weights(long_context):
-    costs = [style.sum_costs() for style in long_context[1].get_frontier(Recomputation.NONE)]
+    costs = [
+        StageCost(*style.prefix_costs[-1])
+        for style in long_context[1].get_frontier(Recomputation.NONE)
+    ]
     assert len(costs) > 2
     assert costs[-1].weight_elements < 0.5 * costs[0].weight_elements
     assert costs[-1].transfer_bytes > 2 * costs[0].transfer_bytes
@@ -58,4 +62,6 @@ def test_a_style_has_about_the_traffic_of_its_lowering(long_context, recomputati
     strategy = Strategy((Stage(style.splits, ((0, 1, 2, 3),)),), 16384)
     (profiles,) = Assembler(problem, strategy).assemble({}).profiles
     sent_bytes = sum(size for profile in profiles for size, _ in profile.traffic.values())
-    assert style.sum_costs().transfer_bytes == pytest.approx(sent_bytes / 4, rel=0.2)
+    assert StageCost(*style.prefix_costs[-1]).transfer_bytes == pytest.approx(
+        sent_bytes / 4, rel=0.2
+    )

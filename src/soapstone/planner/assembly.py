@@ -61,7 +61,7 @@ class Assembler:
         check_activations(problem, strategy)
         self._count = get_micro_batch_count(job, strategy.micro_batch_tokens)
         groups = {stage.replicas for stage in strategy.stages}
-        self._replica_count = sum(map(len, groups))
+        self._replica_count = len(set().union(*groups))
         has_laps = len(strategy.stages) >= 2 * len(groups)
         phases = find_sliceable_phases(job, problem.graph, strategy)
         forward_count = count_sliced(self._count, self._replica_count, has_laps)
@@ -88,11 +88,13 @@ class Assembler:
             for demand in self._demands
         )
 
-    def assemble(self, previous_owners: Mapping[int, int]) -> Assembly:
+    def assemble(
+        self, previous_owners: Mapping[int, int], max_lane_count: int | None = None
+    ) -> Assembly:
         """Choose a schedule and owners. Raise DoesNotFitError if even the smallest do not fit."""
         stages = self._strategy.stages
         least_slots = tuple((1,) * len(stage.replicas) for stage in stages)
-        max_lane_count = choose_lane_count(self._count, self._replica_count)
+        max_lane_count = max_lane_count or choose_lane_count(self._count, self._replica_count)
         errors = []
         for lane_count in range(max(count_lanes(stages, max_lane_count).values()), 0, -1):
             least = replace(
@@ -143,7 +145,7 @@ class Assembler:
             size for p in profiles for t in p.outbound.values() for size, _ in t.values()
         )
         seconds = np.array(
-            [[sum(p.get_seconds(hardware, nodes)) for p in profiles] for nodes in options.replicas]
+            [[p.get_seconds(hardware, nodes) for p in profiles] for nodes in options.replicas]
         )
         leaders = [hardware.nodes[nodes[0]] for nodes in options.replicas]
         byte_seconds = np.array(

@@ -46,12 +46,10 @@ class Style:
         """The sums of `costs` before each cut."""
         return np.concatenate([0 * self.costs[:1], self.costs.cumsum(axis=0)])
 
-    def sum_costs(self, start: int = 0, stop: int | None = None) -> StageCost:
-        """Return the cost of the operators from `start` to `stop`."""
-        rows = self.costs[start:stop]
-        sums = rows.sum(axis=0).tolist()
-        sums[Column.SCRATCH_BYTES] = float(rows[:, Column.SCRATCH_BYTES].max())
-        return StageCost(*sums)
+    @cached_property
+    def shard_counts(self) -> list[int]:
+        """The ranks that share the tensors which cross each cut."""
+        return [len(split.ranks) for split in (*self.splits, self.splits[-1])]
 
 
 class Placement(NamedTuple):
@@ -63,15 +61,30 @@ class Placement(NamedTuple):
     is_deferred: bool
 
 
+def sum_stage_costs(stages: Sequence[Placement], cuts: Sequence[int]) -> Array:
+    """Return the `StageCost` of each of `stages`, as rows."""
+    sums = np.zeros((len(stages), len(StageCost._fields)))
+    styles = [stage.style for stage in stages]
+    for style in set(styles):
+        rows = np.diff(style.prefix_costs[list(cuts)], axis=0)
+        scratch_bytes = style.costs[: cuts[-1], Column.SCRATCH_BYTES]
+        rows[:, Column.SCRATCH_BYTES] = np.maximum.reduceat(scratch_bytes, cuts[:-1])
+        np.copyto(sums, rows, where=np.array([other is style for other in styles])[:, None])
+    return sums
+
+
 class Layout(NamedTuple):
     """Stage i has `stages[i]` and the operators from `cuts[i]` to `cuts[i + 1]`.
 
-    The groups of two stages are the same or have no common node.
+    The groups of two stages are the same or have no common node. If the layout `shares_head`, the
+    operators after the last cut are one more stage, on the replicas of all groups.
     """
 
     stages: tuple[Placement, ...]
     cuts: tuple[int, ...]
     exchange: ExchangeName
+    shares_head: bool = False
+    lane_count: int = 1
 
     @property
     def tokens(self) -> int:
@@ -82,8 +95,17 @@ class Layout(NamedTuple):
         """Return the distinct groups, in the order of their first stages."""
         return list(dict.fromkeys(stage.group for stage in self.stages))
 
+    def list_stages(self) -> tuple[tuple[Placement, ...], tuple[int, ...]]:
+        """Return `stages` and `cuts` with the shared head."""
+        if not self.shares_head:
+            return self.stages, self.cuts
+        last = self.stages[-1]
+        head = last._replace(group=last.group.join_groups(self.list_groups()), is_deferred=False)
+        return (*self.stages, head), (*self.cuts, len(last.style.splits))
+
     def build_strategy(self, hardware: Hardware) -> Strategy:
         """Return the strategy that workers can run."""
+        placements, cuts = self.list_stages()
         stages = [
             Stage(
                 style.splits[start:stop],
@@ -93,7 +115,7 @@ class Layout(NamedTuple):
                 defer_weight_gradients=is_deferred,
             )
             for (group, style, residency, is_deferred), start, stop in zip(
-                self.stages, self.cuts, self.cuts[1:], strict=False
+                placements, cuts, cuts[1:], strict=False
             )
         ]
         return build_strategy(hardware, stages, self.tokens, self.exchange)

@@ -142,7 +142,7 @@ def _check_plain_fit(problem: Problem) -> None:
     """Raise InputError unless the best of a few regular layouts fits, which is quickly known."""
     if not (candidate := estimate_best(problem, "search")) or candidate.estimate.memory_ratio > 1:
         raise InputError("no regular layout fits")
-    Assembler(problem, candidate.layout.build_strategy(problem.hardware)).assemble({})
+    Assembler(problem, candidate.layout.build_strategy(problem.hardware)).assemble({}, 1)
 
 
 @pause_collector()

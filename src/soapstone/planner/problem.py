@@ -6,7 +6,9 @@ from itertools import chain
 from operator import attrgetter
 from statistics import fmean
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from soapstone.data.reader import estimate_reader_bytes
 from soapstone.graph.encoding import Encoding
@@ -19,6 +21,11 @@ from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.structure import GraphStructure
 from soapstone.planner.memory.batches import estimate_phase_bytes, estimate_step_bytes
 from soapstone.planner.workload import check_sample_length
+from soapstone.program.arena_layout import (
+    RECEIVE_BUFFER_COUNT,
+    SEND_BUFFER_COUNT,
+    get_recomputation_bytes,
+)
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
 from soapstone.spec.precision import Precision
@@ -41,6 +48,7 @@ class Problem:
         self.required_degrees = list_required_degrees(self.job, self.graph)
         self.hardware = Hardware(cluster, job.precision)
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
+        self.mean_chunk_elements = fmean(self.chunk_sizes)
         self.snapshot_interval = (
             job.checkpoint.snapshot_every
             or snapshot_interval
@@ -71,6 +79,28 @@ class Problem:
         )
 
     @cached_property
+    def buffer_bytes(self) -> int:
+        """About the memory of each arena's message buffers and of its checks."""
+        message_bytes = 8 * (SEND_BUFFER_COUNT + RECEIVE_BUFFER_COUNT) * max(self.chunk_sizes)
+        return message_bytes + get_recomputation_bytes(self.graph)
+
+    @cached_property
+    def store_byte_seconds(self) -> NDArray[np.float64]:
+        """Each node's time to store a byte, in the rows (one thread, its share of a disk)."""
+        hardware = self.hardware
+        thread_seconds = [
+            hardware.scale_seconds(n, rates.STORE_SECONDS_PER_BYTE) for n in range(len(hardware))
+        ]
+        return np.array(
+            [thread_seconds, np.multiply(hardware.disk_byte_seconds, hardware.nodes_per_disk)]
+        )
+
+    @cached_property
+    def has_tied_weights(self) -> bool:
+        """Whether the head uses the embedding's weights."""
+        return max(self.graph.use_counts.values()) > 1
+
+    @cached_property
     def structure(self) -> GraphStructure:
         """The graph's edges and repeated operators."""
         return GraphStructure(self.graph, self.job.data.max_sample_tokens)
@@ -92,9 +122,15 @@ class Problem:
 
     @cached_property
     def resident_bytes(self) -> tuple[float, ...]:
-        """The mean sizes of a resident weight and of its accumulator."""
-        names = ("encoding", "accumulator_encoding")
-        return tuple(self._get_mean_bytes(attrgetter(name)) for name in names)
+        """The mean sizes of a resident weight with its prepared forms, and of its accumulator."""
+        tokens = self.job.data.max_sample_tokens
+        prepared = (op.list_preparations(op.get_whole_shard(tokens)) for op in self.graph.operators)
+        prepared_bytes = sum(item.size_bytes for item in chain(*prepared))
+        return (
+            self._get_mean_bytes(attrgetter("encoding"))
+            + prepared_bytes / self.graph.parameter_count,
+            self._get_mean_bytes(attrgetter("accumulator_encoding")),
+        )
 
     @cached_property
     def mean_arena_bytes(self) -> float:

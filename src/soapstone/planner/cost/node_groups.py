@@ -26,6 +26,23 @@ class ByteCost(NamedTuple):
     uplink_seconds: Array
 
 
+class GroupRates(NamedTuple):
+    """Figures of several groups. Byte times are a `ByteCost` to other hosts or between ranks."""
+
+    replica_count: Array
+    width: Array
+    mean_speed: Array
+    arena_bytes: Array
+    core_share: Array
+    thread_scale: Array
+    message_seconds: Array
+    round_trip_seconds: Array
+    remote_seconds: Array
+    remote_core_seconds: Array
+    rank_seconds: Array
+    rank_core_seconds: Array
+
+
 def get_makespan(speeds: Sequence[float], task_count: int) -> float:
     """Return the time in which replicas of `speeds` finish `task_count` tasks of unit work."""
     ideal = task_count / sum(speeds)
@@ -40,14 +57,16 @@ def get_makespan(speeds: Sequence[float], task_count: int) -> float:
 
 
 class NodeGroups(dict[Replicas, "NodeGroup"]):
-    """The one NodeGroup of each set of replicas, built on first use."""
+    """The one NodeGroup of each set of replicas, built on first use for `effort` seconds."""
 
     def __init__(self, problem: Problem) -> None:
         self.problem = problem
+        self.effort = 0.0
         self.host_sizes = Counter(problem.hardware.host_numbers)
         self.rack_count = max(problem.hardware.rack_numbers) + 1
 
     def __missing__(self, replicas: Replicas) -> "NodeGroup":
+        self.effort += 1e-4 + 2e-5 * len(replicas) * len(replicas[0])
         return self.setdefault(replicas, NodeGroup(self, replicas))
 
 
@@ -55,6 +74,7 @@ class NodeGroup:
     """Replicas that run the same stages. Speeds are relative to the reference node.
 
     `transfer_seconds` is the cost between its ranks of a byte, of a message and of a round.
+    `rates` has its column of `GroupRates`.
     """
 
     def __init__(self, groups: NodeGroups, replicas: Replicas) -> None:
@@ -64,20 +84,34 @@ class NodeGroup:
         self.speeds = [min(problem.node_speeds[node] for node in replica) for replica in replicas]
         self.mean_speed = fmean(self.speeds)
         self.arena_bytes = min(map(hardware.get_arena_limit, nodes)) - problem.worker_job_bytes
-        self.core_share = fmean(1 / hardware.nodes[node].cores for node in nodes)
-        self.thread_scale = fmean(hardware.scale_seconds(node, 1.0) for node in nodes)
-        self.message_seconds = 2 * rates.MESSAGE_SECONDS * self.thread_scale
-        self.disk_byte_seconds = max(
-            hardware.nodes_per_disk[node] * hardware.disk_byte_seconds[node] for node in nodes
-        )
+        thread_scale = fmean([hardware.scale_seconds(node, 1.0) for node in nodes])
+        message_seconds = 2 * rates.MESSAGE_SECONDS * thread_scale
         racks = [hardware.rack_numbers[node] for node in nodes]
         self.rack_shares = np.bincount(racks, minlength=groups.rack_count) / len(nodes)
         self.remote_cost = self._measure_all_to_all([nodes], is_remote=True)
         self.rank_cost = self._measure_all_to_all(replicas)
         round_trip = fmean(map(hardware.get_round_trip_seconds, replicas))
-        self.transfer_seconds = (self.rank_cost.seconds, self.message_seconds, round_trip)
+        self.transfer_seconds = (self.rank_cost.seconds, message_seconds, round_trip)
+        self.rates = np.array(
+            [
+                len(replicas),
+                self.width,
+                self.mean_speed,
+                self.arena_bytes,
+                fmean([1 / hardware.nodes[node].cores for node in nodes]),
+                thread_scale,
+                message_seconds,
+                round_trip,
+                *self.remote_cost[:2],
+                *self.rank_cost[:2],
+            ]
+        )
         self._makespans: dict[int, float] = {}
         self._exchanges: dict[ExchangeName, ByteCost] = {}
+
+    def join_groups(self, groups: Sequence["NodeGroup"]) -> "NodeGroup":
+        """Return the group of all replicas of `groups` that have this width."""
+        return self._groups[tuple(r for g in groups if g.width == self.width for r in g.replicas)]
 
     def get_makespan(self, task_count: int) -> float:
         """Return the time for `task_count` equal tasks, in units of one on the reference node."""

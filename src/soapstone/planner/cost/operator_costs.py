@@ -59,6 +59,8 @@ class Column(IntEnum):
     KEPT_BYTES = 7
     WEIGHT_ELEMENTS = 8
     EXCHANGED_ELEMENTS = 9
+    OWNED_ELEMENTS = 10
+    WEIGHT_COUNT = 11
     SCRATCH_BYTES = 12
 
 
@@ -294,7 +296,8 @@ class OperatorCosts:
             exchanged_elements=element_count * bool(operator.inputs),
             owned_elements=share * owned_count / self._width,
             weight_count=len(weights),
-            scratch_bytes=sum(size for _, size in written.values()) / tile_count,
+            scratch_bytes=sum(size for _, size in written.values()) / tile_count
+            + operator.get_workspace_bytes(shard, len(shard.tokens) // tile_count),
         )
 
 

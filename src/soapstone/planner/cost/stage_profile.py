@@ -46,13 +46,6 @@ class ShardUse(NamedTuple):
     fraction: float
 
 
-class TaskSeconds(NamedTuple):
-    """The critical path of a task with free transfers, and what its transfers add to that."""
-
-    compute: float
-    transfer: float
-
-
 class PhaseProfile:
     """One phase of one stage, for micro-batches that use `fill` of their token budget.
 
@@ -71,15 +64,13 @@ class PhaseProfile:
         self.useful_work = self.recomputed_work = Work()
         self._transfers: dict[int, tuple[int, int, float]] = {}
         self._steps = [self._compress(rank, t.phases[phase]) for rank, t in enumerate(templates)]
-        self._seconds: dict[Hashable, TaskSeconds] = {}
+        self._seconds: dict[Hashable, float] = {}
 
-    def get_seconds(self, hardware: Hardware, nodes: Sequence[int]) -> TaskSeconds:
+    def get_seconds(self, hardware: Hardware, nodes: Sequence[int]) -> float:
         """Return the time of a task on the replica `nodes`, with nothing else on their links."""
         key = hardware.describe_replica(nodes)
         if key not in self._seconds:
-            compute = self._trace(hardware, nodes, charge_transfers=False)
-            total = self._trace(hardware, nodes, charge_transfers=True) if self.traffic else compute
-            self._seconds[key] = TaskSeconds(max(compute, 1e-6), total - compute)
+            self._seconds[key] = max(self._trace(hardware, nodes), 1e-6)
         return self._seconds[key]
 
     def _compress(
@@ -137,17 +128,20 @@ class PhaseProfile:
         traffic[rank, send.peer.rank] = (total_bytes + byte_count, message_count + 1)
         self._transfers[send.channel] = (rank, send.peer.rank, byte_count)
 
-    def _trace(self, hardware: Hardware, nodes: Sequence[int], charge_transfers: bool) -> float:
+    def _trace(self, hardware: Hardware, nodes: Sequence[int]) -> float:
         """Run all ranks' steps on clocks of their own, and return the last clock."""
         clocks, streams = [0.0] * len(nodes), [iter(steps) for steps in self._steps]
         posted: dict[int, float] = {}
         completed: dict[int, float] = {}
         waiting: dict[int, int] = {}
+        work_seconds: list[dict[Work, float]] = [{} for _ in nodes]
         link_clocks, runnable = create_usage(), list(range(len(nodes)))
         while runnable:
             rank = runnable.pop(0)
             for work, instruction in streams[rank]:
-                clocks[rank] += hardware.get_seconds(nodes[rank], work)
+                if (seconds := work_seconds[rank].get(work)) is None:
+                    seconds = work_seconds[rank][work] = hardware.get_seconds(nodes[rank], work)
+                clocks[rank] += seconds
                 if isinstance(instruction, Wait):
                     if (channel := instruction.transfer.channel) not in completed:
                         waiting[channel] = rank
@@ -156,9 +150,8 @@ class PhaseProfile:
                 elif instruction and (channel := instruction.channel) not in posted:
                     posted[channel] = clocks[rank]
                 elif instruction:
-                    end = max(posted[channel], clocks[rank])
-                    if charge_transfers:
-                        end = self._queue_transfer(hardware, nodes, channel, end, link_clocks)
+                    start = max(posted[channel], clocks[rank])
+                    end = self._queue_transfer(hardware, nodes, channel, start, link_clocks)
                     completed[channel] = end
                     if (peer := waiting.pop(channel, None)) is not None:
                         clocks[peer] = max(clocks[peer], end)

@@ -59,6 +59,28 @@ def count_backward_sliced(micro_batch_count: int, replica_count: int) -> int:
     return micro_batch_count * (micro_batch_count <= _SHARE_MARGIN * replica_count)
 
 
+def count_useful_slots(
+    shares: NDArray[np.float64],
+    away_fraction: float | NDArray[np.float64],
+    lane_count: int,
+    total_count: float,
+) -> NDArray[np.float64]:
+    """Return the slots for `shares` of `total_count`, which spend `away_fraction` of a step away.
+
+    A replica needs forward tasks until its first micro-batch returns, and weight gradients while
+    its last one leaves. Each is a third of a micro-batch's work, and queues double the way.
+    """
+    return np.minimum(
+        np.ceil(6 * shares * away_fraction) + lane_count,
+        np.ceil(_SHARE_MARGIN * shares).clip(1, np.ceil(total_count - 1e-6)),
+    )
+
+
+def list_slot_weights(stage_count: int) -> NDArray[np.float64]:
+    """Return each stage's part of scarce slots. Micro-batches leave late stages sooner."""
+    return np.linspace(1.0, 0.25, stage_count)
+
+
 class SlotCounts:
     """Divides the nodes' memory. `extra_bytes` would give each node all slots that it can use."""
 
@@ -69,19 +91,13 @@ class SlotCounts:
             [(d.shares * d.task_seconds)[:, None] for d in demands]
         ).max()
         path_seconds = sum(demand.path_seconds for demand in demands)
-        # A replica needs forward tasks until its first micro-batch returns, and weight gradients
-        # while its last one leaves. Each is a third of a micro-batch's work, and queues double
-        # the way.
         self._extra_counts = [
-            np.minimum(
-                np.ceil(6 * d.shares * (path_seconds - d.path_seconds) / step_seconds) + lane_count,
-                np.ceil(_SHARE_MARGIN * d.shares).clip(1, np.ceil(d.shares.sum() - 1e-6)),
-            )
+            count_useful_slots(d.shares, away_seconds / step_seconds, lane_count, d.shares.sum())
             - 1
             for d in demands
+            for away_seconds in [path_seconds - d.path_seconds]
         ]
-        # Micro-batches leave late stages sooner, so those give up their slots first.
-        self._weights = np.linspace(1.0, 0.25, len(demands))
+        self._weights = list_slot_weights(len(demands))
         self.extra_bytes = self._sum_bytes(np.ones(len(demands)))
 
     def list_counts(self, spare_bytes: NDArray[np.number]) -> tuple[tuple[int, ...], ...]:

@@ -5,15 +5,18 @@ from itertools import accumulate, islice, pairwise
 from math import ceil, inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.node_groups import Replicas
 from soapstone.planner.layout import Layout, Placement, Recomputation, Residency
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.candidates import Explorer, SearchName
+from soapstone.planner.search.candidates import Explorer
 from soapstone.planner.search.cuts import Balance
 from soapstone.planner.search.finalists import MIN_SEARCH_SECONDS, iterate_attempts
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.planner.search.space import SearchName
 from soapstone.spec.plan import Plan, Stage
 
 _MAX_SEARCH_SECONDS = 3.0
@@ -53,8 +56,7 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
     explorer.has_walk = False
     kept: set[Layout] = set()
     for layout, penalty in _iterate_repairs(explorer.builder, previous) if name == "search" else ():
-        first, groups = layout.stages[0], layout.list_groups()
-        shape = Shape(first.style, len(groups), len(groups), len(layout.stages))
+        shape = Shape(layout.stages[0].group.width, layout.tokens, node_count)
         if candidate := explorer.add_layout(layout, shape, penalty / _RESHAPE_PENALTY):
             kept.add(candidate.layout)
     fitting = (c.estimate for c in explorer.candidates.values() if c.estimate.memory_ratio < 1)
@@ -71,7 +73,7 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
         keeps_owners = not is_reshaped or len(problem.hardware) <= _LARGE_NODE_COUNT
         try:
             assembler = Assembler(problem, layout.build_strategy(problem.hardware))
-            assembly = assembler.assemble(owners if keeps_owners else {})
+            assembly = assembler.assemble(owners if keeps_owners else {}, layout.lane_count)
         except DoesNotFitError as error:
             errors[layout] = error.with_traceback(None)
         else:
@@ -88,16 +90,24 @@ def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
 def _iterate_repairs(builder: LayoutBuilder, previous: Plan) -> Iterator[tuple[Layout, float]]:
     """Yield the previous stages on new groups, with old and new cuts, and their penalties."""
     strategy, tokens = previous.strategy, previous.strategy.micro_batch_tokens
+    *body, head = strategy.stages
+    shares_head = len({s.replicas for s in body}) > 1 and set(head.replicas) == {
+        nodes for stage in body for nodes in stage.replicas
+    }
+    strategy = replace(strategy, stages=tuple(body)) if shares_head else strategy
     cuts = tuple(accumulate((len(stage.splits) for stage in strategy.stages), initial=0))
-    for groups in _iterate_groups(builder, previous):
+    for groups in _iterate_groups(builder, replace(previous, strategy=strategy)):
         placements = (
             _place_stage(builder, stage, groups[stage.replicas], start, tokens)
             for stage, start in zip(strategy.stages, cuts, strict=False)
         )
         if not (stages := tuple(filter(None, placements))):
             continue
-        layout = Layout(stages, cuts, strategy.gradient_exchange)
-        if len(stages) == len(strategy.stages):
+        is_shared = shares_head and len({stage.group for stage in stages}) > 1
+        layout = Layout(
+            stages, cuts, strategy.gradient_exchange, is_shared, previous.schedule.lane_count
+        )
+        if len(stages) == len(strategy.stages) and is_shared == shares_head:
             yield layout, 1.0
         sizes = [stop - start for start, stop in pairwise(cuts)]
         lap = len(groups)

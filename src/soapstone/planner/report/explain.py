@@ -16,8 +16,8 @@ from soapstone.planner.cost.hardware import LINK_KINDS, ResourceKind
 from soapstone.planner.planning import SimulatedPlan, pause_collector
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import estimate_best
-from soapstone.planner.search.enumeration import BASELINE_NAMES, BaselineName
 from soapstone.planner.search.finalists import get_effort, search_strategy
+from soapstone.planner.search.space import BASELINE_NAMES, BaselineName
 from soapstone.planner.simulator.step import Simulation
 from soapstone.planner.workload import get_step_tokens
 from soapstone.spec.errors import InputError

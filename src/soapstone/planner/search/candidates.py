@@ -1,39 +1,44 @@
-"""Estimated layouts, from the enumeration and from a random walk."""
+"""Estimated layouts, from a descent over regular shapes and from a random walk."""
 
+from bisect import insort
+from collections import Counter, defaultdict
 from itertools import pairwise
-from math import inf, log
+from math import exp, log
 from random import Random
-from statistics import median
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
-from soapstone.planner.cost.estimator import Estimate, Estimator
+import numpy as np
+
+from soapstone.planner.cost.estimator import Estimate, estimate_layout
 from soapstone.planner.layout import Layout, Residency
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.enumeration import (
-    BaselineName,
-    Enumerator,
-    build_space,
-    get_memory_penalty,
-)
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.planner.search.space import SearchName, Space
 from soapstone.planner.simulator.folding import MAX_TASK_COUNT, get_fold_factor
 from soapstone.planner.workload import get_micro_batch_count
-
-SearchName = BaselineName | Literal["search"]
 
 _TIE_MARGIN = 0.004
 """Each way in which a layout depends on steady speeds, or wastes nodes, must gain this much."""
 
-_FAMILY_PENALTY = 0.015
+_ESTIMATE_ERROR = 0.04
+"""A layout that is unlike all simulated ones may be this much faster than they suggest."""
+
+_REBALANCED_RATIO = 1.15
+_DOUBLING_COUNT = 400
+"""A kind of shapes counts as twice as slow once the descent has tried this many of them."""
+
 _MAX_FUTILE_DRAW_COUNT = 50
 _QUICK_SECONDS_PER_NODE = 1.5e-3
+
+Family = tuple[float, ...]
+"""Features of a layout. Estimates have similar errors if those differ by less than 1/2 in all."""
 
 
 class Candidate(NamedTuple):
     """A layout, the `shape` that it came from, and its estimate. `penalty` is a factor on that.
 
-    Its simulation runs `task_count` tasks.
+    Its simulation runs `task_count` tasks. Layouts whose differences have no effect share a `key`.
     """
 
     layout: Layout
@@ -41,7 +46,8 @@ class Candidate(NamedTuple):
     estimate: Estimate
     penalty: float
     task_count: int
-    family: tuple[int, ...]
+    family: Family
+    key: tuple[float, float]
 
 
 class Explorer:
@@ -55,60 +61,77 @@ class Explorer:
         self, problem: Problem, name: SearchName, seed: int = 0, node_count: int | None = None
     ) -> None:
         self.problem = problem
-        self._random = Random(seed)
         self.builder = LayoutBuilder(problem, is_baseline=name != "search")
-        self._estimator = Estimator(problem)
-        space = build_space(problem, name, node_count or len(problem.hardware))
-        self._enumerator = Enumerator(self.builder, space)
-        self._proposer = Proposer(self.builder, self._random)
         self.candidates: dict[Layout, Candidate] = {}
-        self._ratios: dict[tuple[int, ...], list[float]] = {}
-        self._mean_ratio = 1.0
         self.memory_limit = 1.0
         self.has_walk = name == "search"
-        self._sources = {self._list_width: 0.0, self._enumerate_shape: 0.0, self._walk: 0.0}
-        self._leaders: dict[tuple[int, ...], Candidate] = {}
-        self._shapes: dict[Shape, Candidate | None] = {}
+        self._random = Random(seed)
+        self._space = Space(problem, name, node_count or len(problem.hardware))
+        self._proposer = Proposer(self.builder, self._random)
+        self._seeds = self._space.list_seeds()
+        self._tried_shapes: set[Shape] = set()
+        self._parents: dict[tuple[int, bool], list[Candidate]] = defaultdict(list)
+        self._try_counts: Counter[tuple[int, bool]] = Counter()
+        self._neighbors: dict[Shape, list[Shape]] = {}
+        self._leaders: dict[Family, Candidate] = {}
+        self._ranked_leaders: list[Candidate] = []
+        self._errors: list[tuple[float, ...]] = []
+        self._corrections: dict[Family, float] = {}
         self._estimate_effort = 0.0
+        self._walk_effort = 0.0
 
     @property
     def effort(self) -> float:
-        """About the seconds that the candidates have taken, after the narrowest styles."""
+        """About the seconds that the candidates have taken."""
         return self.builder.effort + self._estimate_effort
 
     def explore(self, effort: float) -> bool:
         """Return whether candidates were added until there is one and `effort` is spent.
 
-        Their sources get equal parts of the effort, until none has anything left to try.
+        The walk gets a quarter of the effort, and all of it once the descent has ended.
         """
-        count, listing_effort = len(self.candidates), self.builder.effort
-        self._enumerator.list_narrowest()
-        self.builder.effort = listing_effort
-        while (self.effort < effort or not self.candidates) and self._advance():
-            pass
+        count = len(self.candidates)
+        while self.effort < effort or not self.candidates:
+            if self._seeds:
+                self._add_shape(self._seeds.pop(0))
+            elif 4 * self._walk_effort < self.effort:
+                if not (self._extend_walk() or self._extend_descent()):
+                    break
+            elif not (self._extend_descent() or self._extend_walk()):
+                break
         return len(self.candidates) > count
 
     def get_cost(self, candidate: Candidate) -> float:
-        """Return the step time that the search expects of `candidate`, with its penalties.
-
-        Each simulation of a family corrects its estimates, and makes other families more
-        attractive.
-        """
-        ratios = self._ratios.get(candidate.family, ())
-        correction = min(ratios, default=self._mean_ratio) * (1 + _FAMILY_PENALTY * len(ratios))
-        memory_penalty = get_memory_penalty(candidate.estimate.memory_ratio / self.memory_limit)
-        return candidate.estimate.step_seconds * candidate.penalty * correction * memory_penalty
+        """Return the step time that the search hopes for from `candidate`, with its penalties."""
+        if (correction := self._corrections.get(candidate.family)) is None:
+            correction = self._corrections[candidate.family] = self._correct_family(
+                candidate.family
+            )
+        excess = max(0.0, candidate.estimate.memory_ratio / self.memory_limit - 1)
+        return candidate.estimate.step_seconds * candidate.penalty * correction * (1 + 200 * excess)
 
     def record_simulation(self, candidate: Candidate, seconds: float) -> None:
         """Take the simulated step of `candidate`."""
-        self._ratios.setdefault(candidate.family, []).append(
-            seconds / candidate.estimate.step_seconds
-        )
-        self._mean_ratio = median(map(min, self._ratios.values()))
+        self._errors.append((log(seconds / candidate.estimate.step_seconds), *candidate.family))
+        self._corrections.clear()
+        self._sort_parents()
+
+    def limit_memory(self, memory_limit: float) -> None:
+        """Count layouts as fitting only below a memory ratio of `memory_limit`."""
+        self.memory_limit = memory_limit
+        self._sort_parents()
 
     def list_ranked(self) -> list[Candidate]:
         """Return all candidates, best first."""
         return sorted(self.candidates.values(), key=self.get_cost)
+
+    def draw_neighbor(self, parent: Candidate) -> Candidate | None:
+        """Return `parent` after a random move, or None if that draw is impossible."""
+        layout, shape, estimate, *_ = parent
+        self._proposer.saves_memory = estimate.is_memory_bound
+        self._estimate_effort += 5e-5
+        other = self._proposer.propose_layout(layout, shape, estimate.idle_fractions)
+        return self.add_layout(other, shape) if other else None
 
     def add_layout(self, layout: Layout, shape: Shape, penalty: float = 1.0) -> Candidate | None:
         """Return the candidate of `layout`, or None if it violates a constraint or is too long."""
@@ -116,7 +139,9 @@ class Explorer:
             return candidate
         problem, stages, groups = self.problem, layout.stages, layout.list_groups()
         count = get_micro_batch_count(problem.job, layout.tokens)
-        task_count = count * sum(2 + stage.is_deferred for stage in stages)
+        task_count = count * (
+            sum(2 + stage.is_deferred for stage in stages) + 2 * layout.shares_head
+        )
         simulated_count = task_count // get_fold_factor(
             problem.hardware, [g.replicas for g in groups], task_count
         )
@@ -125,85 +150,110 @@ class Explorer:
             any(first == second for first, second in pairwise(stages)) and shape.is_looped
         )
         required_count = None if self.builder.is_baseline else problem.job.plan.stages
-        if len(stages) != required_count if required_count else is_too_long or is_redundant:
+        stage_count = len(stages) + layout.shares_head
+        if stage_count != required_count if required_count else is_too_long or is_redundant:
             return None
-        estimate = self._estimator.estimate_layout(layout)
-        self._estimate_effort += 6e-4 + 2e-4 * len(stages) + 2e-6 * estimate.task_count
+        estimate = estimate_layout(problem, layout)
+        self._estimate_effort += 1e-3 + 2e-5 * len(stages)
         width, residency = max(g.width for g in groups), min(stage.residency for stage in stages)
+        is_recomputing = any(stage.style.recomputation for stage in stages)
         # Nodes that wait for each other lose more to varying speeds than predicted.
         is_coupled = len(stages) > 1 or width > 1 or residency < Residency.BOTH
-        has_idle_nodes = sum(g.width * min(count, len(g.replicas)) for g in groups) < len(
-            problem.hardware
-        )
+        node_count = sum(g.width * min(count, len(g.replicas)) for g in groups)
         penalty += max(_TIE_MARGIN, problem.hardware.speed_deviation / 2) * is_coupled
         penalty += _TIE_MARGIN * (
-            2 * has_idle_nodes
+            2 * (node_count < len(problem.hardware))
             + log(task_count) / 8
             + (residency < Residency.BOTH)
-            + any(s.style.recomputation for s in stages) / 2
+            + is_recomputing / 2
         )
-        family = (width, len(groups), round(len(stages) / len(groups)), residency, layout.tokens)
-        candidate = self.candidates[layout] = Candidate(
-            layout, shape, estimate, penalty, simulated_count, family
-        )
-        self._leaders[family] = min(
-            self._leaders.get(family, candidate), candidate, key=self.get_cost
-        )
+        is_deferred = stages[len(stages) // 2].is_deferred
+        sizes = (width**2, len(groups), round(len(stages) / len(groups)), layout.tokens)
+        flags = (residency, layout.shares_head, layout.lane_count, estimate.is_memory_bound)
+        family = (*map(log, sizes), *flags, is_recomputing / 8, is_deferred / 4)
+        key = (round(log(estimate.step_seconds), 4), round(estimate.memory_ratio, 2))
+        candidate = Candidate(layout, shape, estimate, penalty, simulated_count, family, key)
+        self.candidates[layout] = candidate
+        leader = self._leaders.get(family)
+        if leader is None or self.get_cost(candidate) < self.get_cost(leader):
+            self._leaders[family] = candidate
+            self._ranked_leaders = [c for c in self._ranked_leaders if c is not leader]
+            insort(self._ranked_leaders, candidate, key=self.get_cost)
         return candidate
 
-    def _advance(self) -> bool:
-        for source in sorted(self._sources, key=self._sources.__getitem__):
-            start = self.effort
-            has_progressed = source()
-            self._sources[source] += self.effort - start
-            if has_progressed:
+    def _correct_family(self, family: Family) -> float:
+        """Return the simulated over the estimated step of similar layouts, or less if few exist.
+
+        Each simulation also makes its surroundings less attractive.
+        """
+        if not self._errors:
+            return 1.0
+        errors = np.array(self._errors)
+        weights = np.exp(-2 * abs(errors[:, 1:] - family).sum(axis=1))
+        prior = np.median(errors[:, 0]).clip(None, _ESTIMATE_ERROR) - _ESTIMATE_ERROR
+        mean = (weights @ errors[:, 0] + prior) / (weights.sum() + 1)
+        return exp(mean + _TIE_MARGIN * weights.sum())
+
+    def _sort_parents(self) -> None:
+        for candidates in (self._ranked_leaders, *self._parents.values()):
+            candidates.sort(key=self.get_cost)
+
+    def _add_shape(self, shape: Shape) -> None:
+        """Add the layout of `shape`, and if that is promising, one whose idle groups work less."""
+        self._tried_shapes.add(shape)
+        layout = self.builder.build_layout(shape)
+        if not layout or layout in self.candidates or not (first := self.add_layout(layout, shape)):
+            return
+        versions = [first]
+        is_promising = self.get_cost(first) < _REBALANCED_RATIO * self.get_cost(
+            self._ranked_leaders[0]
+        )
+        if is_promising and shape.group_count > 1 and not self.builder.is_baseline:
+            layout = self.builder.build_layout(shape, first.estimate.idle_fractions)
+            versions += filter(None, [layout and self.add_layout(layout, shape)])
+        parents = self._parents[shape.width, shape.group_count > 1]
+        insort(parents, min(versions, key=self.get_cost), key=self.get_cost)
+
+    def _extend_descent(self) -> bool:
+        """Add a neighbor of the best shape that has untried ones. Each width gets its turns."""
+        while costs := {
+            kind: self.get_cost(parents[0]) * 2 ** (self._try_counts[kind] / _DOUBLING_COUNT)
+            for kind, parents in self._parents.items()
+            if parents
+        }:
+            kind = min(costs, key=costs.__getitem__)
+            _, shape, estimate, *_ = self._parents[kind][0]
+            if (neighbors := self._neighbors.get(shape)) is None:
+                saves_memory = estimate.is_memory_bound or estimate.memory_ratio > self.memory_limit
+                neighbors = self._neighbors[shape] = self._space.list_neighbors(shape, saves_memory)
+                self._random.shuffle(neighbors)
+                self._estimate_effort += 5e-4
+            if not neighbors:
+                self._parents[kind].pop(0)
+            elif (neighbor := neighbors.pop()) not in self._tried_shapes:
+                self._try_counts[kind] += 1
+                self._add_shape(neighbor)
                 return True
         return False
 
-    def _add_shape(self, shape: Shape) -> Candidate | None:
-        if shape not in self._shapes:
-            self._estimate_effort += (
-                3e-4 + 1e-4 * shape.stage_count + 1e-5 * len(self.problem.hardware)
-            )
-            self._shapes[shape] = self.add_layout(self.builder.build_layout(shape), shape)
-        return self._shapes[shape]
-
-    def _get_best_seconds(self) -> float:
-        fitting = (c for c in self._leaders.values() if c.estimate.memory_ratio < self.memory_limit)
-        return min((c.estimate.step_seconds * c.penalty for c in fitting), default=inf)
-
-    def _list_width(self) -> bool:
-        return self._enumerator.list_next_width(self._get_best_seconds())
-
-    def _enumerate_shape(self) -> bool:
-        if (shape := self._enumerator.pop_shape(self._get_best_seconds())) is None:
-            return False
-        candidate = self._add_shape(shape)
-        self._enumerator.record_estimate(candidate.estimate.step_seconds if candidate else inf)
-        return True
-
-    def _walk(self) -> bool:
+    def _extend_walk(self) -> bool:
         """Add a neighbor of the best layout of a family: that of rank r with probability 2^-r."""
-        leaders, count = sorted(self._leaders.values(), key=self.get_cost), len(self.candidates)
+        leaders, count, effort = self._ranked_leaders, len(self.candidates), self.effort
         for _ in range(_MAX_FUTILE_DRAW_COUNT * bool(leaders) * self.has_walk):
-            parent = leaders[int(self._random.expovariate(log(2))) % len(leaders)]
-            self._proposer.saves_memory = parent.estimate.is_memory_bound
-            if self._random.random() < 0.5:
-                if shape := self._proposer.propose_shape(parent.shape):
-                    self._add_shape(shape)
-            elif layout := self._proposer.propose_layout(parent.layout, parent.shape):
-                self._estimate_effort += 1e-4 * len(layout.stages)
-                self.add_layout(layout, parent.shape)
+            self.draw_neighbor(leaders[int(self._random.expovariate(log(2))) % len(leaders)])
             if len(self.candidates) > count:
-                return True
-        return False
+                break
+        self._walk_effort += self.effort - effort
+        return len(self.candidates) > count
 
 
 def estimate_best(problem: Problem, name: SearchName) -> Candidate | None:
     """Return the best of the first few regular layouts, for a caller whose user waits."""
     explorer = Explorer(problem, name)
     explorer.has_walk = False
-    explorer.explore(seconds := _QUICK_SECONDS_PER_NODE * (len(problem.hardware) + 20))
+    explorer.explore(0)
+    seconds = explorer.effort + _QUICK_SECONDS_PER_NODE * (len(problem.hardware) + 20)
+    explorer.explore(seconds)
     while (ranked := explorer.list_ranked()) and ranked[0].estimate.memory_ratio > 1:
         if not explorer.explore(min(2 * explorer.effort, 50 * seconds)):
             break

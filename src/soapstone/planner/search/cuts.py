@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.planner.cost.operator_costs import Array, Column
-from soapstone.planner.layout import Placement
+from soapstone.planner.layout import Layout, Placement
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 
@@ -18,33 +18,43 @@ _TIME_POWER, _MEMORY_POWER = 32, 64
 """Sums of such powers of the groups' loads rank like the largest load, and then like the next."""
 
 
+HEAD_OPERATOR_COUNT = 2
+"""A shared head has the final norm too, since a stage of only the loss cannot be sliced."""
+
+
 class Balance(NamedTuple):
     """How work is divided among the stages.
 
-    Each stage of a group has `growth` times the work of its previous one: short first stages fill
-    and drain the pipeline sooner. The first group has `taper` more of a mean share than the last,
-    which starts later. A byte that crosses a cut counts `link_weight` of its transfer time.
+    Each stage of a group has `growth` times the work of its previous one: short first stages get
+    their weights sooner. A byte that crosses a cut counts `link_weight` of its transfer time.
+    Each group can work for all but its `idle_fractions` of a step.
     """
 
     growth: float = 1.0
-    taper: float = 0.0
     link_weight: float = 0.1
+    idle_fractions: tuple[float, ...] = ()
+
+    def list_work_fractions(self, group_count: int) -> list[float]:
+        """Return the part of a step for which each of `group_count` groups can work."""
+        is_known = len(self.idle_fractions) == group_count
+        return [1 - value for value in (self.idle_fractions if is_known else [0.0] * group_count)]
 
 
 def choose_cuts(
-    problem: Problem, stages: Sequence[Placement], balance: Balance, is_uniform: bool = False
+    problem: Problem, layout: Layout, balance: Balance, is_uniform: bool = False
 ) -> tuple[int, ...]:
-    """Return the operator numbers that bound `stages`. With `is_uniform`, all nodes count alike."""
-    if len(stages) == 1:
-        return 0, len(problem.graph.operators)
-    cutter = _Cutter(problem, stages, balance, is_uniform)
+    """Return the cuts for the stages of `layout`. With `is_uniform`, all nodes count alike."""
+    stop = len(problem.graph.operators) - HEAD_OPERATOR_COUNT * layout.shares_head
+    if len(layout.stages) == 1:
+        return 0, stop
+    cutter = _Cutter(problem, layout.stages, stop, balance, is_uniform)
     groups, laps = cutter.groups.tolist(), [0]
     for index, group in enumerate(groups):
         laps += [index] * (group in groups[laps[-1] : index])
-    for _ in range(len(problem.graph.operators) // _WINDOW + 1):
+    for _ in range(stop // _WINDOW + 1):
         cuts = cutter.cuts.copy()
-        for start, stop in zip(laps, [*laps[1:], len(groups)], strict=True):
-            cutter.improve_lap(start, stop)
+        for first, last in zip(laps, [*laps[1:], len(groups)], strict=True):
+            cutter.improve_lap(first, last)
         if abs(cuts - cutter.cuts).max() < _WINDOW:
             break
     return tuple(cutter.cuts.tolist())
@@ -58,18 +68,29 @@ class _Cutter:
     """
 
     def __init__(
-        self, problem: Problem, stages: Sequence[Placement], balance: Balance, is_uniform: bool
+        self,
+        problem: Problem,
+        stages: Sequence[Placement],
+        stop: int,
+        balance: Balance,
+        is_uniform: bool,
     ) -> None:
         tokens, lap_counts = stages[0].style.tokens, Counter(stage.group for stage in stages)
         numbers = {group: number for number, group in enumerate(lap_counts)}
         self.groups = np.array([numbers[stage.group] for stage in stages])
         count = get_micro_batch_count(problem.job, tokens)
-        live_bytes = np.array(problem.structure.live_bytes) * tokens * get_fill(problem.job, tokens)
+        live_bytes = (
+            np.array(problem.structure.live_bytes[: stop + 1])
+            * tokens
+            * get_fill(problem.job, tokens)
+        )
+        work_fractions = balance.list_work_fractions(len(numbers))
         meters: dict[Placement, list[Array]] = {}
         for stage in dict.fromkeys(stages):
-            group, prefix = stages[0].group if is_uniform else stage.group, stage.style.prefix_costs
+            group = stages[0].group if is_uniform else stage.group
+            prefix = stage.style.prefix_costs[: stop + 1]
             share = group.get_makespan(count * lap_counts[group]) / lap_counts[group]
-            share /= 1 + balance.taper * (0.5 - numbers[group] / max(1, len(numbers) - 1))
+            share /= work_fractions[numbers[group]]
             weights = prefix[:, Column.WEIGHT_ELEMENTS]
             seconds = (
                 prefix[:, :3].sum(axis=1)

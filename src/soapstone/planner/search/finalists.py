@@ -1,6 +1,6 @@
 """The search itself: the best estimated layouts are lowered, checked exactly and simulated."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from math import inf
 from typing import NamedTuple
@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.bound import compute_lower_bound
 from soapstone.planner.cost.estimator import blend_bound
-from soapstone.planner.layout import Layout, Recomputation, list_exchange_names
+from soapstone.planner.layout import Layout, Recomputation
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.candidates import Candidate, Explorer, SearchName
-from soapstone.planner.search.enumeration import BASELINE_NAMES
+from soapstone.planner.search.candidates import Candidate, Explorer
+from soapstone.planner.search.space import BASELINE_NAMES, SearchName
 from soapstone.planner.search.styles import StyleSearch
 from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.spec.errors import InputError
@@ -25,6 +25,7 @@ MIN_SEARCH_SECONDS, MAX_DEFAULT_SEARCH_SECONDS = 0.3, 45.0
 _BASELINE_SEARCH_SECONDS = 2.0
 _HOPELESS_RATIO = 1.3
 _MAX_FAILURE_COUNT = 6
+_NEIGHBOR_COUNT = 20
 
 
 class Finalist(NamedTuple):
@@ -36,10 +37,13 @@ class Finalist(NamedTuple):
 
 
 def simulate_strategy(
-    problem: Problem, strategy: Strategy, previous_owners: Mapping[int, int]
+    problem: Problem,
+    strategy: Strategy,
+    previous_owners: Mapping[int, int],
+    lane_count: int | None = None,
 ) -> Finalist:
     """Assemble and simulate `strategy`. Raise DoesNotFitError if it exceeds a limit."""
-    assembly = Assembler(problem, strategy).assemble(previous_owners)
+    assembly = Assembler(problem, strategy).assemble(previous_owners, lane_count)
     return Finalist(assembly, simulate_step(problem, assembly))
 
 
@@ -50,9 +54,9 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
     """
     stages, operator_count = candidate.layout.stages, len(problem.graph.operators)
     width = max(stage.group.width for stage in stages)
-    lowering = operator_count * (8e-4 * (len(stages) > 1) + width * (4 + width) * 6e-5)
-    tasks = candidate.task_count * 6e-5 + min(candidate.task_count, 20_000) * 1e-4
-    chunks = len(problem.chunk_sizes) * (1e-4 + len(problem.hardware) * 1e-6)
+    lowering = operator_count * (5e-4 * (len(stages) > 1) + width * (4 + width) * 4e-5)
+    tasks = candidate.task_count * 5e-5 + min(candidate.task_count, 20_000) * 5e-5
+    chunks = len(problem.chunk_sizes) * (6e-5 + len(problem.hardware) * 6e-7)
     return 0.003 + lowering + tasks + chunks
 
 
@@ -83,7 +87,7 @@ def iterate_attempts(
 def _record_failure(explorer: Explorer, candidate: Candidate, error: DoesNotFitError) -> None:
     """Demand of later layouts the margin that `candidate` lacked."""
     ratio = candidate.estimate.memory_ratio / min(1.5, max(1.02, error.ratio))
-    explorer.memory_limit = max(0.8 * explorer.memory_limit, min(explorer.memory_limit, ratio))
+    explorer.limit_memory(max(0.8 * explorer.memory_limit, min(explorer.memory_limit, ratio)))
 
 
 def search_strategy(
@@ -113,14 +117,16 @@ class _Search:
     def __init__(self, explorer: Explorer) -> None:
         self._explorer, self._problem = explorer, explorer.problem
         self.best: Finalist | None = None
-        self._best_cost, self._effort = inf, 0.0
+        self._best_candidate: Candidate | None = None
+        self._best_cost = inf
+        self._effort = 0.0
         self._errors: dict[Layout, DoesNotFitError] = {}
-        self._tried: set[Layout] = set()
+        self._tried: set[tuple[float, float]] = set()
 
     def run(self, seconds: float | None) -> None:
         explorer, problem = self._explorer, self._problem
-        default_seconds = MIN_SEARCH_SECONDS / 4
-        while explorer.explore(min(default_seconds / 3, 0.05 + 2 * explorer.effort)):
+        default_seconds = MIN_SEARCH_SECONDS
+        while explorer.explore(min(default_seconds / 4, 0.05 + 2 * explorer.effort)):
             first = explorer.list_ranked()[0]
             default_seconds = get_default_seconds(problem, first.estimate.step_seconds)
             if explorer.builder.is_baseline:
@@ -134,33 +140,39 @@ class _Search:
             self._simulate_unequal_shards(candidate)
         seconds = default_seconds if seconds is None else seconds
         while explorer.effort + self._effort + (effort := get_effort(problem, candidate)) < seconds:
-            if self._effort > explorer.effort and explorer.explore(
-                1.1 * explorer.effort + effort / 4
-            ):
+            best = self._choose_candidate()
+            is_due = best is None or self._effort > 2 * explorer.effort
+            if is_due and explorer.explore(1.1 * explorer.effort + effort / 4):
                 continue
-            untried = (c for c in explorer.candidates.values() if c.layout not in self._tried)
-            best = min(untried, key=explorer.get_cost, default=None)
-            if best is None or explorer.get_cost(best) > _HOPELESS_RATIO * self._best_cost:
-                return
-            if explorer.effort + self._effort + get_effort(problem, best) > seconds:
+            if best is None or explorer.effort + self._effort + get_effort(problem, best) > seconds:
                 return
             if not self._simulate_candidate(candidate := best):
                 _record_failure(explorer, best, self._errors[best.layout])
 
+    def _choose_candidate(self) -> Candidate | None:
+        """Return the most promising untried candidate. Every third is a neighbor of the best."""
+        explorer, parent = self._explorer, self._best_candidate
+        pools: list[Iterable[Candidate | None]] = [explorer.candidates.values()]
+        if parent and explorer.has_walk and len(self._tried) % 3 == 0:
+            pools.insert(0, (explorer.draw_neighbor(parent) for _ in range(_NEIGHBOR_COUNT)))
+        for pool in pools:
+            untried = (c for c in pool if c and c.key not in self._tried)
+            best = min(untried, key=explorer.get_cost, default=None)
+            if best and explorer.get_cost(best) <= _HOPELESS_RATIO * self._best_cost:
+                return best
+        return None
+
     def _simulate_candidate(self, candidate: Candidate, strategy: Strategy | None = None) -> bool:
         """Return whether `candidate` fits, or `strategy` in its stead."""
-        # Another topology of the same stages is only worth a simulation if its estimate is lower.
-        for name in list_exchange_names(self._problem.hardware):
-            other = self._explorer.candidates.get(candidate.layout._replace(exchange=name))
-            if other and other.estimate.step_seconds >= candidate.estimate.step_seconds:
-                self._tried.add(other.layout)
-        self._tried.add(candidate.layout)
-        self._effort += get_effort(self._problem, candidate)
-        own_strategy = candidate.layout.build_strategy(self._problem.hardware)
+        problem, layout = self._problem, candidate.layout
+        self._tried.add(candidate.key)
+        self._effort += get_effort(problem, candidate)
         try:
-            assembly, simulation, _ = simulate_strategy(self._problem, strategy or own_strategy, {})
+            assembly, simulation, _ = simulate_strategy(
+                problem, strategy or layout.build_strategy(problem.hardware), {}, layout.lane_count
+            )
         except DoesNotFitError as error:
-            self._errors[candidate.layout] = error.with_traceback(None)
+            self._errors[layout] = error.with_traceback(None)
             return False
         seconds = blend_bound(simulation.executor_seconds, simulation.step_seconds)
         scale = 1.0 if strategy else simulation.step_seconds / candidate.estimate.step_seconds
@@ -168,6 +180,7 @@ class _Search:
             self._explorer.record_simulation(candidate, seconds)
         if seconds * candidate.penalty < self._best_cost:
             self.best = Finalist(assembly, simulation, scale)
+            self._best_candidate = candidate
             self._best_cost = seconds * candidate.penalty
         return True
 

@@ -2,17 +2,21 @@
 
 from collections.abc import Callable, Mapping
 from random import Random
-from typing import Any, get_args
+from typing import Any
 
 from soapstone.planner.cost.node_groups import NodeGroup, Replicas
-from soapstone.planner.layout import Layout, Recomputation, Residency, Style, list_exchange_names
-from soapstone.planner.search.enumeration import MAX_WIDTH
-from soapstone.planner.search.shapes import LayoutBuilder, Shape, Sizing
-from soapstone.planner.workload import list_token_budgets
+from soapstone.planner.layout import Layout, Recomputation, Residency, Style
+from soapstone.planner.search.shapes import LayoutBuilder, Shape
+from soapstone.planner.search.space import MAX_WIDTH
+
+
+def _may_share_head(layout: Layout) -> bool:
+    groups = layout.list_groups()
+    return len(groups) > 1 and len({group.width for group in groups}) == 1
 
 
 class Proposer:
-    """Draws neighbors: regular layouts of a similar shape, and irregular changes of a layout.
+    """Draws irregular changes of a layout.
 
     Recomputation and gathered weights only cost time, unless the caller sets `saves_memory`.
     """
@@ -20,7 +24,6 @@ class Proposer:
     def __init__(self, builder: LayoutBuilder, random: Random) -> None:
         self._builder, self._problem, self._random = builder, builder.problem, random
         self.saves_memory = False
-        self._budgets = list_token_budgets(self._problem.job)
         self._moves: list[Callable[[Layout, int], Layout | None]] = [
             self._move_cut,
             self._change_options,
@@ -28,49 +31,19 @@ class Proposer:
             self._swap_nodes,
             self._change_width,
             self._divide_stage,
-            self._change_exchange,
+            self._clear_cuts,
         ]
 
-    def propose_shape(self, shape: Shape) -> Shape | None:
-        """Return `shape` with one parameter changed, or None if that draw is impossible."""
-        random, (style, replica_count, groups, stages, *_) = self._random, shape
-        step, laps, balance = random.choice([-1, 1]), -(-stages // groups), shape.balance
-        new_groups = max(1, groups + step * random.choice([1, 1, 2, -(-groups // 3)]))
-        changes: list[Callable[[], dict[str, Any]]] = [
-            lambda: {"group_count": new_groups, "stage_count": new_groups * laps},
-            lambda: {
-                "group_count": new_groups,
-                "stage_count": new_groups * round(stages / new_groups),
-            },
-            lambda: {"stage_count": stages + step * random.choice([1, groups, groups, 2 * groups])},
-            lambda: {"balance": balance._replace(growth=random.choice([1.0, 1.25, 1.5, 2.0, 3.0]))},
-            lambda: {
-                "balance": balance._replace(taper=balance.taper + step * random.choice([0.03, 0.1]))
-            },
-            lambda: {"balance": balance._replace(link_weight=random.choice([0.0, 0.1, 0.5, 2.0]))},
-            lambda: {"sizing": random.choice(get_args(Sizing))},
-            lambda: {random.choice(["is_looped", "is_reversed", "is_deferred"]): step > 0},
-            lambda: {"replica_count": replica_count + step * random.choice([1, groups])},
-            lambda: {"style": self._draw_style(style, style.width, style.tokens)},
-            lambda: {
-                "style": self._draw_style(style, style.width, self._draw_tokens(style.tokens))
-            },
-        ]
-        new = shape._replace(**random.choice(changes)())
-        max_replica_count = len(self._problem.hardware) // style.width
-        is_valid = new.group_count <= new.replica_count <= max_replica_count
-        is_valid &= new.group_count <= new.stage_count <= len(self._problem.graph.operators)
-        return new if is_valid and abs(new.balance.taper) < 1 else None
-
-    def propose_layout(self, layout: Layout, shape: Shape) -> Layout | None:
+    def propose_layout(
+        self, layout: Layout, shape: Shape, idle_fractions: tuple[float, ...] = ()
+    ) -> Layout | None:
         """Return `layout` after a random move, or None if that draw is impossible."""
         index = self._random.randrange(len(layout.stages))
         new = self._random.choice(self._moves)(layout, index)
-        return self._builder.recut_layout(new, shape.balance) if new and not new.cuts else new
-
-    def _draw_tokens(self, tokens: int) -> int:
-        nearest = sorted(self._budgets, key=lambda other: max(other / tokens, tokens / other))
-        return self._random.choice(nearest[1:4] or nearest)
+        if new is None or (new.shares_head and not _may_share_head(new)):
+            return None
+        balance = shape.balance._replace(idle_fractions=idle_fractions)
+        return new if new.cuts else self._builder.recut_layout(new, balance)
 
     def _draw_style(self, style: Style, width: int, tokens: int) -> Style:
         """Return a style of `width` and `tokens` with about the same recomputation, or `style`."""
@@ -179,9 +152,8 @@ class Proposer:
         stages = (*layout.stages[:index], *pair, *layout.stages[index + 1 :])
         return layout._replace(stages=stages, cuts=random.choice([cuts, ()]) if layout.cuts else ())
 
-    def _change_exchange(self, layout: Layout, _: int) -> Layout:
-        name = self._random.choice(list_exchange_names(self._problem.hardware))
-        return layout._replace(exchange=name)
+    def _clear_cuts(self, layout: Layout, _: int) -> Layout:
+        return layout._replace(cuts=())
 
     def _replace_groups(self, layout: Layout, groups: Mapping[NodeGroup, Replicas]) -> Layout:
         """Return `layout` on other replicas. Its cuts stay, or are empty to be chosen again."""

@@ -4,7 +4,9 @@ All nodes still exchange weights and gradients, each when the replica that stand
 """
 
 import dataclasses
+from collections import defaultdict
 from collections.abc import Collection, Sequence
+from itertools import accumulate, chain, groupby
 from math import ceil
 from typing import TypeVar
 
@@ -23,14 +25,23 @@ _SAMPLED_TASK_COUNT = 30_000
 MIN_SAMPLED_REPLICAS = 6
 
 
+def _list_runs(groups: Collection[Replicas]) -> list[list[Replicas]]:
+    """Return each of `groups` in runs of replicas that are members of the same groups."""
+    memberships: dict[tuple[int, ...], list[int]] = defaultdict(list)
+    for index, replicas in enumerate(groups):
+        for nodes in replicas:
+            memberships[nodes].append(index)
+    return [[tuple(run) for _, run in groupby(replicas, memberships.get)] for replicas in groups]
+
+
 def get_fold_factor(hardware: Hardware, groups: Collection[Replicas], task_count: int) -> int:
     """Return how many replicas each simulated one stands for.
 
-    That is 1 if nodes share a host or are in several of the `groups`, since a sample would miss
-    their contention.
+    That is 1 if nodes share a host, since a sample would miss their contention.
     """
-    hosts = [hardware.host_numbers[n] for replicas in groups for nodes in replicas for n in nodes]
-    size = min(map(len, groups)) * (len(set(hosts)) == len(hosts))
+    runs = set(chain(*_list_runs(groups)))
+    hosts = [hardware.host_numbers[n] for replicas in runs for nodes in replicas for n in nodes]
+    size = min(map(len, runs)) * (len(set(hosts)) == len(hosts))
     factor = min(size // MIN_SAMPLED_REPLICAS, round(task_count / _SAMPLED_TASK_COUNT))
     # The longest steps make do with half as many replicas.
     return max(1, factor, min(2 * size // MIN_SAMPLED_REPLICAS, task_count // MAX_TASK_COUNT))
@@ -48,9 +59,16 @@ class Folding:
         task_count = count * sum(2 + stage.defer_weight_gradients for stage in stages)
         self.factor = factor = get_fold_factor(hardware, set(groups), task_count)
         self.classes = [
-            [range(len(group) * i // size, len(group) * (i + 1) // size) for i in range(size)]
-            for group in groups
-            for size in [round(len(group) / factor)]
+            [
+                range(
+                    stop - len(run) + len(run) * i // size,
+                    stop - len(run) + len(run) * (i + 1) // size,
+                )
+                for run, stop in zip(runs, accumulate(map(len, runs)), strict=True)
+                for size in [round(len(run) / factor)]
+                for i in range(size)
+            ]
+            for runs in _list_runs(groups)
         ]
         slots = self._select_middles(schedule.slots)
         seconds = self._select_middles(schedule.micro_batch_seconds)

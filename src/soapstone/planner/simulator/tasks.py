@@ -339,7 +339,7 @@ class TaskSimulation:
                 )
             uses = [use for use in profile.uses if use.kind in (UseKind.GATHER, UseKind.FLUSH)]
             replica.loads[phase] = (
-                Load(usage, sum(profile.get_seconds(hardware, nodes))),
+                Load(usage, profile.get_seconds(hardware, nodes)),
                 self._exchange.build_load(uses, [nodes], self._batch_tokens) if uses else None,
             )
         return replica.loads[phase]
