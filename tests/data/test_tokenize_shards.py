@@ -31,7 +31,7 @@ def write_inputs(tmp_path, monkeypatch):
     monkeypatch.setattr(tables, "_BLOCK_ROW_COUNT", 4)
     monkeypatch.setattr(encoding, "_BATCH_BYTES", 300)
     monkeypatch.setattr(encoding, "_MIN_PARALLEL_BYTES", 0)
-    monkeypatch.setattr(encoding.os, "sched_getaffinity", lambda _: {0})
+    monkeypatch.setattr(encoding, "count_usable_cpus", lambda: 1)
     monkeypatch.setattr(tokenize, "_CHECKPOINT_SECONDS", 0)
     Path("in").mkdir()
     lines = "".join(json.dumps({"text": item}) + "\n" for item in TEXTS[:30])

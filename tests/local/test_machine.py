@@ -7,6 +7,7 @@ import pytest
 from soapstone.local.machine import MachineShares, choose_node_count, divide_machine
 from soapstone.node.options import NodeOptions
 from soapstone.protocol.api import Planning
+from tests.support.cgroups import mock_cgroups
 
 
 @pytest.mark.parametrize(
@@ -52,7 +53,8 @@ def test_a_given_share_is_not_multiplied_on_a_large_machine(monkeypatch):
 
 
 def test_default_shares_fit_the_limit_of_a_container(tmp_path, monkeypatch):
-    (tmp_path / "memory.max").write_text(f"{1000 << 20}\n")
-    monkeypatch.setattr("soapstone.node.memory._CONTAINER_LIMIT_PATHS", [tmp_path / "memory.max"])
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(64)))
+    limits = {"job/memory.max": 1000 << 20, "job/cpu.max": "600000 100000"}
+    mock_cgroups(monkeypatch, tmp_path, "0::/job/step", limits)
     shares = divide_machine(None, None)
-    assert (shares.node_count, shares.memory_bytes) == (2, 450 << 20)
+    assert (shares.node_count, shares.core_count, shares.memory_bytes) == (2, 3, 450 << 20)

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 from soapstone.node import memory
 from soapstone.node.supervisor import Supervisor
+from tests.support.cgroups import mock_cgroups
 
 
 def test_a_new_worker_does_not_report_the_peak_of_the_previous_one():
@@ -17,8 +18,7 @@ def test_a_new_worker_does_not_report_the_peak_of_the_previous_one():
 
 
 def test_a_container_limit_lowers_the_available_memory(tmp_path, monkeypatch):
-    monkeypatch.setattr(memory, "_CONTAINER_LIMIT_PATHS", [tmp_path / "max", tmp_path / "absent"])
-    (tmp_path / "max").write_text("max\n")
+    mock_cgroups(monkeypatch, tmp_path, "0::/", {"memory.max": "max"})
     assert memory.read_available_bytes() > 1 << 20
-    (tmp_path / "max").write_text("1048576\n")
+    (tmp_path / "memory.max").write_text("1048576\n")
     assert memory.read_available_bytes() == 1 << 20

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 import typer
 
+from soapstone.cgroups import count_usable_cpus
 from soapstone.cli import options
 from soapstone.cli.connection import is_train_directory, open_job
 from soapstone.protocol.identity import JOB_ID_PREFIX
@@ -89,7 +90,7 @@ def run_eval(
             raise InputError(f"--step {step} needs a job, but {reference} is a model")
         trainer = ReferenceTrainer(
             job,
-            len(os.sched_getaffinity(0)),
+            count_usable_cpus(),
             memory_bytes=read_available_bytes(),
             load_weights=load_weights,
         )

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from msgspec.structs import replace
 
+from soapstone.cgroups import count_usable_cpus
 from soapstone.cli import options
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
@@ -201,7 +202,7 @@ def _train_and_export(
 
     from soapstone.reference import ReferenceTrainer
 
-    thread_count = thread_count or len(os.sched_getaffinity(0))
+    thread_count = thread_count or count_usable_cpus()
     with prefix_errors(str(job_path)):
         trainer = ReferenceTrainer(job, thread_count, memory_bytes=memory_bytes)
     with directory, _stage_logs(directory) as log_directory:

@@ -1,6 +1,5 @@
 """Turn batches of text blocks into token sequences, on every core."""
 
-import os
 from collections.abc import Generator, Iterable, Iterator
 from functools import partial
 from itertools import chain
@@ -8,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soapstone.cgroups import count_usable_cpus
 from soapstone.data.corpus import CorpusPosition, TextOptions
 from soapstone.data.parallel import map_in_processes
 from soapstone.data.records import RecordConverter, TextBlock, refuse_invalid_records
@@ -49,7 +49,7 @@ def encode_blocks(
         first_batches.append(batch)
         if len(first_batches) * _BATCH_BYTES > _MIN_PARALLEL_BYTES:
             break
-    process_count = len(os.sched_getaffinity(0))
+    process_count = count_usable_cpus()
     if process_count < 2 or len(first_batches) * _BATCH_BYTES <= _MIN_PARALLEL_BYTES:
         yield from map(encode_batch, chain(first_batches, batches))
     else:

@@ -13,6 +13,7 @@ from itertools import chain, islice
 from multiprocessing.connection import Connection, wait
 from typing import Any, TypeVar, cast
 
+from soapstone.cgroups import count_usable_cpus
 from soapstone.data.roots import is_url
 from soapstone.spec.errors import SoapstoneError
 
@@ -38,7 +39,7 @@ def map_files(
     """
     if any(map(is_url, urls)):
         return map_in_threads(function, items)
-    process_count = min(len(items), len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT)
+    process_count = min(len(items), count_usable_cpus(), _MAX_PROCESS_COUNT)
     if process_count < 2 or read_bytes + len(items) * _FILE_COST_BYTES < _MIN_PARALLEL_BYTES:
         return list(map(function, items))
     batch_size = -(-len(items) // (process_count * _BATCHES_PER_PROCESS))

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from soapstone.cgroups import count_usable_cpus
 from soapstone.local.roles import LocalNode
 from soapstone.node.memory import read_available_bytes, read_total_bytes
 from soapstone.node.options import NodeOptions
@@ -47,7 +48,7 @@ class MachineShares:
     @property
     def threads_per_cpu(self) -> float:
         """The number of computing threads that share one CPU."""
-        return self.node_count * self.core_count / len(os.sched_getaffinity(0))
+        return self.node_count * self.core_count / count_usable_cpus()
 
     @property
     def timeout_factor(self) -> float:
@@ -146,11 +147,13 @@ def divide_machine(
     The nodes' disk is the free space at `state_directory` plus what they already store there.
     The default `node_count` is at least `required_count`, up to 2 or one node for each CPU.
     """
-    cpu_count = len(os.sched_getaffinity(0))
+    cpu_count = count_usable_cpus()
     cores = list_cores()
+    usable_count = min(len(cores), cpu_count)
     if node_count is None:
         has_given_share = core_count or memory_bytes
-        chosen_count = choose_node_count(len(cores), read_total_bytes(), count_numa_sockets(cores))
+        socket_count = min(count_numa_sockets(cores), usable_count)
+        chosen_count = choose_node_count(usable_count, read_total_bytes(), socket_count)
         default_count = 2 if has_given_share else chosen_count
         node_count = max(default_count, min(required_count, max(2, cpu_count)))
     directory = (state_directory or Path()).absolute()
@@ -159,7 +162,7 @@ def divide_machine(
     disk_bytes = shutil.disk_usage(existing_parent).free + stored_bytes
     return MachineShares(
         node_count,
-        core_count or max(1, len(cores) // node_count),
+        core_count or max(1, usable_count // node_count),
         memory_bytes or int(read_available_bytes() * USABLE_FRACTION / node_count),
         int(disk_bytes * USABLE_FRACTION / node_count),
     )

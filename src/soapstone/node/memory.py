@@ -9,26 +9,23 @@ from pathlib import Path
 
 import psutil
 
+from soapstone.cgroups import limit_memory_bytes
+
 # The kernel walks a process's page tables to compute its proportional size.
 _BASE_INTERVAL_SECONDS = 10.0
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _LARGE_BLOCK_BYTES = 1 << 20
 
-_CONTAINER_LIMIT_PATHS = (
-    Path("/sys/fs/cgroup/memory.max"),
-    Path("/sys/fs/cgroup/memory/memory.limit_in_bytes"),
-)
-
 
 def read_available_bytes() -> int:
-    """Return the machine's available memory, or the container's limit if that is lower."""
-    return _apply_container_limit(psutil.virtual_memory().available)
+    """Return the machine's available memory, or the limit of a cgroup if that is lower."""
+    return limit_memory_bytes(psutil.virtual_memory().available)
 
 
 def read_total_bytes() -> int:
-    """Return the machine's memory, or the container's limit if that is lower."""
-    return _apply_container_limit(psutil.virtual_memory().total)
+    """Return the machine's memory, or the limit of a cgroup if that is lower."""
+    return limit_memory_bytes(psutil.virtual_memory().total)
 
 
 def release_large_blocks_on_free() -> None:
@@ -40,11 +37,6 @@ def release_large_blocks_on_free() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_THRESHOLD, _LARGE_BLOCK_BYTES)
         mallopt(_M_TRIM_THRESHOLD, _LARGE_BLOCK_BYTES)
-
-
-def _apply_container_limit(byte_count: int) -> int:
-    limits = [path.read_text().strip() for path in _CONTAINER_LIMIT_PATHS if path.exists()]
-    return min([byte_count, *(int(n) for n in limits if n.isdigit())])
 
 
 class MemoryMeter:

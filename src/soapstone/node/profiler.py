@@ -9,6 +9,7 @@ from contextlib import suppress
 import psutil
 from msgspec.structs import asdict
 
+from soapstone.cgroups import count_usable_cpus
 from soapstone.node.link_meter import find_interface
 from soapstone.node.memory import read_total_bytes
 from soapstone.node.options import NodeOptions
@@ -30,7 +31,7 @@ def get_core_count(options: NodeOptions) -> int:
     """Return the number of threads that run kernels."""
     if isinstance(options.cores, int):
         return options.cores
-    return len(options.cores or os.sched_getaffinity(0))
+    return len(options.cores) if options.cores else count_usable_cpus()
 
 
 def measure_disk_write(disk: Disk) -> float:

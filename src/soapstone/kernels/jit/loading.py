@@ -7,7 +7,6 @@ the work through one lock file per module: each compiles the modules that no oth
 import contextlib
 import fcntl
 import importlib
-import os
 import pkgutil
 import subprocess
 import sys
@@ -15,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from soapstone import kernels
+from soapstone.cgroups import count_usable_cpus
 from soapstone.kernels import elementary
 from soapstone.kernels.jit.cache import get_cache_directory
 from soapstone.kernels.threadpool import pool
@@ -72,7 +72,7 @@ def load_kernels(on_compile: Callable[[], object] | None = None) -> None:
             on_compile()
         with contextlib.suppress(OSError):
             get_cache_directory().mkdir(mode=0o700, parents=True, exist_ok=True)
-        process_count = min(len(os.sched_getaffinity(0)), _MAX_COMPILER_PROCESSES)
+        process_count = min(count_usable_cpus(), _MAX_COMPILER_PROCESSES)
         with contextlib.ExitStack() as processes:
             for _ in range(process_count):
                 command = [sys.executable, "-P", "-m", __name__]
