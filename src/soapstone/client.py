@@ -373,6 +373,11 @@ class Client:
         """Remove the pin `name`, if it exists."""
         self._call("DELETE", _get_job_path(job_id, "pins", name), api.JobStatus)
 
+    def back_up_step(self, job_id: str, step: int | None = None) -> api.JobStatus:
+        """Make the backup of the stored `step` (None: the latest) pending, due or not."""
+        request = api.BackupRequest(step)
+        return self._call("POST", _get_job_path(job_id, "backups"), api.JobStatus, request)
+
     def share_job(self, job_id: str, users: Sequence[str], is_shared: bool = True) -> api.JobStatus:
         """Let `users` export the job and resume from it, or end that."""
         change = api.ShareChange(tuple(users), is_shared)

@@ -14,7 +14,11 @@ from soapstone.controller.job.recomputation import VERIFIED_PREFIX
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.queue import admission
 from soapstone.controller.replication import retention
-from soapstone.controller.replication.backup_schedule import record_missing_backup
+from soapstone.controller.replication.backup_schedule import (
+    limit_waiting_steps,
+    pin_for_backup,
+    record_missing_backup,
+)
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
 from soapstone.controller.shared_calls import InProgressError
 from soapstone.controller.succession import SEALED_REASON, find_newest_id
@@ -281,6 +285,18 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
     machine.writer.update(pins=pins)
     machine.pin_timers.renew_pin(name, machine.context.environment.get_time())
+
+
+def back_up_step(machine: JobMachine, step: int | None) -> None:
+    """Write the stored `step` (None: the latest) to the job's `backup_url`, due or not."""
+    job_id = machine.record.job_id
+    step = machine.record.step if step is None else step
+    if machine.job.checkpoint.backup_url is None:
+        raise InputError(f"job {job_id} has no checkpoint.backup_url")
+    if (stored := machine.record.find_checkpoint(step)) is None:
+        raise InputError(f"step {step} of job {job_id} is not stored")
+    pin_for_backup(machine.writer, stored)
+    limit_waiting_steps(machine.writer)
 
 
 def unpin_step(machine: JobMachine, name: str) -> None:

@@ -371,6 +371,8 @@ class Membership:
 
         It releases them after twice `silence_seconds`, and they then have to find this controller.
         """
+        if not self._is_failover and len(self.members) >= self._expected_node_count > 0:
+            return False
         elapsed_seconds = self._environment.get_time() - self.started_at
         return bool(self._unjoined_names) and elapsed_seconds < 3 * self._timeouts.silence_seconds
 

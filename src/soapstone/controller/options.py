@@ -32,7 +32,7 @@ class ControllerOptions:
     Metadata is in `etcd`, or else in a SQLite file in `directory`. Nodes authenticate with
     `secret` and clients with `token`. Port 0 selects a free port; once the controller listens, it
     writes its URL to the file `address` in `directory`. A `host` other than loopback requires
-    `etcd`, `certificate_file` and `key_file`. A controller that has just started plans no job
+    `certificate_file`, `key_file`, and `etcd` unless `is_embedded`. A new controller plans no job
     until `expected_node_count` nodes have joined, or nodes have stopped joining. Jobs' files must
     lie under `data_roots`; without any, only operators may submit jobs. With `awaits_client`, no
     worker starts before a client has submitted or resumed a job. If `is_embedded`, no node

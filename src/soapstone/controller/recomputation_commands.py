@@ -15,6 +15,18 @@ def list_lost_steps(machine: JobMachine) -> list[int]:
     return [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
 
 
+def get_max_backup_step(machine: JobMachine, resumes_job: bool) -> int:
+    """Return the latest step whose backup a rebuild can start from.
+
+    Workers store only steps that they compute. So a backup of the lost step itself serves only a
+    job that trains on from it.
+    """
+    record = machine.record
+    step = max(list_lost_steps(machine), default=0)
+    may_train = resumes_job and record.wrong_step is None and not machine.context.is_sealed
+    return step if may_train and step == record.step < record.last_step else step - 1
+
+
 def rebuild_job(
     machine: JobMachine, resumes_job: bool = True, backup: api.BackupDescription | None = None
 ) -> None:
@@ -39,8 +51,8 @@ def rebuild_job(
             f"job {record.job_id} has lost no chunk of its committed step or a kept one"
         )
     step = max(lost_steps)
-    if backup is not None and backup.step >= step:  # A holder has returned since it was chosen.
-        backup = None
+    if backup is not None and backup.step > get_max_backup_step(machine, resumes_job):
+        backup = None  # A holder has returned since it was chosen.
     source = None if backup else machine.startup.find_earlier_state(step - 1)
     is_lost = isinstance(source, Source) and source.survey.is_complete and not source.is_available
     if is_lost and record.origin is not None:

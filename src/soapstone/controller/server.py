@@ -121,7 +121,7 @@ def _check_options(options: ControllerOptions) -> None:
         raise InputError("certificate_file and key_file must be given together")
     if is_loopback(options.host):
         return
-    if options.etcd is None:
+    if options.etcd is None and not options.is_embedded:
         raise InputError(
             f"a controller on host {options.host} serves other machines and needs etcd"
         )

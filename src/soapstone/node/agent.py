@@ -108,7 +108,7 @@ class _Agent:
         loop.add_signal_handler(signal.SIGTERM, self._handle_termination, task.cancel)
         with suppress(asyncio.CancelledError):
             async with asyncio.TaskGroup() as task_group:
-                for url in self._options.controllers:
+                for url in self._options.controllers if self._options.may_be_witness else ():
                     task_group.create_task(self._witness.run_sessions(url))
                 speed = ComputeSpeed()
                 if self._zygote is not None:

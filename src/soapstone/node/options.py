@@ -31,6 +31,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         advertise_host: Where other nodes connect. Defaults to the listening address.
         port: The store's port, or 0 for any. Workers listen on any port.
         store_only: Serve the stored chunks, and run no worker.
+        may_be_witness: Offer to keep a replica of the metadata.
         worker_niceness: How far the worker lowers its priority below the agent's.
         io_timeout_seconds: A disk, store or connection without progress for this long has failed.
         grace_seconds: After SIGTERM, the node hands over its work and copies for up to this long.
@@ -55,6 +56,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     advertise_host: str | None = None
     port: int = 0
     store_only: bool = False
+    may_be_witness: bool = True
     worker_niceness: int = 0
     io_timeout_seconds: float = DEFAULT_IO_TIMEOUT_SECONDS
     grace_seconds: float = DEFAULT_GRACE_SECONDS

@@ -352,6 +352,12 @@ class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     lifetime_seconds: float | None = None
 
 
+class BackupRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Back up `step` (None: the latest), whether it is due or not."""
+
+    step: int | None = None
+
+
 class PinnedState(msgspec.Struct, frozen=True):
     """A pinned checkpoint, its connected holders, and a credential for reading from them.
 

@@ -6,7 +6,7 @@ import logging
 from soapstone.controller.active import ActiveController
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recovery import Source
-from soapstone.controller.recomputation_commands import list_lost_steps
+from soapstone.controller.recomputation_commands import get_max_backup_step, list_lost_steps
 from soapstone.controller.replication.backup_schedule import get_backup_root
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.errors import InputError
@@ -15,7 +15,7 @@ logger = logging.getLogger(__name__)
 
 
 async def find_rebuild_backup(
-    active: ActiveController, machine: JobMachine
+    active: ActiveController, machine: JobMachine, resumes_job: bool
 ) -> BackupDescription | None:
     """Return the newest backup between the job's newest lost step and its last complete state."""
     record = machine.record
@@ -23,7 +23,7 @@ async def find_rebuild_backup(
     lost_step = max(list_lost_steps(machine), default=0)
     source = machine.startup.find_earlier_state(lost_step - 1)
     source_step = source.stored.step if isinstance(source, Source) else record.start_step
-    steps = range(source_step + 1, lost_step)
+    steps = range(source_step + 1, get_max_backup_step(machine, resumes_job) + 1)
     if root is None or not steps:
         return None
     url = f"{root}/{record.job_id}"

@@ -34,7 +34,7 @@ async def rebuild_job(active: ActiveController, request: web.Request) -> api.Job
     has_body = bool(await request.read())
     body = await read_body(request, api.RebuildRequest) if has_body else api.RebuildRequest()
     machine = await _find_surveyed_job(active, request)
-    backup = await find_rebuild_backup(active, machine)
+    backup = await find_rebuild_backup(active, machine, body.resumes_job)
     machine = await _find_surveyed_job(active, request)
     command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job, backup)
     apply_job_command(active, request, machine, command)

@@ -357,6 +357,13 @@ async def unpin_step(active: ActiveController, request: web.Request) -> api.JobS
     return await confirm_and_report(active, machine)
 
 
+async def back_up_step(active: ActiveController, request: web.Request) -> api.JobStatus:
+    body = await read_body(request, api.BackupRequest)
+    machine = await find_served_job(active, request)
+    apply_job_command(active, request, machine, partial(commands.back_up_step, machine, body.step))
+    return await confirm_and_report(active, machine)
+
+
 def _get_pin_name(active: ActiveController, request: web.Request) -> str:
     """Return the stored name of a pin. A user with whom the job is shared has a namespace."""
     user = authenticate_user(active, request)
@@ -393,6 +400,7 @@ ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("PUT", "/jobs/{job_id}/pins/{name}", pin_step),
     ("DELETE", "/jobs/{job_id}/pins/{name}", unpin_step),
     ("POST", "/jobs/{job_id}/{command:" + "|".join(JOB_COMMANDS) + "}", run_command),
+    ("POST", "/jobs/{job_id}/backups", back_up_step),
     ("POST", "/jobs/{job_id}/share", share_job),
     ("GET", "/nodes", list_nodes),
     ("GET", "/cluster", get_cluster),

@@ -30,9 +30,11 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
     if not step.metrics.is_skipped:
         machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
         _avoid_slow_disks(machine, run, step)
-    if machine.record.is_recomputing:
+    if machine.recomputer.is_repeating(run):
         step_count = machine.recomputer.current.last_step - step.metrics.step
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
+    if machine.record.is_recomputing:
+        machine.recomputer.finish()  # The run trains on, so it needs no restart.
     stored = build_checkpoint(machine.context, machine.job, machine.job_hash, run, step)
     is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
     is_due |= loss_spikes.is_recent_step_due(machine.record, step.seconds)

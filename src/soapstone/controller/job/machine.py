@@ -403,7 +403,8 @@ class JobMachine:
         run = self.run
         if run is None:
             return
-        if self.record.is_recomputing and not self.recomputer.digests.prepare_step(run.step + 1):
+        recomputer = self.recomputer
+        if recomputer.is_repeating(run) and not recomputer.digests.prepare_step(run.step + 1):
             return
         if any(name in run.outline.nodes for name in self.context.membership.quarantines):
             return  # The node's suspect steps end with the last commit.

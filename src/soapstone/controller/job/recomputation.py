@@ -81,7 +81,16 @@ class Recomputer:
     def describe(self) -> str:
         """Return the job's reason while it recomputes."""
         current = self.current
+        if current.first_step > current.last_step:
+            return f"continuing from the backup of step {current.last_step}"
         return f"{current.purpose}ing steps {current.first_step} to {current.last_step}"
+
+    def is_repeating(self, run: Run) -> bool:
+        """Return whether the next step of `run` is a committed one.
+
+        A rebuild from a backup of the committed step itself repeats none, and ends with a commit.
+        """
+        return self._writer.desired.is_recomputing and run.step < self.current.last_step
 
     def start(
         self,

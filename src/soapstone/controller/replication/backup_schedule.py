@@ -38,7 +38,7 @@ def schedule_backup(
     """Pin the latest step if it is due for a backup, within the limit on waiting steps."""
     record = writer.desired
     if record.latest is not None and _is_due(job, record.step):
-        _pin_for_backup(writer, record.latest)
+        pin_for_backup(writer, record.latest)
         limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1, written_keys)
 
 
@@ -87,7 +87,7 @@ def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
     last_step = record.step if record.visible_state in FINAL_STATES else None
     for stored in reversed(record.list_checkpoints()):
         if _is_due(job, stored.step) or stored.step == last_step:
-            _pin_for_backup(writer, stored)
+            pin_for_backup(writer, stored)
 
 
 def record_missing_backup(writer: RecordWriter, step: int) -> None:
@@ -164,7 +164,8 @@ def _is_due(job: Job, step: int) -> bool:
     return job.checkpoint.backup_url is not None and is_named
 
 
-def _pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
+def pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
+    """Make the backup of `stored` pending, unless it is."""
     name = f"{BACKUP_PREFIX}{stored.step}"
     if all(pin.name != name for pin in writer.desired.pins):
         writer.update(pins=(*writer.desired.pins, Pin(name, stored)))
