@@ -78,6 +78,7 @@ def run_etcd_member(
     key_file: Annotated[Path, _build_etcd_file_option("ETCD_KEY_FILE", "Its private key.")],
 ) -> None:
     """Become the etcd at EXECUTABLE once that is safe. The units of `init` run this command."""
+    from soapstone.local.etcd import build_check_argument
     from soapstone.local.etcd_gate import wait_for_start
     from soapstone.local.roles import configure_logging
 
@@ -89,7 +90,10 @@ def run_etcd_member(
         key_file=key_file,
     )
     wait_for_start(etcd_options, url, peer_port, directory)
-    os.execv(executable, [str(executable)])
+    # etcd refuses a setting that has both a flag and a variable, under either of its names.
+    old_interval = os.environ.pop("ETCD_EXPERIMENTAL_CORRUPT_CHECK_TIME", None)
+    interval = os.environ.pop("ETCD_CORRUPT_CHECK_TIME", old_interval)
+    os.execv(executable, [str(executable), build_check_argument(str(executable), interval)])
 
 
 def run_doctor(

@@ -1,33 +1,23 @@
 """A local etcd cluster: its credentials, its command lines, and the replacement of a member."""
 
+import subprocess
 from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
-from soapstone.atomic_files import write_atomically
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.options import ETCD_CHECK_SECONDS, ETCD_QUOTA_BYTES, EtcdOptions
+from soapstone.local.tls_files import create_tls_files
 from soapstone.spec.errors import InputError
 
 
 def create_etcd_options(directory: Path, endpoints: tuple[str, ...]) -> EtcdOptions:
     """Write new TLS files to `directory`, so that other users cannot use the loopback ports.
 
-    The members and their clients share one certificate. Its authority's key is discarded.
+    The members and their clients share one certificate.
     """
-    from soapstone.transport.certificates import create_authority, issue_certificate
-
-    authority = create_authority()
-    host = issue_certificate(authority, "127.0.0.1", ())
-    contents = {"ca.crt": authority.certificate, "host.crt": host.certificate, "host.key": host.key}
-    for name, content in contents.items():
-        write_atomically(directory / name, content, mode=0o600)
-    return EtcdOptions(
-        endpoints=endpoints,
-        ca_file=directory / "ca.crt",
-        certificate_file=directory / "host.crt",
-        key_file=directory / "host.key",
-    )
+    files = create_tls_files(directory, "127.0.0.1")
+    return EtcdOptions(endpoints=endpoints, **files._asdict())
 
 
 def build_etcd_command(
@@ -57,9 +47,19 @@ def build_etcd_command(
         f"--initial-cluster={peers}",
         f"--initial-cluster-state={'existing' if is_replacement else 'new'}",
         f"--quota-backend-bytes={ETCD_QUOTA_BYTES}",
-        f"--experimental-corrupt-check-time={ETCD_CHECK_SECONDS}s",
+        build_check_argument("etcd"),
         *(tls_arguments if options.certificate_file else ()),
     )
+
+
+def build_check_argument(executable: str, interval: str | None = None) -> str:
+    """Return the argument with which `executable` compares the members' data every `interval`.
+
+    etcd 3.6 has renamed the flag, and 3.7 refuses its old name.
+    """
+    result = subprocess.run([executable, "--help"], capture_output=True, stdin=subprocess.DEVNULL)
+    prefix = "" if b"--corrupt-check-time" in result.stdout + result.stderr else "experimental-"
+    return f"--{prefix}corrupt-check-time={interval or f'{ETCD_CHECK_SECONDS}s'}"
 
 
 def list_wiped_members(directory: Path, names: Collection[str], has_jobs: bool) -> list[str]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from soapstone.controller.options import ETCD_CHECK_SECONDS, ETCD_QUOTA_BYTES
+from soapstone.controller.options import ETCD_QUOTA_BYTES
 from soapstone.operations.site import Site, format_url
 from soapstone.protocol.messages import DEFAULT_GRACE_SECONDS
 
@@ -51,7 +51,6 @@ def build_etcd_files(site: Site, address: str) -> dict[str, str]:
         "ETCD_INITIAL_ADVERTISE_PEER_URLS": peer_url,
         "ETCD_INITIAL_CLUSTER": ",".join(members),
         "ETCD_QUOTA_BACKEND_BYTES": ETCD_QUOTA_BYTES,
-        "ETCD_EXPERIMENTAL_CORRUPT_CHECK_TIME": f"{ETCD_CHECK_SECONDS}s",
     }
     for prefix in ("ETCD_", "ETCD_PEER_"):
         variables |= {

@@ -16,7 +16,7 @@ from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.layout import Term
 from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.store import RolledBackError, Transaction
-from soapstone.local.etcd import list_lagging_members
+from soapstone.local.etcd import build_check_argument, list_lagging_members
 from soapstone.operations.etcd_checks import check_etcd
 from tests.support.commands import wait_until
 from tests.support.etcd import EtcdCluster, call_until_available, flip_database_byte
@@ -129,7 +129,7 @@ def test_a_replaced_member_is_used_again(etcd_options):
 
 
 def test_the_alarm_of_etcds_own_check_stops_no_write(tmp_path):
-    with run_cluster(tmp_path, ["--experimental-corrupt-check-time=1s"]) as cluster:
+    with run_cluster(tmp_path, [build_check_argument("etcd", "1s")]) as cluster:
         corrupt_member(cluster, tmp_path, 0, b"record-0")
         store = EtcdStore(cluster.options)
         wait_until(lambda: any("alarm:CORRUPT" in f.message for f in check_etcd(cluster.options)))

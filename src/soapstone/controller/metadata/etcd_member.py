@@ -215,6 +215,8 @@ def _build_client(endpoint: str, options: EtcdOptions) -> Etcd3Client:
         api_path="/v3/",
     )
     client.session.trust_env = False
+    # With this header and a client certificate, etcd logs a warning for each request.
+    del client.session.headers["Accept"]
     return client
 
 
