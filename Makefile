@@ -43,11 +43,11 @@ lint: $(VENV)/test.stamp
 
 system-packages:
 	@{ command -v etcd && command -v etcdctl && command -v chromium && command -v systemd-analyze \
-		&& command -v certutil; } >/dev/null || { \
+		&& command -v certutil && command -v sbatch && test -x /usr/sbin/slurmd; } >/dev/null || { \
 		sudo=$$(test "$$(id -u)" = 0 || echo sudo); \
 		$$sudo apt-get update -qq && \
 		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq \
-			etcd-server etcd-client chromium systemd libnss3-tools; }
+			etcd-server etcd-client chromium systemd libnss3-tools slurm-wlm; }
 
 kernels: $(VENV)/test.stamp
 	$(BIN)/python -m compileall -q src

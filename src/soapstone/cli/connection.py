@@ -107,7 +107,7 @@ def _open_directory(
 
     with share_cluster(directory) as shared:
         if shared is not None and (shared.nodes or not needs_workers):
-            client = Client(shared.address, shared.token)
+            client = Client(shared.address, shared.token, ca_file=shared.ca_file)
             job_id = _get_job_id(client, directory)
             yield JobConnection(client, job_id, shared.is_temporary, is_shared=True)
             return

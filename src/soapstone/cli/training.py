@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -12,6 +13,8 @@ from msgspec.structs import replace
 from soapstone.cli import stored_job
 from soapstone.cli.admission import check_admission
 from soapstone.cli.origin import OriginOptions
+from soapstone.cli.saves import Saves, add_save_directory
+from soapstone.cli.slurm_monitor import follow_saved_job
 from soapstone.cli.train_monitor import TrainMonitor
 from soapstone.client import Client
 from soapstone.jobs.backup import Backup, read_backup
@@ -20,6 +23,7 @@ from soapstone.jobs.file_versions import check_same_files
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_remaining_steps, describe_resume
 from soapstone.jobs.source_usage import describe_source_usage
+from soapstone.local.allocation import Allocation
 from soapstone.local.launcher import EmbeddedCluster
 from soapstone.local.machine import MachineShares
 from soapstone.outputs.directory import OutputDirectory
@@ -37,7 +41,7 @@ POLL_TIMEOUT_SECONDS = 2.0
 
 @dataclass(frozen=True)
 class Training:
-    """One invocation of `train` for the job file `job_path`."""
+    """One invocation of `train` for the job file `job_path`, on `allocation` or this machine."""
 
     job_path: Path
     directory: OutputDirectory
@@ -46,6 +50,8 @@ class Training:
     pause_timeout_seconds: float
     accepts_timestamps: bool
     plan_path: Path | None
+    allocation: Allocation | None = None
+    save_interval_seconds: float = math.inf
 
     def run(self, overrides: Sequence[str], origin_options: OriginOptions) -> None:
         """Start or resume the job, follow it to its end and export it."""
@@ -69,7 +75,9 @@ class Training:
             job = stored_job.relocate_initial_state(self.directory, job)
             # The stored job must not train on before it has this invocation's settings.
             cluster = stack.enter_context(
-                EmbeddedCluster(self.directory, self._get_shares(job), awaits_client=True)
+                self.allocation.create_cluster()
+                if self.allocation
+                else EmbeddedCluster(self.directory, self._get_shares(job), awaits_client=True)
             )
             try:
                 client = self._connect_client(cluster, job)
@@ -79,6 +87,8 @@ class Training:
                     job = self._resolve_unlogged_job(job, started, overrides, origin_options)
                 elif new_job_error is not None:
                     raise new_job_error
+                if self._has_saves:
+                    job = add_save_directory(self.directory, job)
                 specification = Specification(job, self.planning)
                 self._train_and_export(cluster, client, stored, specification, origin_options)
             except KeyboardInterrupt:
@@ -87,6 +97,11 @@ class Training:
             except OSError:
                 self.directory.check_location()
                 raise
+
+    @property
+    def _has_saves(self) -> bool:
+        """Whether this run or an earlier one stores steps outside the directory."""
+        return self.directory.distributed_lock_path.exists()
 
     def _read_previous_job(self, origin_options: OriginOptions) -> Job | None:
         """Return the job whose steps the directory holds, if it holds any."""
@@ -223,12 +238,11 @@ class Training:
             )
 
     def _connect_client(self, cluster: EmbeddedCluster, job: Job) -> Client:
-        print(
-            f"{job.name}: starting {self._get_shares(job).describe()}. "
-            "Both copies of each step are on this machine's disk.",
-            flush=True,
-        )
+        shares = self._get_shares(job)
+        print(f"{job.name}: starting {shares.describe()}. {cluster.storage_note}", flush=True)
         cluster.wait_for_controller()
+        if self.allocation is not None:  # The controller admits the job for the nodes that it has.
+            cluster.wait_for_nodes(functools.partial(print, flush=True))
         return cluster.create_client()
 
     def _train_and_export(
@@ -258,7 +272,14 @@ class Training:
             status.step,
             owns_log=True,
         ) as follower:
-            status = follower.follow(monitor.check_cluster)
+            if self._has_saves:
+                job = specification.job
+                saves = Saves(client, job, status, self.directory, self.save_interval_seconds)
+                status = follow_saved_job(
+                    follower, display, monitor.check_cluster, saves, self.allocation
+                )
+            else:
+                status = follower.follow(monitor.check_cluster)
         with cluster.serve_readers():
             check_finished(status)
             origin_options.check_verdict(specification.job, self.directory)

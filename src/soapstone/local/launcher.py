@@ -8,7 +8,7 @@ import socket
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
@@ -30,6 +30,7 @@ from soapstone.local.quarantined_cpus import avoid_quarantined_cpus, record_cpus
 from soapstone.local.roles import ControllerRole, LocalNode, ProgramRole, Role
 from soapstone.local.scratch import find_copied_replica
 from soapstone.local.sharing import remove_cluster_file, wait_for_readers
+from soapstone.local.tls_files import CA_FILE_NAME, create_tls_files
 from soapstone.node.options import NodeOptions
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -42,8 +43,16 @@ JOIN_TIMEOUT_SECONDS = 30
 PROBLEM_CHECK_SECONDS = 10
 PROBE_TIMEOUT_SECONDS = 2
 LOOPBACK_HOST = "127.0.0.1"
+SECRET_FILE_NAME = "secret"
 
 _REPLICA_PATTERN = f"node*/{REPLICA_DIRECTORY_NAME}/{DATABASE_NAME}"
+
+
+class RemoteNodes(NamedTuple):
+    """`node_count` further nodes, which reach this machine at the address `host`."""
+
+    host: str
+    node_count: int
 
 
 class EmbeddedCluster:
@@ -52,8 +61,11 @@ class EmbeddedCluster:
     Every node counts as its own host. Node directories beyond `shares.node_count` (all of them
     without `shares`) may hold the only copies of a chunk, so their stores are started too. Several
     controllers share an etcd cluster; a single one uses SQLite. No member is restarted.
-    A cluster that `is_temporary` serves a command other than `train` or `local`.
+    A cluster that `is_temporary` serves a command other than `train` or `local`. With `remote`
+    nodes, the members listen on the network, and the controllers use TLS.
     """
+
+    storage_note = "Both copies of each step are on this machine's disk."
 
     def __init__(
         self,
@@ -64,7 +76,11 @@ class EmbeddedCluster:
         data_roots: tuple[str, ...] = (),
         awaits_client: bool = False,
         is_temporary: bool = False,
+        remote: RemoteNodes | None = None,
     ) -> None:
+        self._remote = remote
+        self._host = remote.host if remote else LOOPBACK_HOST
+        self._ca_file = directory.state_path / CA_FILE_NAME if remote else None
         self._directory = directory
         self._shares = shares
         self._node_count = shares.node_count if shares else 0
@@ -101,7 +117,7 @@ class EmbeddedCluster:
 
     def create_client(self, timeout_seconds: float = 30.0) -> Client:
         """Return a client of the controllers."""
-        return Client(self.address, self._token, timeout_seconds)
+        return Client(self.address, self._token, timeout_seconds, self._ca_file)
 
     def wait_for_controller(self, report: Callable[[str], object] = lambda message: None) -> None:
         """Return once a controller is active. Only the cluster of `local` awaits an operator."""
@@ -123,7 +139,7 @@ class EmbeddedCluster:
 
         def is_settled() -> bool:
             nonlocal problem, check_at
-            if find_channel_address(addresses) is not None:
+            if find_channel_address(addresses, self._ca_file) is not None:
                 problem = None
                 return True
             if not all(node.pid for node in self._group.members):
@@ -142,19 +158,8 @@ class EmbeddedCluster:
         if self._is_ready:
             return
         self.wait_for_controller(report)
-        client, nodes = self.create_client(), self._group.members
-
-        def has_all_nodes() -> bool:
-            names = {status.node.name for status in client.list_nodes() if status.is_connected}
-            return all(node.name in names or node.has_exited for node in nodes)
-
-        slow_at = time.monotonic() + SLOW_START_SECONDS
-        self._wait_until(lambda: nodes[0].pid is not None or time.monotonic() > slow_at)
-        if nodes[0].pid is None:
-            report("loading kernels; the first start on a machine compiles them")
-        self._wait_until(lambda: all(node.pid for node in nodes))
-        join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS * self._timeout_factor
-        self._wait_until(lambda: has_all_nodes() or time.monotonic() > join_deadline)
+        self._wait_for_joins(report)
+        client = self.create_client()
         quarantined_names = {item.node.name for item in client.list_nodes() if item.quarantine}
         record_cpus(self._directory.state_path, self._nodes, quarantined_names)
         self._write_description()
@@ -166,7 +171,7 @@ class EmbeddedCluster:
 
     def list_new_exits(self) -> list[str]:
         """Describe the members that exited since the last call, and add to `exited_members`."""
-        members = (*self._etcd_members, *self._controllers, *self._group.members)
+        members = self._list_members()
         exited = [m for m in members if m.has_exited and m not in self.exited_members]
         self.exited_members += exited
         return [f"{member.describe_exit()}; it is not restarted" for member in exited]
@@ -179,6 +184,29 @@ class EmbeddedCluster:
                 exits = "; ".join(member.describe_exit() for member in members)
                 raise SoapstoneError(f"{exits}. The same command starts the cluster again.")
 
+    def _list_members(self) -> list[Member]:
+        return [*self._etcd_members, *self._controllers, *self._group.members]
+
+    def _wait_for_joins(self, report: Callable[[str], object]) -> None:
+        self._wait_for_group(self._group, report)
+
+    def _wait_for_group(self, group: NodeGroup, report: Callable[[str], object]) -> None:
+        client = self.create_client()
+        nodes = group.members
+
+        def has_all_nodes() -> bool:
+            names = {status.node.name for status in client.list_nodes() if status.is_connected}
+            return all(node.name in names or node.has_exited for node in nodes)
+
+        slow_at = time.monotonic() + SLOW_START_SECONDS
+        self._wait_until(lambda: nodes[0].pid is not None or time.monotonic() > slow_at)
+        if nodes[0].pid is None:
+            report("loading kernels; the first start on a machine compiles them")
+        self._wait_until(lambda: group.has_exited or all(node.pid for node in nodes))
+        self.check_running()
+        join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS * self._timeout_factor
+        self._wait_until(lambda: has_all_nodes() or time.monotonic() > join_deadline)
+
     def _read_problem(self) -> str | None:
         """Return what the controller waits for, unless that is only a copy or a write."""
         with contextlib.suppress(ClusterUnavailableError):
@@ -190,6 +218,9 @@ class EmbeddedCluster:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not condition():
             self.check_running()
+            exits = [member.describe_exit() for member in self._etcd_members if member.has_exited]
+            if 2 * len(exits) > len(ETCD_NAMES):
+                raise SoapstoneError(f"etcd has no majority: {'; '.join(exits)}")
             if time.monotonic() > deadline:
                 raise SoapstoneError(
                     f"the cluster did not start within {START_TIMEOUT_SECONDS} s; "
@@ -205,14 +236,17 @@ class EmbeddedCluster:
         self._check_metadata_store()
         directory.create_state_directory()
         directory.logs_path.mkdir(0o700, exist_ok=True)  # Errors quote URLs with credentials.
-        secret = _get_or_create_secret(directory.state_path / "secret")
+        secret = _get_or_create_secret(directory.state_path / SECRET_FILE_NAME)
         self._token = _get_or_create_secret(self.token_path)
         ports = [
             self._reserve_port(self._first_port and self._first_port + index)
             for index in range(self._controller_count)
         ]
-        self.address = ",".join(f"http://{LOOPBACK_HOST}:{port}" for port in ports)
-        nodes = [self._build_node(index, secret) for index in self._list_node_indices()]
+        tls = create_tls_files(directory.state_path, self._host) if self._remote else None
+        self.address = ",".join(f"http{'s' if tls else ''}://{self._host}:{port}" for port in ports)
+        # A single node gets a second store, which computes nothing, for its second copies.
+        indices = list_node_indices(directory.state_path, max(2, self._node_count))
+        nodes = [self._build_node(index, secret) for index in indices]
         self._nodes = nodes = avoid_quarantined_cpus(directory.state_path, nodes)
         self._group = NodeGroup(self._get_log_path("nodes"), nodes, directory)
         self._cleanup.callback(self._group.wait_for_descendants)
@@ -227,24 +261,21 @@ class EmbeddedCluster:
                 directory=directory.state_path / name,
                 secret=secret,
                 token=self._token,
+                host=self._host,
                 port=port,
+                certificate_file=tls.certificate_file if tls else None,
+                key_file=tls.key_file if tls else None,
                 etcd=etcd,
                 data_roots=self._data_roots,
                 awaits_client=self._awaits_client,
                 is_embedded=True,
                 has_stored_replicas=any(directory.state_path.glob(_REPLICA_PATTERN)),
-                expected_node_count=len(nodes),
+                expected_node_count=len(nodes) + (self._remote.node_count if self._remote else 0),
                 timeouts=Timeouts().scale_detection(self._timeout_factor),
             )
             self._controllers.append(self._start_member(name, ControllerRole(options)))
         if etcd is not None:
             self._start_etcd(etcd)
-
-    def _list_node_indices(self) -> list[int]:
-        """A single node gets a second store, which computes nothing, for its second copies."""
-        suffixes = (path.name[4:] for path in self._directory.state_path.glob("node*"))
-        stored_indices = [int(suffix) for suffix in suffixes if suffix.isdecimal()]
-        return sorted({*range(max(2, self._node_count)), *stored_indices})
 
     def _build_node(self, index: int, secret: str) -> LocalNode:
         name = f"node{index}"
@@ -254,7 +285,8 @@ class EmbeddedCluster:
             secret=secret,
             name=name,
             host=name,
-            bind_host=LOOPBACK_HOST,
+            ca_file=str(self._ca_file) if self._ca_file else None,
+            bind_host=self._host,
             store_only=index >= self._node_count,
             replica_directory=find_copied_replica(self._directory.state_path, name),
             grace_seconds=0.0,  # All members stop together.
@@ -304,7 +336,7 @@ class EmbeddedCluster:
         reservation = self._cleanup.enter_context(socket.socket())
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         try:
-            reservation.bind((LOOPBACK_HOST, port))
+            reservation.bind((self._host, port))
         except (OSError, OverflowError) as error:
             raise InputError(f"--port {port}: {error}") from None
         return int(reservation.getsockname()[1])
@@ -332,6 +364,7 @@ class EmbeddedCluster:
             "token": self._token,
             "directory_id": self._directory.get_id(),
             "is_temporary": self._is_temporary,
+            "shared_path": str(self._directory.path.resolve()) if self._remote else None,
             "controllers": describe_members(self._controllers),
             "nodes": describe_members(self._group.members[: self._node_count]),
             "stores": describe_members(self._group.members[self._node_count :]),
@@ -339,6 +372,12 @@ class EmbeddedCluster:
         }
         self._directory.check_location()
         write_json(self._directory.cluster_path, description, mode=0o600)
+
+
+def list_node_indices(state_path: Path, node_count: int) -> list[int]:
+    """Return the first `node_count` indices, and those of the nodes that `state_path` stores."""
+    suffixes = (path.name[4:] for path in state_path.glob("node*"))
+    return sorted({*range(node_count), *(int(item) for item in suffixes if item.isdecimal())})
 
 
 def _get_or_create_secret(path: Path) -> str:

@@ -119,9 +119,13 @@ class NodeGroup(ChildMember):
 
 
 def stop_members(members: Sequence[ChildMember]) -> None:
-    """Send SIGTERM to all `members`, and SIGKILL to those that do not exit in time."""
+    """Send SIGTERM to all `members`, and SIGKILL to those that do not exit in time.
+
+    Members that have inherited a blocked SIGTERM are killed at once.
+    """
+    is_blocked = signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, ())
     for member in members:
-        member.send_signal(signal.SIGTERM)
+        member.send_signal(signal.SIGKILL if is_blocked else signal.SIGTERM)
     deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
     for member in members:
         member.wait_for_exit(max(0.0, deadline - time.monotonic()))

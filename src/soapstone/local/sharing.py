@@ -10,11 +10,13 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import msgspec
 
 from soapstone.atomic_files import try_lock
 from soapstone.client import find_channel_address
+from soapstone.local.tls_files import CA_FILE_NAME
 from soapstone.outputs.directory import OutputDirectory
 
 POLL_SECONDS = 0.05
@@ -25,7 +27,8 @@ class ClusterDescription(msgspec.Struct, frozen=True):
     """The keys of `cluster.json` that another command needs.
 
     `directory_id` is the device and inode of the directory, in which a copy of it differs.
-    A cluster that `is_temporary` serves a command other than `train` or `local`.
+    A cluster that `is_temporary` serves a command other than `train` or `local`. One that spans
+    machines uses TLS, and has a `shared_path`, since each machine has its own device numbers.
     """
 
     address: str
@@ -33,6 +36,14 @@ class ClusterDescription(msgspec.Struct, frozen=True):
     nodes: list[object]
     directory_id: tuple[int, int] | None = None
     is_temporary: bool = False
+    shared_path: str | None = None
+
+    @property
+    def ca_file(self) -> Path | None:
+        """The authority of the controller's certificate."""
+        if self.shared_path is None:
+            return None
+        return OutputDirectory(Path(self.shared_path)).state_path / CA_FILE_NAME
 
 
 @contextmanager
@@ -70,8 +81,9 @@ def remove_cluster_file(directory: OutputDirectory) -> None:
 
 def _is_running(directory: OutputDirectory, description: ClusterDescription) -> bool:
     """A killed cluster leaves its `cluster.json`, and a snapshot has that of the original."""
+    is_same_path = description.shared_path == str(directory.path.resolve())
     return (
-        description.directory_id == directory.get_id()
+        (is_same_path or description.directory_id == directory.get_id())
         and directory.is_locked()
-        and find_channel_address(description.address.split(",")) is not None
+        and find_channel_address(description.address.split(","), description.ca_file) is not None
     )

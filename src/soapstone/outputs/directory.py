@@ -2,7 +2,7 @@
 
 import os
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Self
 
@@ -52,9 +52,14 @@ def check_replaceable(path: Path, schema: type | None = None) -> None:
 
 
 class OutputDirectory:
-    """The paths in one directory. As a context manager, it creates and locks the directory."""
+    """The paths in one directory. As a context manager, it creates and locks the directory.
 
-    def __init__(self, path: Path) -> None:
+    NFS locks a directory only on one machine. So a command that `is_distributed` creates a lock
+    file, which every later command locks too.
+    """
+
+    def __init__(self, path: Path, is_distributed: bool = False) -> None:
+        self._is_distributed = is_distributed
         self.path = path.absolute()
         self.job_path = self.path / "job.json"
         self.model_path = self.path / "model"
@@ -67,29 +72,37 @@ class OutputDirectory:
         self.cluster_path = self.path / "cluster.json"
         self.state_path = self.path / "state"
         self.identity_path = self.state_path / "train.json"
+        self.distributed_lock_path = self.state_path / "distributed.lock"
+        self.saves_path = self.path / "saves"
         self.logs_path = self.path / "logs"
         # It has the earlier `job.json` and logs while `reference` replaces the model.
         self.replaced_results_path = self.path / ".reference-replaced"
 
     def __enter__(self) -> Self:
-        try:
-            create_directory(self.path)
-            self.lock_descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
-        except OSError as error:
-            raise InputError(f"{self.path}: cannot use the directory: {error.strerror}") from None
-        # The members of a killed cluster hold the lock for the moment that they need to exit.
-        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
-        while not try_lock(self.lock_descriptor, self.path):
-            if time.monotonic() > deadline:
-                os.close(self.lock_descriptor)
-                raise DirectoryLockedError(
-                    f"{self.path}: another soapstone command is using the directory"
-                )
-            time.sleep(0.02)
+        with ExitStack() as stack:
+            try:
+                create_directory(self.path)
+                if self._is_distributed:
+                    self.create_state_directory()
+                    self.distributed_lock_path.touch()
+                descriptors = self._open_locks(stack)
+            except OSError as error:
+                message = f"{self.path}: cannot use the directory: {error.strerror}"
+                raise InputError(message) from None
+            self.lock_descriptor = descriptors[0]
+            # The members of a killed cluster hold the lock for the moment that they need to exit.
+            deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+            while not all(try_lock(descriptor, self.path) for descriptor in descriptors):
+                if time.monotonic() > deadline:
+                    raise DirectoryLockedError(
+                        f"{self.path}: another soapstone command is using the directory"
+                    )
+                time.sleep(0.02)
+            self._locks = stack.pop_all()
         return self
 
     def __exit__(self, *_: object) -> None:
-        os.close(self.lock_descriptor)
+        self._locks.close()
 
     def get_id(self) -> tuple[int, int]:
         """Return the device and inode of the directory."""
@@ -165,8 +178,13 @@ class OutputDirectory:
 
     def is_locked(self) -> bool:
         """Return whether a command is using the directory, which must exist."""
-        descriptor = os.open(self.path, os.O_RDONLY)
-        try:
-            return not try_lock(descriptor, self.path)
-        finally:
-            os.close(descriptor)
+        with ExitStack() as stack:
+            return not all(try_lock(item, self.path) for item in self._open_locks(stack))
+
+    def _open_locks(self, stack: ExitStack) -> list[int]:
+        """Return a descriptor of the directory, and one of its lock file if that is writable."""
+        descriptors = [os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)]
+        stack.callback(os.close, descriptors[0])
+        if os.access(self.distributed_lock_path, os.W_OK):
+            descriptors.append(stack.enter_context(self.distributed_lock_path.open("r+b")).fileno())
+        return descriptors
