@@ -1,4 +1,4 @@
-"""The systemd units of a site, and the environment files that configure them."""
+"""The services of a site: systemd units, equivalent scripts, and their environment files."""
 
 from collections.abc import Mapping
 
@@ -36,10 +36,18 @@ ProtectSystem=full
 [Install]
 WantedBy=multi-user.target
 """
+SCRIPT = """\
+#!/bin/sh
+# Runs the command of soapstone-{role}.service in the foreground, for another process supervisor.
+set -aef
+. {site.config_directory}/{role}.env
+{guard}exec {command}
+"""
+GUARD_PREFIX = "ExecStartPre="
 
 
 def build_etcd_files(site: Site, address: str) -> dict[str, str]:
-    """Return the unit and the configuration of the etcd member at `address`, by file name."""
+    """Return the unit, script and configuration of the etcd member at `address`, by file name."""
     client_url, peer_url = (format_url(address, p) for p in (site.etcd_port, site.etcd_peer_port))
     members = (f"{name}={format_url(name, site.etcd_peer_port)}" for name in site.controllers)
     variables = {
@@ -61,7 +69,7 @@ def build_etcd_files(site: Site, address: str) -> dict[str, str]:
         }
     guard = (
         "# A member that has lost its disk must not vote under its old identity.\n"
-        f"ExecStartPre=test -d {site.state_directory}/etcd/member\n"
+        f"{GUARD_PREFIX}test -d {site.state_directory}/etcd/member\n"
     )
     command = [
         f"{site.executable} etcd-member {site.etcd_executable}",
@@ -71,7 +79,7 @@ def build_etcd_files(site: Site, address: str) -> dict[str, str]:
 
 
 def build_controller_files(site: Site, address: str) -> dict[str, str]:
-    """Return the unit and the configuration of the controller at `address`, by file name."""
+    """Return the unit, script and configuration of the controller at `address`, by file name."""
     config = site.config_directory
     command = [
         f"{site.executable} controller --directory {site.state_directory}/controller",
@@ -90,7 +98,7 @@ def build_controller_files(site: Site, address: str) -> dict[str, str]:
 
 
 def build_node_files(site: Site) -> dict[str, str]:
-    """Return the unit and the configuration of a node, by file name."""
+    """Return the unit, script and configuration of a node, by file name."""
     command = [
         f"{site.executable} node --directory {site.state_directory}/node --port {site.store_port}",
         f"--secret-file {site.config_directory}/secret --ca-file {site.config_directory}/ca.crt",
@@ -116,4 +124,10 @@ def _build_service(
         stop_seconds=NODE_STOP_SECONDS if role == "node" else STOP_SECONDS,
     )
     environment = "".join(f'{name}="{value}"\n' for name, value in variables.items())
-    return {f"soapstone-{role}.service": unit, f"{role}.env": environment}
+    script = SCRIPT.format(
+        site=site,
+        role=role,
+        guard=guard.replace(GUARD_PREFIX, ""),
+        command=" \\\n    ".join(command),
+    )
+    return {f"soapstone-{role}.service": unit, f"{role}.sh": script, f"{role}.env": environment}
