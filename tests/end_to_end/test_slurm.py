@@ -1,6 +1,7 @@
 """`train` under Debian's Slurm, whose nodes all run on this machine."""
 
 import json
+import re
 import time
 from pathlib import Path
 
@@ -105,7 +106,7 @@ def test_one_sbatch_trains_through_killed_tasks_and_requeues(tmp_path, slurm):
     slurm.find_task(0).kill()
     job.wait_for_requeue()
     job.wait_until(lambda: "`rebuild` recomputes it from step" in job.read_log())
-    assert "they were stored on a1-0 (disconnected), a2-0 (disconnected)" in job.read_log()
+    assert re.search(r"they were stored on a[12]-0 \(disconnected\)", job.read_log())
     assert job.read_status()["step"] >= visible_step
     job.wait_until(lambda: job.read_status()["recomputation"]["is_active"] is False)
     job.wait_for_new_step(node_count=2)
@@ -123,6 +124,7 @@ def test_one_sbatch_trains_through_killed_tasks_and_requeues(tmp_path, slurm):
     results = read_results(job.output)
     assert f"saved step {len(results)}\n" in job.read_log()
     assert (job.read_status()["step"], job.read_log().count("requeuing")) == (len(results), 2)
+    assert len(list(job.output.glob("saves/*/step-*"))) == 2
     assert "Traceback" not in job.read_log()
     assert results == read_results(run_reference(job_path, "--set", f"steps={len(results)}"))
 

@@ -7,6 +7,7 @@ import pytest
 
 from soapstone.transport.certificates import split_named_certificates
 from tests.support.commands import get_refusal, read_tree, run_command
+from tests.support.services import start_unit
 
 CONTROLLERS = ("--controller", "10.0.0.1", "--controller", "10.0.0.2", "--controller", "10.0.0.3")
 
@@ -94,3 +95,24 @@ def test_a_rerun_with_another_name_extends_the_authority(tmp_path):
     assert verify_certificate(host, new_path) and verify_certificate(host, old_path)
     named = split_named_certificates(host)["added.example"]
     assert verify_certificate(named, new_path) and not verify_certificate(named, old_path)
+
+
+def test_scripts_run_the_commands_of_the_units(tmp_path):
+    bundle = tmp_path / "site/node"
+    run_init(tmp_path / "site", "--executable", "/bin/echo", "--config-directory", bundle)
+    with (bundle / "node.env").open("a") as file:
+        file.write('OPTIONS="--rack r1"\n')
+    start_unit(bundle / "soapstone-node.service", tmp_path / "unit.log").wait()
+    output = subprocess.check_output(["sh", bundle / "node.sh"], text=True)
+    assert output == (tmp_path / "unit.log").read_text()
+    assert output.endswith(" --rack r1\n")
+
+
+def test_the_script_of_etcd_refuses_a_lost_disk(tmp_path):
+    bundle = tmp_path / "site/controller-10.0.0.1"
+    directories = ("--config-directory", bundle, "--state-directory", tmp_path)
+    run_init(tmp_path / "site", "--executable", "/bin/echo", *directories)
+    result = subprocess.run(["sh", bundle / "etcd.sh"], capture_output=True)
+    assert (result.returncode, result.stdout) == (1, b"")
+    (tmp_path / "etcd/member").mkdir(parents=True)
+    assert subprocess.check_output(["sh", bundle / "etcd.sh"]).startswith(b"etcd-member")

@@ -146,7 +146,9 @@ def _open_computing_job(
         specification.job.resources.min_nodes
     )
     shares = divide_machine(directory.state_path, max(stored_count, required_count))
-    if plan is not None and plan.predicted.peak_memory_bytes > shares.memory_bytes:
+    if directory.has_distributed_state():  # The last `train` had the nodes of many machines.
+        shares = divide_machine(directory.state_path, max(2, required_count))
+    elif plan is not None and plan.predicted.peak_memory_bytes > shares.memory_bytes:
         shares = divide_machine(directory.state_path, max(len(plan.nodes), required_count))
     with directory, EmbeddedCluster(directory, shares, is_temporary=True) as cluster:
         cluster.wait_for_nodes(_report)

@@ -6,14 +6,16 @@ A save is an ordinary backup. After a move to other machines, a rebuild loads th
 import shutil
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from soapstone.client import Client
+from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller.job.loss_spikes import RECENT_PREFIX
 from soapstone.controller.replication.retention import BACKUP_PREFIX
 from soapstone.data.files import get_absolute_url
 from soapstone.outputs.directory import OutputDirectory
+from soapstone.outputs.follow import JobFollower
 from soapstone.protocol.api import JobStatus
 from soapstone.spec.checkpoint_steps import get_backup_interval
 from soapstone.spec.errors import InputError
@@ -108,22 +110,20 @@ class Saves:
         elif status.step > self._requested_step and time.monotonic() >= self._due_at:
             self._request_save()
 
-    def save_all_steps(
-        self, poll: Callable[[], JobStatus], report: Report, timeout_seconds: float
-    ) -> bool:
+    def save_all_steps(self, follower: JobFollower, report: Report, timeout_seconds: float) -> bool:
         """Pause the job, and save its committed and kept steps. Return whether all are saved."""
         deadline = time.monotonic() + timeout_seconds
-        status = poll()
+        status = self._poll_status(follower)
         if not status.is_final:
             self._client.pause_job(self._job_id)
-            status = poll()
+            status = self._poll_status(follower)
         if status.step == status.start_step or status.copy_count == 0 or _is_recomputing(status):
             return False
         steps = self._list_unsaved_steps(status)
         for step in steps:
             self._client.back_up_step(self._job_id, step)
         worked_at = time.monotonic()
-        while (status := poll()).pending_backup_step is not None:
+        while (status := self._poll_status(follower)).pending_backup_step is not None:
             now = time.monotonic()
             worked_at = now if status.backup_error is None else worked_at
             if now > min(deadline, worked_at + ERROR_TIMEOUT_SECONDS):
@@ -138,6 +138,12 @@ class Saves:
             report(f"saved step {status.step}")
         self._prune_saves()
         return unsaved_steps.isdisjoint(steps)
+
+    def _poll_status(self, follower: JobFollower) -> JobStatus:
+        """The follower's client has a short timeout, which must not end a save."""
+        with suppress(ClusterUnavailableError):
+            return follower.poll()
+        return self._client.get_status(self._job_id)
 
     def _abandon_lost_backup(self, status: JobStatus) -> None:
         """An earlier allocation may have left a pending backup of a step that no rebuild passes."""

@@ -46,7 +46,7 @@ def follow_saved_job(
     def save_job() -> bool:
         seconds = allocation.get_remaining_seconds() - REQUEUE_SECONDS if allocation else math.inf
         with suppress(SoapstoneError):  # The controller may be gone.
-            return saves.save_all_steps(follower.poll, display.show_message, seconds)
+            return saves.save_all_steps(follower, display.show_message, seconds)
         return False
 
     saves.rebuild_finished_job(display.show_message)

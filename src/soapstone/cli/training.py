@@ -87,7 +87,7 @@ class Training:
                     job = self._resolve_unlogged_job(job, started, overrides, origin_options)
                 elif new_job_error is not None:
                     raise new_job_error
-                if self._has_saves:
+                if self.directory.has_distributed_state():
                     job = add_save_directory(self.directory, job)
                 specification = Specification(job, self.planning)
                 self._train_and_export(cluster, client, stored, specification, origin_options)
@@ -97,11 +97,6 @@ class Training:
             except OSError:
                 self.directory.check_location()
                 raise
-
-    @property
-    def _has_saves(self) -> bool:
-        """Whether this run or an earlier one stores steps outside the directory."""
-        return self.directory.distributed_lock_path.exists()
 
     def _read_previous_job(self, origin_options: OriginOptions) -> Job | None:
         """Return the job whose steps the directory holds, if it holds any."""
@@ -272,7 +267,7 @@ class Training:
             status.step,
             owns_log=True,
         ) as follower:
-            if self._has_saves:
+            if self.directory.has_distributed_state():
                 job = specification.job
                 saves = Saves(client, job, status, self.directory, self.save_interval_seconds)
                 status = follow_saved_job(

@@ -13,6 +13,8 @@ from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
 
 LOCK_TIMEOUT_SECONDS = 3.0
+# A batch job must outlast a `status` of its directory, and the NFS lease of a dead machine.
+DISTRIBUTED_LOCK_TIMEOUT_SECONDS = 300.0
 
 
 class _ClusterDescription(msgspec.Struct):
@@ -91,7 +93,9 @@ class OutputDirectory:
                 raise InputError(message) from None
             self.lock_descriptor = descriptors[0]
             # The members of a killed cluster hold the lock for the moment that they need to exit.
-            deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+            deadline = time.monotonic() + (
+                DISTRIBUTED_LOCK_TIMEOUT_SECONDS if self._is_distributed else LOCK_TIMEOUT_SECONDS
+            )
             while not all(try_lock(descriptor, self.path) for descriptor in descriptors):
                 if time.monotonic() > deadline:
                     raise DirectoryLockedError(
@@ -129,6 +133,10 @@ class OutputDirectory:
         """Return the TensorBoard files that this or an earlier release has written."""
         patterns = ("events.out.tfevents.0", "events.out.tfevents.*.soapstone-*")
         return [path for pattern in patterns for path in sorted(self.events_path.glob(pattern))]
+
+    def has_distributed_state(self) -> bool:
+        """Return whether a `train` on several machines has stored steps outside the directory."""
+        return self.distributed_lock_path.exists()
 
     def has_results(self) -> bool:
         """Return whether a command has written results to the directory."""
