@@ -49,6 +49,8 @@ for a lost controller and for a job that finished after a lost task.
 - **Slurm signals every process of a step.** Controllers and nodes exit on SIGTERM, so the save would have had no stores. The task blocks
   SIGTERM and SIGUSR1, and every descendant inherits that mask through `fork` and `exec`. The first version only read `sigpending`, and
   died of SIGUSR1: importing NumPy had started a BLAS thread before the mask was set. It now has handlers too.
+- A preempted job that exits within its `GraceTime` counts as failed, and Slurm does not requeue it. The first version left every SIGTERM to
+  Slurm, and so lost exactly the jobs that saved in time. A task now requeues a job that is still running and has a `PreemptTime`.
 - On `scancel`, `srun` prints "forcing job termination", but the tasks still get their `KillWait`.
 - `srun --mem` sets no variable in 22.05; `sbatch` and `salloc` do. Without one, only the cgroup says what the limit is.
 - Linux's NFS client locks a directory only locally, and device numbers differ between clients. `status DIR` on a login node would have

@@ -22,6 +22,11 @@ from tests.support.slurm import SlurmCluster
 SCRIPT_PATH = Path(__file__).parents[2] / "examples/slurm/train.sbatch"
 FIRST_MACHINES = ("a1", "a2", "a3")
 OTHER_MACHINES = ("b1", "b2")
+PREEMPTION = """
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=low Nodes=ALL PriorityTier=0 GraceTime=600
+"""
 
 
 class BatchJob:
@@ -83,14 +88,14 @@ class BatchJob:
 
 @pytest.fixture
 def slurm():
-    with SlurmCluster((*FIRST_MACHINES, *OTHER_MACHINES)) as cluster:
+    with SlurmCluster((*FIRST_MACHINES, *OTHER_MACHINES), PREEMPTION) as cluster:
         yield cluster
 
 
 def test_one_sbatch_trains_through_killed_tasks_and_requeues(tmp_path, slurm):
     job_path = write_job_file(tmp_path, steps=1_000_000, optimizer={"schedule": "constant"})
     slurm.run_command("scontrol", "update", "NodeName=b[1-2]", "State=drain", "Reason=test")
-    job = BatchJob(slurm, job_path, "--nodes", "2-3")
+    job = BatchJob(slurm, job_path, "--nodes", "2-3", "--partition", "low")
     job.wait_for_new_step(node_count=3)
     job.wait_until(lambda: "saved step" in job.read_log())
     assert read_json(job.output / "cluster.json")["address"].startswith("https://")
@@ -111,9 +116,11 @@ def test_one_sbatch_trains_through_killed_tasks_and_requeues(tmp_path, slurm):
     job.wait_until(lambda: job.read_status()["recomputation"]["is_active"] is False)
     job.wait_for_new_step(node_count=2)
 
-    # A job that is asked to stop saves its step, and returns to machines with outdated stores.
+    # A preempted job saves its step, and returns to machines with outdated stores.
+    slurm.run_command("sbatch", "--nodes", 2, "--output", "/dev/null", "--wrap", "true")
+    job.wait_until(lambda: "saving the job" in job.read_log())
+    job.wait_until(lambda: job.get_state() == "PENDING")
     job.exclude_machines(OTHER_MACHINES)
-    slurm.run_command("scancel", "--signal", "USR1", job.job_id)
     job.wait_for_requeue()
     job.wait_for_new_step(node_count=3)
     assert "is saved, so the job continues without those nodes" in job.read_log()

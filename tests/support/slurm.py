@@ -164,7 +164,8 @@ class SlurmCluster:
             )
 
     def _list_node_states(self) -> list[str]:
-        return self.run_command("sinfo", "-h", "--Node", "--format", "%T", status=None).split()
+        options = ("--noheader", "--Node", "--partition", "all", "--format", "%T")
+        return self.run_command("sinfo", *options, status=None).split()
 
     def _wait_until(self, condition):
         def check_condition():

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from soapstone.cli.saves import Saves
 from soapstone.client import ClusterUnavailableError
-from soapstone.local.allocation import Allocation, StopReason
+from soapstone.local.allocation import Allocation
 from soapstone.outputs.follow import JobFollower, Monitor
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.protocol.api import JobStatus
@@ -58,7 +58,7 @@ def follow_saved_job(
         (reason,) = error.args
         display.show_message(f"saving the job, because {reason.value}")
         allocation.is_saved = save_job()
-        allocation.needs_requeue = reason is not StopReason.TERMINATION
+        allocation.needs_requeue = True
         raise KeyboardInterrupt from None
     except SoapstoneError as error:
         allocation.is_saved = save_job()

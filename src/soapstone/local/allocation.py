@@ -140,18 +140,16 @@ class Allocation:
         self._step_file.append_state(replace(self._read_state(), **changes))
 
     def _requeue_job(self, prefix: str = "") -> None:
-        """After SIGTERM, Slurm decides: it requeues a preempted job, and no cancelled one."""
-        if self._signals.has_arrived(signal.SIGTERM):
-            return
-        if not self._step_file.has_recent_progress():
-            message = f"not requeuing after {MAX_IDLE_ALLOCATION_COUNT} allocations without a step"
-            print(f"{prefix}{message}", file=sys.stderr, flush=True)
-            return
-        print(f"{prefix}requeuing job {self._task.job_id}", flush=True)
+        """After SIGTERM, the job is cancelled or already requeued, unless it has a grace time."""
         try:
+            if self._signals.has_arrived(signal.SIGTERM) and not slurm.is_in_grace_time(self._task):
+                return
+            if not self._step_file.has_recent_progress():
+                raise SoapstoneError(f"{MAX_IDLE_ALLOCATION_COUNT} allocations have logged no step")
+            print(f"{prefix}requeuing job {self._task.job_id}", flush=True)
             slurm.requeue_job(self._task)
         except SoapstoneError as error:
-            print(f"{error}. The same command resumes the job.", file=sys.stderr, flush=True)
+            print(f"{prefix}the job is not requeued: {error}", file=sys.stderr, flush=True)
 
 
 class _AllocationCluster(EmbeddedCluster):

@@ -96,9 +96,8 @@ def find_own_address(task: SlurmTask, interface: str | None) -> str:
                 f"address are {', '.join(interfaces)}"
             )
         return interfaces[interface]
-    lines = _run_command("scontrol", "--oneliner", "show", "node", task.machine_list).splitlines()
-    machines = [dict(word.partition("=")[::2] for word in reversed(line.split())) for line in lines]
-    peer = min(filter(None, machines), key=lambda item: item["NodeName"] == task.machine_name)
+    machines = _read_records("node", task.machine_list)
+    peer = min(machines, key=lambda item: item.get("NodeName") in (None, task.machine_name))
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         try:
             probe.connect((peer["NodeAddr"], 1))  # It selects a route, and sends nothing.
@@ -111,10 +110,14 @@ def find_own_address(task: SlurmTask, interface: str | None) -> str:
 
 def read_end_time(task: SlurmTask) -> float | None:
     """Return the Unix time at which Slurm will end the job, or None without a time limit."""
-    output = _run_command("squeue", "--noheader", "--jobs", task.job_id, "--format", "%A %e")
-    end_times = dict(line.partition(" ")[::2] for line in output.splitlines())
-    end_time = end_times.get(task.job_id, "")  # The id of an array lists all of its jobs.
+    end_time = _read_job(task).get("EndTime", "")
     return float(end_time) if end_time.isdecimal() else None
+
+
+def is_in_grace_time(task: SlurmTask) -> bool:
+    """Return whether the job is preempted, but still runs. If it exits now, it is not requeued."""
+    job = _read_job(task)
+    return job.get("JobState") == "RUNNING" and job.get("PreemptTime", "").isdecimal()
 
 
 def requeue_job(task: SlurmTask) -> None:
@@ -122,16 +125,27 @@ def requeue_job(task: SlurmTask) -> None:
     _run_command("scontrol", "requeue", task.job_id)
 
 
+def _read_job(task: SlurmTask) -> dict[str, str]:
+    """The id of an array selects all of its jobs."""
+    jobs = _read_records("job", task.job_id)
+    return next((job for job in jobs if job.get("JobId") == task.job_id), {})
+
+
+def _read_records(kind: str, names: str) -> list[dict[str, str]]:
+    """Return the first value of each key. Later words may be free text, such as a comment."""
+    lines = _run_command("scontrol", "--oneliner", "show", kind, names).strip().splitlines()
+    return [dict(word.partition("=")[::2] for word in reversed(line.split())) for line in lines]
+
+
 def _run_command(*arguments: str) -> str:
     """Return the command's output, or raise SoapstoneError with its message."""
-    environment = {k: v for k, v in os.environ.items() if not k.startswith("SQUEUE_")}
     try:
         result = subprocess.run(
             arguments,
             capture_output=True,
             text=True,
             errors="replace",
-            env=environment | {"SLURM_TIME_FORMAT": "%s"},
+            env=os.environ | {"SLURM_TIME_FORMAT": "%s"},
             timeout=COMMAND_TIMEOUT_SECONDS,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
