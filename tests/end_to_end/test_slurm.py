@@ -76,11 +76,12 @@ class BatchJob:
             arguments = (f"NodeName={','.join(selected)}", f"State={state}", "Reason=test")
             self._slurm.run_command("scontrol", "update", *arguments, status=None)
 
-    def wait_for_requeue(self):
+    def wait_for_requeue(self, machine_count):
         """Skip the two minutes for which Slurm delays a requeued job."""
         self.wait_until(lambda: self.get_state() == "PENDING")
         time.sleep(2)  # A node refuses credentials from the second in which it has ended the job.
-        self._slurm.run_command("scontrol", "update", f"JobId={self.job_id}", "StartTime=now")
+        changes = (f"NumNodes={machine_count}-{machine_count}", "StartTime=now")
+        self._slurm.run_command("scontrol", "update", f"JobId={self.job_id}", *changes)
 
     def read_status(self):
         return json.loads(run_command("status", self.output, "--json").stdout)
@@ -95,7 +96,7 @@ def slurm():
 def test_one_sbatch_trains_through_killed_tasks_and_requeues(tmp_path, slurm):
     job_path = write_job_file(tmp_path, steps=1_000_000, optimizer={"schedule": "constant"})
     slurm.run_command("scontrol", "update", "NodeName=b[1-2]", "State=drain", "Reason=test")
-    job = BatchJob(slurm, job_path, "--nodes", "2-3", "--partition", "low")
+    job = BatchJob(slurm, job_path, "--nodes", 3, "--partition", "low")
     job.wait_for_new_step(node_count=3)
     job.wait_until(lambda: "saved step" in job.read_log())
     assert read_json(job.output / "cluster.json")["address"].startswith("https://")
@@ -109,7 +110,7 @@ def test_one_sbatch_trains_through_killed_tasks_and_requeues(tmp_path, slurm):
     job.exclude_machines(FIRST_MACHINES)
     visible_step = job.read_status()["step"]
     slurm.find_task(0).kill()
-    job.wait_for_requeue()
+    job.wait_for_requeue(machine_count=2)
     job.wait_until(lambda: "`rebuild` recomputes it from step" in job.read_log())
     assert re.search(r"they were stored on a[12]-0 \(disconnected\)", job.read_log())
     assert job.read_status()["step"] >= visible_step
@@ -117,20 +118,25 @@ def test_one_sbatch_trains_through_killed_tasks_and_requeues(tmp_path, slurm):
     job.wait_for_new_step(node_count=2)
 
     # A preempted job saves its step, and returns to machines with outdated stores.
-    slurm.run_command("sbatch", "--nodes", 2, "--output", "/dev/null", "--wrap", "true")
-    job.wait_until(lambda: "saving the job" in job.read_log())
+    options = ("--parsable", "--nodes", 2, "--output", "/dev/null", "--wrap", "true")
+    preemptor_id = slurm.run_command("sbatch", *options).strip()
     job.wait_until(lambda: job.get_state() == "PENDING")
+    slurm.run_command("scancel", preemptor_id, status=None)
     job.exclude_machines(OTHER_MACHINES)
-    job.wait_for_requeue()
+    job.wait_for_requeue(machine_count=3)
     job.wait_for_new_step(node_count=3)
     assert "is saved, so the job continues without those nodes" in job.read_log()
+
+    slurm.run_command("scancel", "--signal", "USR1", job.job_id)
+    job.wait_for_requeue(machine_count=2)
+    job.wait_for_new_step(node_count=2)
     assert job.read_log().count("`rebuild` recomputes") == 1
 
     slurm.run_command("scancel", job.job_id)
     wait_until(lambda: job.get_state() == "CANCELLED")
     results = read_results(job.output)
     assert f"saved step {len(results)}\n" in job.read_log()
-    assert (job.read_status()["step"], job.read_log().count("requeuing")) == (len(results), 2)
+    assert (job.read_status()["step"], job.read_log().count("requeuing")) == (len(results), 3)
     assert len(list(job.output.glob("saves/*/step-*"))) == 2
     assert "Traceback" not in job.read_log()
     assert results == read_results(run_reference(job_path, "--set", f"steps={len(results)}"))
