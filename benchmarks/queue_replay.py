@@ -14,9 +14,10 @@ from math import ceil
 
 from msgspec.structs import replace
 
-from soapstone.controller.queue.allocation import Demand
+from soapstone.controller.queue.allocation import Grant
+from soapstone.controller.queue.claims import Demand
 from soapstone.controller.queue.forecast import ModelledJob, QueueModel
-from soapstone.controller.queue.scheduler import Grant, Scheduler
+from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.protocol.registry import Registry
 from soapstone.spec.job import Resources
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.membership import Member, Membership
 from soapstone.controller.queue.admission import DiskDemand, find_disk_shortages
-from soapstone.controller.queue.allocation import Demand
+from soapstone.controller.queue.claims import Demand
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.controller.replication import retention
 from soapstone.controller.timeouts import Timeouts
@@ -42,7 +42,7 @@ def test_allocation_avoids_moving_jobs():
 
 
 def test_nodes_that_a_plan_leaves_idle_go_to_the_next_job():
-    running = Demand("1", Resources(), frozenset("bd"), is_running=True)
+    running = Demand("1", Resources(), frozenset("bd"), is_running=True, declined_count=5)
     assert allocate_names(running) == ["abcde"]
     assert allocate_names(running, Demand("2", Resources())) == ["bd", "ace"]
 

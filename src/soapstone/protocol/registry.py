@@ -119,6 +119,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
 
     `blocked_seconds` has, by job id, the time for which other jobs have passed a waiting job.
+    `leases` has, by job id, the node counts of the queue's last decision.
     `cluster_id` is that of the first node that joined, and is stored in every node's directory.
     `merged_cluster_ids` are the other ids of directories that metadata version 3 had adopted.
     `account_ids` tells each account from earlier ones with its name. Some old ones have no id.
@@ -139,6 +140,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     usages: dict[str, Usage] = {}
     charged_at: float | None = None
     blocked_seconds: dict[str, float] = {}
+    leases: dict[str, int] = {}
     cluster_id: str | None = None
     account_ids: dict[str, int] = {}
     lifted_quarantines: dict[str, Quarantine] = {}

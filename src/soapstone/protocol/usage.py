@@ -19,13 +19,25 @@ class Usage(msgspec.Struct, frozen=True):
     excess: float = 0.0
 
 
-def compute_fair_shares(limits: Mapping[str, float], node_count: float) -> dict[str, float]:
-    """Divide `node_count` equally among users, none of whom gets more than its limit."""
-    shares, remaining = {}, float(node_count)
-    for index, user in enumerate(sorted(limits, key=limits.__getitem__)):
-        shares[user] = min(limits[user], remaining / (len(limits) - index))
-        remaining -= shares[user]
-    return shares
+def compute_fair_shares(
+    limits: Mapping[str, float], node_count: float, other_counts: Mapping[str, float] | None = None
+) -> dict[str, float]:
+    """Divide `node_count` so that users' totals, with `other_counts`, are as equal as possible.
+
+    No user gets more than its limit.
+    """
+    starts = dict.fromkeys(limits, 0.0) | dict(other_counts or {})
+    bounds = [(starts[user], 1) for user in limits]
+    bounds += [(starts[user] + limit, -1) for user, limit in limits.items()]
+    total, rising_count, remaining = 0.0, 0, float(node_count)
+    for bound, change in sorted(bounds):
+        if rising_count > 0 and (bound - total) * rising_count >= remaining:
+            total += remaining / rising_count
+            break
+        remaining -= (bound - total) * rising_count
+        total = bound
+        rising_count += change
+    return {user: min(limit, max(0.0, total - starts[user])) for user, limit in limits.items()}
 
 
 def charge_usage(

@@ -3,7 +3,7 @@
 import pytest
 
 from soapstone.controller.queue.aging import STARVED_QUANTA
-from soapstone.controller.queue.allocation import MIN_QUANTUM_SECONDS, Demand
+from soapstone.controller.queue.claims import MIN_QUANTUM_SECONDS, Demand
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.protocol.registry import Registry, Reservation
 from soapstone.spec.job import Resources

@@ -1,12 +1,10 @@
 """The queue policy, on modelled jobs with steps of 8 node-seconds and starts of 1 s."""
 
-from collections import Counter
-
 import pytest
 
 from soapstone.controller.queue.aging import OVERDUE_QUANTA
-from soapstone.controller.queue.allocation import Demand, compute_quantum
-from soapstone.controller.queue.forecast import ModelledJob, QueueModel, iterate_starts
+from soapstone.controller.queue.claims import Demand, compute_quantum
+from soapstone.controller.queue.forecast import iterate_starts
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.protocol.registry import Account, Limits, Registry, Reservation
 from soapstone.protocol.usage import (
@@ -16,38 +14,7 @@ from soapstone.protocol.usage import (
     compute_fair_shares,
 )
 from soapstone.spec.job import Resources
-
-
-def build_model(node_count, **registry_fields):
-    registry = Registry(**registry_fields)
-    return QueueModel(Scheduler(registry), registry, [f"n{i:02}" for i in range(node_count)], 0.0)
-
-
-def add_job(model, user, min_nodes=1, max_nodes=None, priority=0, step_count=10**9):
-    job = ModelledJob(
-        job_id=f"{user}-{model.now}-{len(model.jobs)}",
-        user=user,
-        resources=Resources(min_nodes, max_nodes, priority),
-        step_count=step_count,
-        get_step_seconds=lambda count: 8 / count,
-        start_seconds=1.0,
-    )
-    model.jobs.append(job)
-    return job
-
-
-def run_model(model, seconds):
-    """Return each user's mean node count."""
-    deadline, node_seconds = model.now + seconds, Counter()
-    while model.now < deadline:
-        model.start_jobs()
-        start, runs = model.now, [(job.user, job.nodes) for job in model.jobs]
-        names = [name for _, nodes in runs for name in nodes]
-        assert len(names) == len(set(names))
-        model.advance_time(min(deadline, start + 5))
-        for user, nodes in runs:
-            node_seconds[user] += len(nodes) * (model.now - start) / seconds
-    return node_seconds
+from tests.support.queue_model import add_job, build_model, run_model
 
 
 def test_usage_halves_in_a_half_life_and_small_demands_leave_their_share_to_others():

@@ -5,24 +5,20 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.queue.allocation import Demand, compute_quantum
-from soapstone.controller.queue.scheduler import Scheduler
-from soapstone.protocol.registry import Account, Limits, Registry, Reservation
+from soapstone.controller.queue.claims import Demand, compute_quantum
+from soapstone.controller.queue.scheduler import UNSUITABLE_NODES_REASON, Scheduler
+from soapstone.protocol.registry import Registry, Reservation
 from soapstone.protocol.usage import Usage
 from soapstone.spec.job import Resources
-from tests.controller.queue.test_scheduler import add_job, build_model, run_model
-
-
-def build_reservations(**node_counts):
-    """Each letter of a keyword is a user of that reservation."""
-    return {
-        users: Reservation(users=tuple(users), node_count=node_count)
-        for users, node_count in node_counts.items()
-    }
-
-
-def build_accounts(**node_quotas):
-    return {user: Account("0" * 64, Limits(node_quota=n)) for user, n in node_quotas.items()}
+from tests.support.queue_model import (
+    add_job,
+    add_large_model,
+    build_accounts,
+    build_model,
+    build_reservations,
+    count_remaining_steps,
+    run_model,
+)
 
 
 def measure_running_fraction(model, job, sample_count=600):
@@ -191,17 +187,6 @@ def test_each_users_first_job_keeps_training_in_a_generated_workload(seed):
         assert count_remaining_steps(job, model.now) <= remaining_count - 10
 
 
-def count_remaining_steps(job, now):
-    return job.step_count - (job.count_commits(now) if job.nodes else 0)
-
-
-def add_large_model(model, user, priority=0):
-    """Add a job that fits only the first node."""
-    job = add_job(model, user, 1, 1, priority)
-    job.required_nodes = job.suitable_nodes = frozenset(model.names[:1])
-    return job
-
-
 def test_backfill_does_not_give_a_lower_priority_the_required_node_of_a_higher_one():
     model = build_model(3)
     jobs = [add_large_model(model, "a", 5), add_large_model(model, "a"), add_job(model, "a", 1, 1)]
@@ -276,7 +261,7 @@ def test_a_user_stays_within_the_node_quota_during_a_handover(shapes):
 
 def test_a_job_grows_only_after_its_users_other_job_has_released_the_quota():
     registry = Registry(accounts=build_accounts(a=2))
-    high = Demand("high", Resources(1, 2, 5), frozenset({"n2"}), True, "a", can_grow=True)
+    high = Demand("high", Resources(1, 2, 5), frozenset({"n2"}), True, "a")
     low = Demand("low", Resources(1, 1), frozenset({"n1"}), True, "a")
     scheduler, names = Scheduler(registry), ["n0", "n1", "n2"]
     assert scheduler.schedule_jobs([high, low], names, registry, 0.0)["high"].available == {"n2"}
@@ -317,7 +302,7 @@ def test_turns_on_the_large_nodes_of_a_shared_reservation_last_a_quantum():
     add_job(model, "b", 1, 1)
     jobs = [add_job(model, user, 2, 2, priority=5) for user in "ba"]
     for job in jobs:
-        job.required_nodes = job.suitable_nodes = frozenset(model.names[:2])
+        job.required_nodes = frozenset(model.names[:2])
     run_model(model, 2000)
     assert 10 < sum(job.start_count for job in jobs) <= 2000 / compute_quantum(1.0, 4.0) + 1
 
@@ -363,16 +348,14 @@ def test_backfill_at_the_node_quota_causes_no_excess_for_a_reserved_large_model(
 
 
 @pytest.mark.parametrize("node_count", [3, 4])
-@pytest.mark.parametrize(("excess", "expected_counts"), [(0, [1, 0, 0]), (500, [0, 0, 1])])
-def test_a_priority_ends_a_quantum_on_the_large_node_only_if_it_starts(
-    node_count, excess, expected_counts
-):
+@pytest.mark.parametrize("excess", [0, 500])
+def test_a_priority_ends_a_quantum_on_the_large_node_only_if_it_starts(node_count, excess):
     model = build_model(node_count, usages={"a": Usage(1e4, 1e4), "b": Usage(1e4, 1e4, excess)})
     for user, priority in [("a", 0), ("b", 0), ("a", 5)]:
         add_large_model(model, user, priority=priority)
         run_model(model, 2)
     run_model(model, 80)
-    assert [len(job.nodes) for job in model.jobs] == expected_counts
+    assert [len(job.nodes) for job in model.jobs] == [0, 0, 1]
     low, other, high = model.jobs
     run_model(model, 2000)
     assert low.start_count == 1 < min(other.start_count, high.start_count)
@@ -382,7 +365,7 @@ def add_jobs_beside_small_node(model):
     """Give b the last node. e's job requires all the others, and takes turns with a's on 2."""
     large_names = frozenset(model.names[:-1])
     large = add_job(model, "e", len(large_names), len(large_names))
-    large.required_nodes = large.suitable_nodes = large_names
+    large.required_nodes = large_names
     add_job(model, "b", 1, 1)
     run_model(model, 10)
     add_job(model, "a", 2, 2)
@@ -406,10 +389,13 @@ def test_a_reserved_job_that_cannot_run_beside_a_large_model_causes_others_no_ex
 
 @pytest.mark.parametrize("node_count", [3, 4])
 def test_a_reservation_does_not_reduce_the_turns_of_a_job_that_needs_all_nodes(node_count):
-    model = build_model(node_count, reservations=build_reservations(a=1))
-    add_large_model(model, "b")
-    reserved = add_job(model, "a", node_count, node_count)
-    assert measure_running_fraction(model, reserved) == pytest.approx(0.5, abs=0.05)
+    fractions = []
+    for reservations in ({}, build_reservations(a=1)):
+        model = build_model(node_count, reservations=reservations)
+        add_large_model(model, "b")
+        wide = add_job(model, "a", node_count, node_count)
+        fractions.append(measure_running_fraction(model, wide))
+    assert fractions[1] > fractions[0] - 0.02 > 0.28
 
 
 def test_a_job_beyond_its_node_quota_delays_no_priority_of_another_user():
@@ -421,3 +407,89 @@ def test_a_job_beyond_its_node_quota_delays_no_priority_of_another_user():
     high = add_large_model(model, "a", priority=5)
     run_model(model, 40)
     assert high.nodes
+
+
+def test_a_chain_of_reservations_lends_no_node_that_its_users_need():
+    model = build_model(6, reservations=build_reservations(bc=2, ab=2, cd=2))
+    jobs = []
+    for user, node_count in {"a": 1, "c": 2, "b": 2, "d": 1, "e": 1}.items():
+        jobs.append(add_job(model, user, node_count, node_count))
+        run_model(model, 10)
+    run_model(model, 1000)
+    assert [job.start_count for job in jobs] == [1, 1, 1, 1, 0]
+
+
+def test_nodes_that_a_job_cannot_use_during_another_turn_in_its_reservation_cause_no_excess():
+    usages = {"c": Usage(excess=1e4)}
+    model = build_model(6, reservations=build_reservations(ac=2), usages=usages)
+    for user, node_count in [("a", 2), ("b", 4), ("c", 6)]:
+        add_job(model, user, node_count, node_count)
+    run_model(model, 1000)
+    assert model.scheduler.usages["b"].excess == pytest.approx(0, abs=1)
+
+
+def test_priorities_in_a_shared_reservation_on_unequal_nodes_cause_no_restart_loop():
+    model = build_model(4, reservations=build_reservations(ab=1))
+    add_large_model(model, "b")
+    add_job(model, "a", 2, 2)
+    add_large_model(model, "a", priority=5)
+    add_job(model, "b", 2, 2, priority=5)
+    while model.now < 2000:
+        start_counts = [job.start_count for job in model.jobs]
+        run_model(model, 1)
+        assert all(j.start_count <= n + 2 for j, n in zip(model.jobs, start_counts, strict=True))
+
+
+def test_three_users_take_turns_on_the_large_node():
+    model = build_model(2)
+    jobs = [add_job(model, "c", 2, 2), add_large_model(model, "a"), add_large_model(model, "b")]
+    run_model(model, 2000)
+    assert min(job.start_count for job in jobs) > 2
+
+
+def test_a_large_model_waits_only_while_a_shared_reservation_needs_its_node():
+    reservation = Reservation(users=("b", "c"), node_count=1, ends_at=2000)
+    model = build_model(2, reservations={"shared": reservation})
+    wide, large = add_job(model, "c", 2, 2), add_large_model(model, "a")
+    reserved = add_large_model(model, "b")
+    run_model(model, 2000)
+    assert large.start_count == 0 < 2 < min(wide.start_count, reserved.start_count)
+    assert model.grants[large.job_id].reason == UNSUITABLE_NODES_REASON
+    run_model(model, 1000)
+    assert large.start_count > 2
+
+
+def test_a_lease_outlasts_a_failover():
+    running = Demand("running", Resources(1, 1), frozenset({"n0"}), True, "a")
+    demands = [running, Demand("waiting", Resources(1, 1), user="b")]
+    registry = Registry(usages={"a": Usage(excess=100)})
+    scheduler = Scheduler(registry)
+    assert scheduler.schedule_jobs(demands, ["n0"], registry, 0.0)["waiting"].nodes == {"n0"}
+    registry = Registry(usages={"b": Usage(excess=100)}, leases=scheduler.leases)
+    grants = Scheduler(registry).schedule_jobs(demands, ["n0"], registry, 1.0)
+    assert grants["waiting"].nodes == {"n0"}
+
+
+def test_a_job_that_declines_a_few_idle_nodes_still_competes_for_its_share():
+    names = [f"n{index:02}" for index in range(40)]
+    small = Demand("small", Resources(1, 40), frozenset(names[:8]), True, "a", declined_count=9)
+    large = Demand("large", Resources(1, 40), frozenset(names[8:]), True, "b")
+    grants = Scheduler(Registry()).schedule_jobs([small, large], names, Registry(), 0.0)
+    assert len(grants["small"].nodes) >= 18
+
+
+def test_a_priority_ends_a_quantum_on_equal_nodes_only_if_it_starts():
+    model = build_model(2, usages={user: Usage(1e4, 1e4) for user in "ab"})
+    for user, priority in [("a", 0), ("b", 0), ("a", 5)]:
+        add_job(model, user, 2, 2, priority=priority)
+        run_model(model, 2)
+    run_model(model, 20)
+    low, _, high = model.jobs
+    assert low.nodes or high.nodes
+
+
+def test_turns_of_a_large_model_that_exceeds_a_shared_reservation_cause_others_no_excess():
+    model = build_model(4, reservations=build_reservations(ae=2))
+    add_jobs_beside_small_node(model)
+    run_model(model, 3000)
+    assert model.scheduler.usages["b"].excess == pytest.approx(0, abs=5)

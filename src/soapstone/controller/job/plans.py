@@ -69,7 +69,7 @@ def build_offer(cluster: Cluster) -> Offer:
 class PlanSelector:
     """Holds a job's `current` plan, and a `candidate` that a background search has found.
 
-    If the job `has_declined_growth`, the last further nodes were of no use, or not worth a restart.
+    `declined_node_count` is the size of the last offer whose further nodes did not pay, or 0.
     `traced` is the last step with spans.
     """
 
@@ -84,7 +84,7 @@ class PlanSelector:
         self._search_failure_count = 0
         self._unfit_sets = ("", UnfitSets())
         self._given_plan_hashes: dict[str, str] = {}
-        self.has_declined_growth = False
+        self.declined_node_count = 0
         self._searched_offer: Offer | None = None
         self._link_version = context.membership.link_version
         self._search_trigger = SearchTrigger(context.environment.get_time())
@@ -229,9 +229,10 @@ class PlanSelector:
                 self.candidate = plan
             else:
                 self._set_current(plan)
-                self.has_declined_growth = len(result.nodes) < len(offer)
+                self.declined_node_count = len(offer) if len(result.nodes) < len(offer) else 0
         elif request.is_background:
-            self.has_declined_growth |= result.is_input_error
+            if result.is_input_error:
+                self.declined_node_count = len(request.cluster.nodes)
             self._search_failure_count += not result.is_input_error
             if not result.is_input_error and self._search_failure_count % MAX_PLANNER_FAILURES:
                 self._searched_offer = None
@@ -273,7 +274,7 @@ class PlanSelector:
         if is_better:
             self._set_current(candidate)
         elif len(candidate.offer) > len(current.offer):
-            self.has_declined_growth = True
+            self.declined_node_count = len(candidate.offer)
         return is_better
 
     def restore_plan(self, plan_id: str) -> None:
@@ -283,7 +284,7 @@ class PlanSelector:
         self.candidate = None
         self._searched_offer = None
         self.cancel_requests()
-        self.has_declined_growth = False
+        self.declined_node_count = 0
 
     def keep_plan(self, previous_specification_id: str) -> None:
         """Keep the plan of the previous specification valid, after an update that suits it."""
@@ -348,7 +349,8 @@ class PlanSelector:
 
     def _set_current(self, plan: StoredPlan) -> None:
         self.current, self.candidate, self._searched_offer = plan, None, None
-        self.has_declined_growth, self._searched_speeds = False, plan.speeds
+        self.declined_node_count = 0
+        self._searched_speeds = plan.speeds
         self._failure, self._planner_failure_count = None, 0
         if self.unfit_sets.failure is not None and self._get_valid_plan() is not None:
             known = self._context.membership.known

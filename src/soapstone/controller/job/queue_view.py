@@ -5,8 +5,8 @@ from typing import TYPE_CHECKING
 
 from soapstone.controller.job.phases import JobPhase
 from soapstone.controller.job.unfit_sets import Requirement
-from soapstone.controller.queue.allocation import compute_quantum
-from soapstone.controller.queue.scheduler import Grant
+from soapstone.controller.queue.allocation import Grant
+from soapstone.controller.queue.claims import compute_quantum
 from soapstone.spec.cluster import Cluster, Node
 
 if TYPE_CHECKING:

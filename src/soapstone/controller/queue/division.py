@@ -2,372 +2,209 @@
 
 import heapq
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 from itertools import groupby
-from math import ceil, inf
+from math import inf
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-# A running job restarts to grow, so it competes only for at least this fraction of its size.
-MIN_GROWTH_FRACTION = 0.25
+from soapstone.controller.queue.claims import Claim
+from soapstone.controller.queue.reserved_nodes import ReservedNodes
+
 # A node changes hands only if the users' scores differ by this many nodes, plus this fraction.
 HYSTERESIS_NODES = 0.5
 HYSTERESIS_FRACTION = 0.1
 
 
-class Claim(msgspec.Struct, frozen=True, kw_only=True):
-    """A job that holds `held_count` nodes, of which the last decision let it keep `kept_count`."""
-
-    job_id: str
-    user: str
-    priority: int
-    min_nodes: int
-    max_nodes: int
-    held_count: int
-    kept_count: int
-    is_protected: bool
-    can_grow: bool
-
-    @property
-    def next_count(self) -> int:
-        """The least node count above `held_count` for which the job competes, up to `max_nodes`."""
-        count = ceil(self.held_count * (1 + MIN_GROWTH_FRACTION))
-        return min(self.max_nodes, max(self.min_nodes, count))
-
-
 class Rules(msgspec.Struct, frozen=True, kw_only=True):
-    """What a decision depends on besides the jobs.
+    """What a decision depends on besides the jobs."""
 
-    `excess_nodes` is each user's past use above the fair share, as a number of nodes to give up
-    for it. `reservations` are (users, node count). `overdue_job_ids` get their `min_nodes` even
-    from protected jobs, `urgent_job_ids` also from overdue ones, and `starved_job_ids` from all of
-    those. `user_order` breaks ties between users, lowest first. `reserved_job_counts` is that of
-    the last `Division`, if any.
-    """
-
-    excess_nodes: Mapping[str, float] = {}
-    user_order: Mapping[str, float] = {}
-    node_quotas: Mapping[str, int] = {}
-    reservations: Sequence[tuple[Collection[str], int]] = ()
-    overdue_job_ids: Collection[str] = ()
-    urgent_job_ids: Collection[str] = ()
-    starved_job_ids: Collection[str] = ()
-    reserved_job_counts: Mapping[str, int] = {}
+    node_count: int
+    # Each user's past use above the fair share, as a number of nodes to give up for it.
+    excess_nodes: Mapping[str, float]
+    # Breaks ties between users, lowest first.
+    user_order: Mapping[str, float]
+    # The most nodes of each user: the node quota, or else `node_count`.
+    user_limits: Mapping[str, int]
+    reserved_nodes: ReservedNodes
+    # Sets of jobs that get their `min_nodes` before any lease is renewed, in this order.
+    urgent_job_ids: tuple[Collection[str], ...]
 
 
-def group_claims(claims: Sequence[Claim]) -> dict[str, list[Claim]]:
-    """Return each user's `claims` by descending priority, and then in their given order."""
-    groups = defaultdict(list)
-    for claim in sorted(claims, key=lambda claim: -claim.priority):
-        groups[claim.user].append(claim)
-    return groups
+class Guarantee(msgspec.Struct, frozen=True):
+    """Reserved nodes that users need. Only one who shares the reservation can take them."""
+
+    user_counts: Counter[str]
+    # By node name, the users whose jobs require the node.
+    requiring_users: dict[str, list[str]]
+
+    def count_owed_nodes(self, counts: Counter[str], reserved_nodes: ReservedNodes) -> int:
+        """Return the nodes that must be left for the guarantee once users have `counts`."""
+        covered_count = reserved_nodes.count_covered_nodes(counts | self.user_counts)
+        return covered_count - reserved_nodes.count_covered_nodes(counts)
+
+    def select_withheld_nodes(self, user: str, reserved_nodes: ReservedNodes) -> frozenset[str]:
+        """Return the nodes that only jobs in reservations without `user` require."""
+        items = self.requiring_users.items()
+        is_shared = partial(reserved_nodes.is_shared, user)
+        return frozenset(name for name, users in items if not any(map(is_shared, users)))
 
 
 class _Increment(NamedTuple):
-    """Raises `claim` to `node_count` nodes. `bias` is added to its user's score.
-
-    The jobs `outranking_ids` can take the nodes back.
-    """
+    """Raises `claim` to `node_count` nodes. `bias` is added to its user's score."""
 
     claim: Claim
     node_count: int
-    bias: float
-    outranking_ids: Sequence[str] = ()
-
-
-_Pass = Callable[[list[Claim]], Iterator[_Increment]]
+    bias: float = 0.0
 
 
 class Division:
-    """Hands out `node_count` nodes one increment at a time, to the user with the lowest score.
+    """Hands out nodes one increment at a time, to the user with the lowest score.
 
-    A score is the user's excess plus the unreserved nodes given so far. An increment that does
-    not fit is skipped, and later ones take its nodes: that is backfill. `claims` are in order of
-    submission.
+    Urgent jobs come first, then leases, then all jobs. An increment that does not fit is skipped,
+    and later ones take its nodes: that is backfill. `groups` are from `group_claims`.
 
-    A job can get nodes before one that it does not outrank: as backfill in a reservation, or by its
-    quantum despite a lower priority. If the outranking job fits with those nodes when its turn
-    comes, the division is repeated with that job as a preempting one.
-
-    The results are `counts` and `reserved_job_counts` by job, and `reserved_counts` by user, of
-    which `reservation_counts` has each reservation's part. `ranks` has, for the jobs that got nodes
-    by a reservation, as starved or as urgent, their position in that order.
+    Without a `guarantee`, only reserved nodes are divided.
     """
 
-    def __init__(self, claims: Sequence[Claim], node_count: int, rules: Rules) -> None:
-        self.node_count = node_count
-        self._rules = rules
-        self._claims = group_claims(claims)
-        self._reservation_indices = defaultdict(list)
-        for index, (users, _) in enumerate(rules.reservations):
-            for user in set(users):
-                self._reservation_indices[user].append(index)
-        # By the id of each preempting job, the number of nodes that it takes back.
-        self._preempting_counts: dict[str, int] = {}
-        self._rejected_ids: set[str] = set()
-        while True:
-            self._divide_nodes(claims)
-            if self._free_count < 0:  # The last preempting job took nodes of a later reservation.
-                self._rejected_ids.add(self._preempting_counts.popitem()[0])
-            elif (job_id := self._next_preempting_id) is not None:
-                self._preempting_counts[job_id] = self._revocable_counts[job_id].total()
-            elif job_ids := self._find_inverted_overdue_jobs():
-                overdue_ids = set(self._rules.overdue_job_ids) - job_ids
-                self._rules = replace(rules, overdue_job_ids=overdue_ids)
-            else:
-                return
-
-    def count_retained_nodes(self) -> Counter[str]:
-        """Count, by user, the reserved nodes that no user outside their reservation can get."""
-        used_counts: Counter[str] = Counter()
-        for user, claims in self._claims.items():
-            for claim in claims:
-                count = self.reserved_job_counts[claim.job_id]
-                if count < claim.min_nodes:  # Only its backfill would keep reserved nodes.
-                    count = min(count, self._preempting_counts.get(claim.job_id, 0))
-                used_counts[user] += count
-        return used_counts
-
-    def compute_node_limits(self, users: Iterable[str]) -> dict[str, int]:
-        """Return the most nodes that the quota and others' reservations leave each of `users`."""
-        used_counts = self.count_retained_nodes()
-        limits = dict.fromkeys(users, self.node_count)
-        for index, (members, _) in enumerate(self._rules.reservations):
-            used_count = (self.reservation_counts[index] & used_counts).total()
-            used_counts -= self.reservation_counts[index]
-            for user in limits.keys() - members:
-                limits[user] -= used_count
-        quotas = self._rules.node_quotas
-        return {user: min(limit, quotas.get(user, limit)) for user, limit in limits.items()}
-
-    def _divide_nodes(self, claims: Sequence[Claim]) -> None:
-        """Compute the results, unless a further preempting job is found."""
-        rules = self._rules
-        self.counts = dict.fromkeys((claim.job_id for claim in claims), 0)
-        self.reserved_job_counts = self.counts.copy()
-        self.reserved_counts: Counter[str] = Counter()
-        self.reservation_counts = [Counter[str]() for _ in rules.reservations]
-        self._user_counts: Counter[str] = Counter()
-        self._free_count = self.node_count
-        self._unused_counts = {index: count for index, (_, count) in enumerate(rules.reservations)}
-        # By job id and then by user, the nodes that the job can take back from jobs it outranks.
-        self._revocable_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self._next_preempting_id: str | None = None
-        urgent_ids = (rules.starved_job_ids, rules.urgent_job_ids, rules.overdue_job_ids)
-        urgent_passes = (
-            partial(self._iterate_urgent, rules.starved_job_ids),
-            partial(self._iterate_urgent, rules.urgent_job_ids),
-            self._iterate_overdue,
-        )
-        turn_passes = (*urgent_passes, partial(self._iterate_protected, rules.reserved_job_counts))
-        self._fill_reservations(turn_passes)
-        self.ranks = {claim.job_id: 0 for claim in claims if self._has_reserved_rank(claim)}
-        for rank, job_ids in enumerate(urgent_ids, 1):
-            self._fill(urgent_passes[rank - 1], self._claims)
-            self.ranks = {key: rank for key in job_ids if self.counts.get(key)} | self.ranks
-        self._fill(partial(self._iterate_protected, {}), self._claims)
-        self._fill(self._iterate_fair, self._claims)
-        self._fill(self._iterate_surplus, self._claims)
-
-    def _find_inverted_overdue_jobs(self) -> set[str]:
-        """Return the overdue jobs that would replace their user's protected, higher priority.
-
-        That job would preempt them as soon as it waits, and then lose its nodes again.
-        """
-        job_ids = set(self._rules.overdue_job_ids).difference(self._rules.starved_job_ids)
-        return {
-            claim.job_id
-            for claims in self._claims.values()
-            for claim in claims
-            if claim.job_id in job_ids and self.counts[claim.job_id] and not claim.held_count
-            for other in claims
-            if other.priority > claim.priority
-            and other.is_protected
-            and other.kept_count
-            and not self.counts[other.job_id]
-            and other.min_nodes <= self.counts[claim.job_id] + self._free_count
-        }
-
-    def _has_reserved_rank(self, claim: Claim) -> bool:
-        """A protected job keeps that rank for as long as it has any reserved node.
-
-        The job that took the others may yet be left out, for lack of its required nodes.
-        """
-        count = self.reserved_job_counts[claim.job_id]
-        if count and claim.is_protected:
-            count = max(count, self._rules.reserved_job_counts.get(claim.job_id, 0))
-        return count >= claim.min_nodes
-
-    def _fill_reservations(self, turn_passes: Sequence[_Pass]) -> None:
-        """Hand out the reserved nodes. `turn_passes` apply where several users have jobs."""
-        indices = set(self._unused_counts)
-        skipped_ids: frozenset[str] = frozenset()
-        while indices:
-            earlier_skipped_ids = skipped_ids
-            for index in sorted(indices):
-                users, _ = self._rules.reservations[index]
-                self._skipped_ids = set(earlier_skipped_ids)
-                is_shared = len(self._claims.keys() & users) > 1
-                for iterate in (*(turn_passes if is_shared else ()), self._iterate_fair):
-                    self._fill(iterate, users, index)
-                skipped_ids |= self._skipped_ids
-            indices = self._move_reserved_counts()
-        self._skipped_ids = set()
-
-    def _fill(
-        self,
-        iterate: _Pass,
-        users: Iterable[str],
-        reservation_index: int | None = None,
+    def __init__(
+        self, groups: Mapping[str, list[Claim]], rules: Rules, guarantee: Guarantee | None
     ) -> None:
-        """Hand out all free nodes, or those of the reservation at `reservation_index`."""
-        rules = self._rules
-        increments = {user: iterate(self._claims[user]) for user in users if user in self._claims}
+        self.groups = groups
+        self.rules = rules
+        self.counts: Counter[str] = Counter()
+        self.user_counts: Counter[str] = Counter()
+        self.free_count = rules.node_count
+        # By node name, the job that has been granted the node because it requires it.
+        self.required_holders: dict[str, Claim] = {}
+        self._granted: dict[str, list[Claim]] = {user: [] for user in groups}
+        self._has_revoked = False
+        self._is_reserved = guarantee is None
+        self._guarantee = guarantee or Guarantee(Counter(), {})
+        self._guaranteed_counts = self._guarantee.user_counts
+        for job_ids in filter(None, rules.urgent_job_ids):
+            self._fill(partial(self._iterate_urgent, job_ids))
+        self._fill(self._iterate_leased)
+        self._fill_fairly()
+        if self._guaranteed_counts:  # Lend what is guaranteed to jobs that have been passed over.
+            self._guarantee = Guarantee(Counter(), {})
+            self._fill_fairly()
+        if not self._is_reserved:
+            self._fill(self._iterate_surplus)
+
+    def _count_unreserved_nodes(self, user: str) -> int:
+        """Return the nodes of `user` beyond the guarantee, or minus those that it still lacks."""
+        return self.user_counts[user] - self._guaranteed_counts[user]
+
+    def _fill_fairly(self) -> None:
+        """Offer nodes to all jobs, and again after a revocation, which may have freed some."""
+        self._has_revoked = True
+        while self._has_revoked:
+            self._has_revoked = False
+            self._fill(self._iterate_fair)
+
+    def _fill(self, iterate: Callable[[list[Claim]], Iterator[_Increment]]) -> None:
+        """Offer the increments that `iterate` yields for each user's jobs."""
+        rules = self.rules
+        increments = {user: iterate(claims) for user, claims in self.groups.items()}
         heap: list[tuple[float, float, str, _Increment]] = []
 
         def push_increment(user: str) -> None:
+            top_priority = self.groups[user][0].priority
+            if not self.free_count and all(c.priority == top_priority for c in self._granted[user]):
+                return
             if (increment := next(increments[user], None)) is not None:
-                count = self._count_shared(user)
-                if reservation_index is not None:
-                    count += self.reservation_counts[reservation_index][user]
-                if revocable := self._revocable_counts.get(increment.claim.job_id):
-                    count = max(0, count - revocable[user])
-                score = rules.excess_nodes.get(user, 0.0) + count
-                order = rules.user_order.get(user, 0.0)
-                heapq.heappush(heap, (score + increment.bias, order, user, increment))
+                score = rules.excess_nodes[user] + self._count_unreserved_nodes(user)
+                entry = (score + increment.bias, rules.user_order[user], user, increment)
+                heapq.heappush(heap, entry)
 
-        def has_nodes() -> bool:
-            has_free = self._count_free_nodes(reservation_index) > 0
-            return self._next_preempting_id is None and (has_free or bool(self._revocable_counts))
-
-        for user in increments if has_nodes() else ():
+        for user in increments:
             push_increment(user)
-        while heap and has_nodes():
+        while heap:
             *_, user, increment = heapq.heappop(heap)
-            self._offer_increment(increment, reservation_index)
+            self._offer_increment(increment.claim, increment.node_count)
             push_increment(user)
 
-    def _offer_increment(self, increment: _Increment, reservation_index: int | None) -> None:
-        """Grant `increment`, skip it, or find that its job is a preempting one."""
-        job_id, user = increment.claim.job_id, increment.claim.user
-        size = increment.node_count - self.counts[job_id]
-        quota = self._rules.node_quotas.get(user, inf) - self._user_counts[user]
-        is_preempting = job_id in self._preempting_counts and not self.counts[job_id]
-        budget = self._count_free_nodes(reservation_index)
-        if reservation_index is not None and not is_preempting:
-            indices = (i for i in self._reservation_indices[user] if i <= reservation_index)
-            budget = min(budget, sum(self._unused_counts[index] for index in indices))
-        revocable = self._revocable_counts.get(job_id) if self._skipped_ids <= {job_id} else None
-        if revocable and size <= min(budget + revocable.total(), quota + revocable[user]):
-            self._next_preempting_id = job_id
-        elif size <= min(budget, quota):
-            self.counts[job_id] += size
-            self._user_counts[user] += size
-            self._free_count -= size
-            self._credit_reservations(increment.claim, size)
-            self._revocable_counts.pop(job_id, None)
-            for key in self._skipped_ids.union(increment.outranking_ids) - self._rejected_ids:
-                if not self.counts[key] and key not in self._preempting_counts:
-                    self._revocable_counts[key][user] += size
-        elif reservation_index is not None and not self.counts[job_id]:
-            self._skipped_ids.add(job_id)
+    def _offer_increment(self, claim: Claim, node_count: int) -> None:
+        """Raise `claim` to `node_count` if that fits. A waiting job revokes lower priorities."""
+        size = node_count - self.counts[claim.job_id]
+        lower = [] if claim.held_count else self._list_lower_jobs(claim)
+        victims = []
+        if claim.required_nodes and size == node_count:
+            withheld = self._guarantee.select_withheld_nodes(claim.user, self.rules.reserved_nodes)
+            holders = (self.required_holders.get(name) for name in sorted(claim.required_nodes))
+            victims = list(dict.fromkeys(filter(None, holders)))
+            if claim.required_nodes & withheld or not set(victims).issubset(lower):
+                return
+            lower = [other for other in lower if other not in victims]
+            size -= sum(self.counts[victim.job_id] for victim in victims)
+        while not self._can_add_nodes(claim.user, size):
+            if not lower:
+                return
+            victims.append(lower.pop())
+            size -= self.counts[victims[-1].job_id]
+        for victim in victims:
+            self._set_count(victim, 0)
+            self._has_revoked = True
+        self._set_count(claim, node_count)
 
-    def _count_free_nodes(self, reservation_index: int | None) -> int:
-        """A reservation that has unused nodes can take all that no reservation has used."""
-        if reservation_index is None:
-            return self._free_count
-        has_unused = self._unused_counts[reservation_index] > 0
-        return self.node_count - self.reserved_counts.total() if has_unused else 0
+    def _list_lower_jobs(self, claim: Claim) -> list[Claim]:
+        """Return the granted jobs that `claim` outranks, by descending priority."""
+        if claim.priority == self.groups[claim.user][-1].priority:
+            return []
+        lower = (other for other in self._granted[claim.user] if other.priority < claim.priority)
+        return sorted(lower, key=lambda other: -other.priority)
 
-    def _credit_reservations(self, claim: Claim, node_count: int) -> None:
-        """A job that is larger than what is left of its user's reservations still uses that."""
-        count = self._use_reservations(claim.user, node_count)
-        self.reserved_counts[claim.user] += count
-        self.reserved_job_counts[claim.job_id] += count
+    def _can_add_nodes(self, user: str, size: int) -> bool:
+        """Return whether `size` more nodes fit the cluster, the quota and the reservations."""
+        if size > self.free_count or self.user_counts[user] + size > self.rules.user_limits[user]:
+            return False
+        if not (self._is_reserved or self._guarantee.user_counts):
+            return True
+        counts = self.user_counts + Counter({user: size})
+        reserved_nodes = self.rules.reserved_nodes
+        if self._is_reserved:
+            return reserved_nodes.count_covered_nodes(counts) == counts.total()
+        return self._guarantee.count_owed_nodes(counts, reserved_nodes) <= self.free_count - size
 
-    def _use_reservations(self, user: str, node_count: int, first_index: int = 0) -> int:
-        """Take up to `node_count` unused nodes of `user` from `first_index` on. Return how many."""
-        used_count = 0
-        for index in self._reservation_indices[user]:
-            if index >= first_index:
-                count = min(node_count - used_count, self._unused_counts[index])
-                self._unused_counts[index] -= count
-                self.reservation_counts[index][user] += count
-                used_count += count
-        return used_count
-
-    def _move_reserved_counts(self) -> set[int]:
-        """Move users' nodes to their later reservations, where others ask for the earlier one.
-
-        Return the indices of the reservations that have gained unused nodes.
-        """
-        indices = set()
-        for index, counts in enumerate(self.reservation_counts):
-            unmet_users = {
-                user
-                for user in self._rules.reservations[index][0]
-                if any(self.counts[c.job_id] < c.max_nodes for c in self._claims.get(user, ()))
-            }
-            for user in [user for user in +counts if unmet_users - {user}]:
-                if moved_count := self._use_reservations(user, counts[user], index + 1):
-                    counts[user] -= moved_count
-                    self._unused_counts[index] += moved_count
-                    indices.add(index)
-        return indices
-
-    def _count_shared(self, user: str) -> int:
-        return self._user_counts[user] - self.reserved_counts[user]
+    def _set_count(self, claim: Claim, node_count: int) -> None:
+        size = node_count - self.counts[claim.job_id]
+        if size == node_count:
+            self._granted[claim.user].append(claim)
+            self.required_holders |= dict.fromkeys(claim.required_nodes, claim)
+        elif not node_count:
+            self._granted[claim.user].remove(claim)
+            for name in claim.required_nodes:
+                del self.required_holders[name]
+        self.counts[claim.job_id] = node_count
+        self.user_counts[claim.user] += size
+        self.free_count -= size
 
     def _iterate_urgent(
         self, job_ids: Collection[str], claims: list[Claim]
     ) -> Iterator[_Increment]:
-        """Urgent jobs that have their nodes come before all that do not."""
-        urgent = [claim for claim in claims if claim.job_id in job_ids]
-        for claim in sorted(urgent, key=lambda claim: not claim.kept_count):
+        """Urgent jobs that have a lease come before all that do not."""
+        urgent = [claim for claim in claims if claim.job_id in job_ids and not claim.is_revoked]
+        for claim in sorted(urgent, key=lambda claim: not claim.leased_count):
             if not self.counts[claim.job_id]:
-                yield _Increment(claim, claim.min_nodes, -inf if claim.kept_count else 0.0)
+                yield _Increment(claim, claim.min_nodes, -inf if claim.leased_count else 0.0)
 
-    def _iterate_overdue(self, claims: list[Claim]) -> Iterator[_Increment]:
-        """Like a protected job, an overdue one yields to its user's jobs of higher priority."""
-        for increment in self._iterate_urgent(self._rules.overdue_job_ids, claims):
-            priority = increment.claim.priority
-            waiting_ids = [c.job_id for c in claims if c.priority > priority and not c.held_count]
-            if self._preempting_counts.keys().isdisjoint(waiting_ids):
-                yield increment._replace(outranking_ids=waiting_ids)
-
-    def _iterate_protected(
-        self, max_counts: Mapping[str, int], claims: list[Claim]
-    ) -> Iterator[_Increment]:
-        """Protect up to `max_counts` nodes by job id, unless a job of higher priority starts."""
-        waiting_ids: list[str] = []
-        for _, members in groupby(claims, key=lambda claim: claim.priority):
-            group = list(members)
-            for claim in group:
-                if claim.is_protected:
-                    limit = min(claim.kept_count, max_counts.get(claim.job_id, claim.kept_count))
-                    for increment in self._iterate_up_to(claim, limit):
-                        yield increment._replace(outranking_ids=waiting_ids)
-            waiting = [claim for claim in group if not claim.held_count]
-            for claim in waiting:
-                if claim.job_id in self._preempting_counts:
-                    yield from self._iterate_up_to(claim, claim.min_nodes)
-            if any(self.counts[claim.job_id] for claim in waiting):
-                return
-            waiting_ids += (claim.job_id for claim in waiting)
+    def _iterate_leased(self, claims: list[Claim]) -> Iterator[_Increment]:
+        for claim in claims:
+            if claim.leased_count:
+                yield from self._iterate_up_to(claim, claim.leased_count)
 
     def _iterate_fair(self, claims: list[Claim]) -> Iterator[_Increment]:
         """Within a priority, jobs keep their nodes before any grows or a later one starts."""
         for _, members in groupby(claims, key=lambda claim: claim.priority):
             group = list(members)
-            last_holder = max((i for i, claim in enumerate(group) if claim.kept_count), default=0)
-            for index, claim in enumerate(group):
-                if claim.kept_count:
-                    yield from self._iterate_up_to(claim, claim.kept_count, is_kept=True)
-                elif index < last_holder:
-                    yield from self._iterate_up_to(claim, claim.min_nodes)
+            last_holder = max((i for i, claim in enumerate(group) if claim.kept_count), default=-1)
+            for claim in group[: last_holder + 1]:
+                limit = claim.kept_count or claim.min_nodes
+                yield from self._iterate_up_to(claim, limit, is_kept=claim.kept_count > 0)
             for claim in group:
                 yield from self._iterate_up_to(claim, claim.held_count or claim.max_nodes)
                 if claim.held_count and claim.can_grow and not claim.is_protected:
@@ -383,7 +220,7 @@ class Division:
     def _iterate_surplus(self, claims: list[Claim]) -> Iterator[_Increment]:
         """Offer nodes that would be idle to running jobs, which take them if that pays."""
         for claim in claims:
-            if claim.held_count and not claim.is_protected:
+            if claim.held_count:
                 yield from self._iterate_up_to(claim, claim.max_nodes)
 
     def _iterate_up_to(
@@ -392,7 +229,35 @@ class Division:
         """Yield `min_nodes` as one increment and then single nodes, until one is refused."""
         while self.counts[claim.job_id] < limit:
             count = max(claim.min_nodes, self.counts[claim.job_id] + 1)
-            margin = HYSTERESIS_NODES + HYSTERESIS_FRACTION * self._count_shared(claim.user)
+            unreserved_count = max(0, self._count_unreserved_nodes(claim.user))
+            margin = HYSTERESIS_NODES + HYSTERESIS_FRACTION * unreserved_count
             yield _Increment(claim, count, -margin if is_kept else 0.0)
             if self.counts[claim.job_id] < count:
                 return
+
+
+def compute_guarantee(groups: Mapping[str, list[Claim]], rules: Rules) -> Guarantee:
+    """Return what the jobs that fit their users' reservations would get of those alone.
+
+    A larger job keeps its part of them during its lease. Users who require the same node both
+    count, so that the result does not change with their turns on it.
+    """
+    members = {user: groups[user] for user in groups if rules.reserved_nodes.is_member(user)}
+    relaxed = {user: list(_relax_claims(claims)) for user, claims in members.items()}
+    division = Division(relaxed, rules, None)
+    requiring_users = defaultdict(list)
+    for user, claims in members.items():
+        for claim in claims:
+            for name in claim.required_nodes if division.counts[claim.job_id] else ():
+                requiring_users[name].append(user)
+    return Guarantee(+division.user_counts, requiring_users)
+
+
+def _relax_claims(claims: list[Claim]) -> Iterator[Claim]:
+    """Yield one user's `claims` without required nodes, and only the first that requires a node."""
+    required: frozenset[str] = frozenset()
+    for claim in claims:
+        if claim.leased_count or required.isdisjoint(claim.required_nodes):
+            required |= claim.required_nodes
+            min_nodes = 1 if claim.leased_count else claim.min_nodes
+            yield replace(claim, min_nodes=min_nodes, required_nodes=frozenset())

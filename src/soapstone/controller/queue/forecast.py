@@ -4,8 +4,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from math import floor
 
-from soapstone.controller.queue.allocation import Demand, compute_quantum
-from soapstone.controller.queue.scheduler import Grant, Scheduler
+from soapstone.controller.queue.allocation import Grant
+from soapstone.controller.queue.claims import Demand, compute_quantum
+from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.controller.stragglers.adaptation import MIN_RELATIVE_GAIN
 from soapstone.protocol.registry import Registry
 from soapstone.spec.job import Resources
@@ -33,12 +34,11 @@ class ModelledJob:
     nodes: frozenset[str] = frozenset()
     running_at: float = 0.0
     is_new: bool = True
-    can_grow: bool = True
+    declined_count: int = 0
     started_at: float | None = None
     start_count: int = 0
     avoided_nodes: frozenset[str] = frozenset()
     required_nodes: frozenset[str] = frozenset()
-    suitable_nodes: frozenset[str] = frozenset()
 
     @property
     def step_seconds(self) -> float:
@@ -59,12 +59,11 @@ class ModelledJob:
             is_running=bool(self.nodes),
             user=self.user,
             is_protected=bool(self.nodes) and now < self.running_at + quantum_seconds,
-            can_grow=self.can_grow,
+            declined_count=self.declined_count,
             is_new=self.is_new and not (self.nodes and self.count_commits(now)),
             quantum_seconds=quantum_seconds,
             avoided_nodes=self.avoided_nodes,
             required_nodes=self.required_nodes,
-            suitable_nodes=self.suitable_nodes,
         )
 
     def move_to(self, nodes: frozenset[str], now: float) -> None:
@@ -72,14 +71,19 @@ class ModelledJob:
         if self.nodes and (commit_count := self.count_commits(now)):
             self.step_count -= commit_count
             self.is_new = False
-        self.nodes, self.running_at, self.can_grow = nodes, now + self.start_seconds, True
+        self.nodes = nodes
+        self.running_at = now + self.start_seconds
+        self.declined_count = 0
         if nodes:
             self.start_count += 1
             self.started_at = now if self.started_at is None else self.started_at
 
 
 class QueueModel:
-    """Applies the decisions of `scheduler` to `jobs` as the controller does: at commits."""
+    """Applies the decisions of `scheduler` to `jobs` as the controller does: at commits.
+
+    `grants` are those of the last decision.
+    """
 
     def __init__(
         self,
@@ -91,21 +95,19 @@ class QueueModel:
     ) -> None:
         self.scheduler, self.registry, self.names, self.now = scheduler, registry, names, now
         self.jobs = list(jobs)
-        self._grants: dict[str, Grant] = {}
+        self.grants: dict[str, Grant] = {}
         self._first_demands: dict[str, Demand] = {}
 
     def start_jobs(self) -> None:
         """Make a decision, and start the jobs whose nodes are idle."""
         for remaining_count in reversed(range(_MAX_DECISIONS_AT_ONCE)):
             demands = [self._get_demand(job) for job in self.jobs]
-            self._grants = self.scheduler.schedule_jobs(
-                demands, self.names, self.registry, self.now
-            )
+            self.grants = self.scheduler.schedule_jobs(demands, self.names, self.registry, self.now)
             moving = [job for job in self.jobs if self._can_move_now(job)]
             if not (moving and remaining_count):
                 return
             for job in moving:
-                job.move_to(self._grants[job.job_id].available, self.now)
+                job.move_to(self.grants[job.job_id].available, self.now)
 
     def advance_time(self, deadline: float) -> list[ModelledJob]:
         """Go on to the next commit that frees or takes nodes, or else to `deadline`.
@@ -115,11 +117,11 @@ class QueueModel:
         events = [(self._find_event_time(job), job) for job in self.jobs if job.nodes]
         self.now = min([deadline, *(time for time, _ in events)])
         for job in [job for time, job in events if time <= self.now]:
-            nodes = self._grants[job.job_id].available
+            nodes = self.grants[job.job_id].available
             if job.count_commits(self.now) >= job.step_count:
                 job.move_to(frozenset(), self.now)
             elif nodes > job.nodes and not self._is_faster(job, len(nodes)):
-                job.can_grow = False
+                job.declined_count = len(nodes)
             else:
                 job.move_to(nodes, self.now)
         finished = [job for job in self.jobs if job.step_count <= 0]
@@ -135,12 +137,12 @@ class QueueModel:
         return self._first_demands[job.job_id]
 
     def _can_move_now(self, job: ModelledJob) -> bool:
-        nodes = self._grants[job.job_id].available
+        nodes = self.grants[job.job_id].available
         return self.now < job.running_at and not job.nodes <= nodes if job.nodes else bool(nodes)
 
     def _find_event_time(self, job: ModelledJob) -> float:
-        nodes = self._grants[job.job_id].available
-        is_declined = nodes > job.nodes and not (job.can_grow or self._is_faster(job, len(nodes)))
+        nodes = self.grants[job.job_id].available
+        is_declined = nodes > job.nodes and len(nodes) <= job.declined_count
         is_moving = nodes != job.nodes and not is_declined
         step = job.count_commits(self.now) + 1 if is_moving else job.step_count
         return max(self.now, job.running_at + step * job.step_seconds)

@@ -10,12 +10,12 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.unfit_sets import Requirement
 from soapstone.controller.membership import Membership
 from soapstone.controller.queue import admission
-from soapstone.controller.queue.allocation import Demand
-from soapstone.controller.queue.scheduler import Grant, Scheduler
+from soapstone.controller.queue.allocation import Grant
+from soapstone.controller.queue.claims import Demand
+from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.protocol.registry import Registry
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Resources
-from soapstone.spec.node_orders import SIZE_CLASS_RATIO
 
 # While no job or node changes, only the passing of time can change a decision.
 DECISION_SECONDS = 0.5
@@ -62,6 +62,7 @@ class JobQueue:
         """Change fields of the registry, and bring its usage figures up to date."""
         scheduler, sequence = self.scheduler, self.registry.sequence + 1
         changes = {"usages": scheduler.usages, "charged_at": scheduler.charged_at} | changes
+        changes["leases"] = scheduler.leases
         changes["blocked_seconds"] = scheduler.aging.select_longest_waits()
         self.registry = replace(self.registry, sequence=sequence, **changes)
         self._membership.apply_registry(self.registry)
@@ -197,27 +198,13 @@ def _build_demand(
         _resolve_resources(machine, requirement.node_count, is_alone),
         avoided_nodes=view.select_avoided_nodes(usable, requirement.node_count) - requirement.names,
         required_nodes=requirement.names,
-        suitable_nodes=_select_suitable_nodes(usable, requirement.names),
         plan_nodes=held or frozenset(plan.outline.nodes if plan else ()),
         is_running=bool(held),
         user=user,
         is_protected=bool(held) and not is_alone and view.is_protected,
-        can_grow=not machine.plans.has_declined_growth,
+        declined_count=machine.plans.declined_node_count,
         is_new=record.latest is None,
         quantum_seconds=view.quantum_seconds,
-    )
-
-
-def _select_suitable_nodes(usable: Mapping[str, Node], names: frozenset[str]) -> frozenset[str]:
-    """Return the `usable` nodes in at least the size class of the smallest of `names`."""
-    if not names:
-        return names
-    memory_bytes = SIZE_CLASS_RATIO * min(usable[name].memory_bytes for name in names)
-    disk_bytes = SIZE_CLASS_RATIO * min(usable[name].disk_bytes for name in names)
-    return frozenset(
-        name
-        for name, node in usable.items()
-        if node.memory_bytes >= memory_bytes and node.disk_bytes >= disk_bytes
     )
 
 

@@ -6,7 +6,7 @@ from copy import deepcopy
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.admission import count_stored_bytes
-from soapstone.controller.queue.allocation import Demand
+from soapstone.controller.queue.claims import Demand
 from soapstone.controller.queue.forecast import ModelledJob, QueueModel
 from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import api
@@ -100,10 +100,9 @@ def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob |
         nodes=demand.held_nodes,
         running_at=running_at,
         is_new=demand.is_new,
-        can_grow=demand.can_grow,
+        declined_count=demand.declined_count,
         avoided_nodes=demand.avoided_nodes,
         required_nodes=demand.required_nodes,
-        suitable_nodes=demand.suitable_nodes,
     )
     if (limit_seconds := demand.resources.time_limit_seconds) is not None:
         allowed_count = max(0.0, limit_seconds - record.used_seconds) // job.step_seconds + 1
