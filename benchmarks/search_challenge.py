@@ -9,7 +9,6 @@ improve it for that much CPU time. A ratio above 1.02 is a win over the search.
 import argparse
 import json
 from random import Random
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -95,55 +94,75 @@ def build_machines(core_counts: list[int], deviation: float = 0.0) -> Cluster:
     return replace(cluster, nodes=tuple(nodes))
 
 
-class Case(NamedTuple):
-    """A cluster, and the best known hand plan on it."""
-
-    cluster: Cluster
-    shape: HandShape
-
-
-def list_cases() -> dict[str, Case]:
-    """Return the cases by the name of their job, to which a word may be added."""
-    servers, machines, shape = build_servers, build_machines, HandShape
-    rows = {
-        "1b-fp32-48x512": (machines([2] * 24, 0.15), shape(1, "heads", 6)),
-        "1b-int8-96x1024": (machines([1, 2, 4, 8] * 6), shape(1, "heads", 4)),
-        "1b-bf16-4x16384": (machines([8] * 12), shape(2, "heads", 3, 2)),
-        "1b-fp32-2x131072": (servers((16, 135)), shape(8, "heads", 1, recomputation=2)),
-        "1.5b-fp32-64x512": (machines([2] * 32), shape(1, "heads", 8)),
-        "1.5b-int8-256x2048": (servers((20, 135)), shape(1, "heads", 1)),
-        "3b-fp32-32x2048-tight": (machines([2] * 24), shape(1, "heads", 24, recomputation=2)),
-        "3b-bf16-96x512": (machines([4] * 40, 0.1), shape(1, "heads", 10)),
-        "3b-int8-16x8192": (servers((24, 135), uplink=20, rack=8), shape(4, "heads", 3, 2)),
-        "8b-bf16-512x2048": (servers((48, 135)), shape(1, "heads", 2, 4)),
-        "8b-int8-64x4096-uneven": (servers((24, 135), (24, 60)), shape(2, "heads", 6, 2)),
-        "8b-fp32-8x32768": (servers((32, 135)), shape(8, "heads", 2, 4)),
-        "8b-bf16-4x131072": (servers((32, 135)), shape(8, "heads", 2, 4, recomputation=2)),
-        "8b-bf16-128x512-thin": (servers((32, 135), uplink=10, rack=8), shape(1, "heads", 4)),
-        "13b-fp32-32x2048": (servers((64, 62)), shape(4, "tokens", 8, 4)),
-        "13b-int8-256x1024-tight": (servers((16, 135), memory_gb=32), shape(1, "heads", 16)),
-        "13b-bf16-16x16384-uneven": (servers((16, 135), (21, 90)), shape(4, "heads", 3, 4)),
-        "32b-int8-512x2048": (servers((96, 135)), shape(1, "heads", 8, 4)),
-        "32b-bf16-64x8192-thin": (servers((80, 135), uplink=40, rack=20), shape(4, "heads", 4, 2)),
-        "32b-fp32-48x4096-tight": (
-            servers((40, 62), memory_gb=64),
-            shape(2, "heads", 20, recomputation=2),
-        ),
-        "70b-bf16-256x4096": (servers((120, 135)), shape(2, "heads", 20, 2)),
-        "70b-int8-128x2048-uneven": (servers((40, 135), (40, 70)), shape(1, "heads", 20, 2)),
-        "70b-fp32-16x8192": (servers((64, 135)), shape(4, "heads", 16, 2, recomputation=1)),
-        "moe1b-int8-64x2048": (machines([4] * 16, 0.1), shape(1, "heads", 4)),
-        "moe7b-bf16-128x4096": (servers((24, 135)), shape(1, "heads", 4, 2)),
-        "moe7b-int8-64x512-tight": (machines([4] * 32), shape(1, "heads", 16)),
-        "moe30b-int8-512x2048": (servers((96, 135)), shape(1, "heads", 12, 2)),
-        "moe30b-bf16-16x32768": (servers((48, 135)), shape(4, "heads", 6, 2)),
-        "moe47b-int8-256x2048-thin": (
-            servers((64, 135), uplink=25, rack=16),
-            shape(1, "heads", 16),
-        ),
-        "moe47b-bf16-32x8192-uneven": (servers((32, 135), (16, 80)), shape(2, "heads", 12, 2)),
+def list_clusters() -> dict[str, Cluster]:
+    """Return the cluster of each case, by the name of its job, to which a word may be added."""
+    servers, machines = build_servers, build_machines
+    return {
+        "1b-fp32-48x512": machines([2] * 24, 0.15),
+        "1b-int8-96x1024": machines([1, 2, 4, 8] * 6),
+        "1b-bf16-4x16384": machines([8] * 12),
+        "1b-fp32-2x131072": servers((16, 135)),
+        "1.5b-fp32-64x512": machines([2] * 32),
+        "1.5b-int8-256x2048": servers((20, 135)),
+        "3b-fp32-32x2048-tight": machines([2] * 24),
+        "3b-bf16-96x512": machines([4] * 40, 0.1),
+        "3b-int8-16x8192": servers((24, 135), uplink=20, rack=8),
+        "8b-bf16-512x2048": servers((48, 135)),
+        "8b-int8-64x4096-uneven": servers((24, 135), (24, 60)),
+        "8b-fp32-8x32768": servers((32, 135)),
+        "8b-bf16-4x131072": servers((32, 135)),
+        "8b-bf16-128x512-thin": servers((32, 135), uplink=10, rack=8),
+        "13b-fp32-32x2048": servers((64, 62)),
+        "13b-int8-256x1024-tight": servers((16, 135), memory_gb=32),
+        "13b-bf16-16x16384-uneven": servers((16, 135), (21, 90)),
+        "32b-int8-512x2048": servers((96, 135)),
+        "32b-bf16-64x8192-thin": servers((80, 135), uplink=40, rack=20),
+        "32b-fp32-48x4096-tight": servers((40, 62), memory_gb=64),
+        "70b-bf16-256x4096": servers((120, 135)),
+        "70b-int8-128x2048-uneven": servers((40, 135), (40, 70)),
+        "70b-fp32-16x8192": servers((64, 135)),
+        "moe1b-int8-64x2048": machines([4] * 16, 0.1),
+        "moe7b-bf16-128x4096": servers((24, 135)),
+        "moe7b-int8-64x512-tight": machines([4] * 32),
+        "moe30b-int8-512x2048": servers((96, 135)),
+        "moe30b-bf16-16x32768": servers((48, 135)),
+        "moe47b-int8-256x2048-thin": servers((64, 135), uplink=25, rack=16),
+        "moe47b-bf16-32x8192-uneven": servers((32, 135), (16, 80)),
     }
-    return {name: Case(*row) for name, row in rows.items()}
+
+
+BEST_HAND_SHAPES = {
+    "1b-fp32-48x512": HandShape(1, "heads", 11),
+    "1b-int8-96x1024": HandShape(1, "heads", 4, 2, 1, 1, True, True, 1.5),
+    "1b-bf16-4x16384": HandShape(4, "heads", 3, 4, 1, 1),
+    "1b-fp32-2x131072": HandShape(16, "heads", 1, 1, 1, 2),
+    "1.5b-fp32-64x512": HandShape(1, "heads", 11),
+    "1.5b-int8-256x2048": HandShape(1, "heads", 4, 3),
+    "3b-fp32-32x2048-tight": HandShape(2, "tensor", 12, 2),
+    "3b-bf16-96x512": HandShape(1, "heads", 10),
+    "3b-int8-16x8192": HandShape(4, "heads", 3, 3, 1, 1),
+    "8b-bf16-512x2048": HandShape(1, "heads", 8, 4, 1, 0, True),
+    "8b-int8-64x4096-uneven": HandShape(1, "heads", 6, 4),
+    "8b-fp32-8x32768": HandShape(8, "heads", 2, 8, 1, 1),
+    "8b-bf16-4x131072": HandShape(8, "heads", 4, 8, 1, 2, True),
+    "8b-bf16-128x512-thin": HandShape(1, "heads", 8, 1, 1, 2, True),
+    "13b-fp32-32x2048": HandShape(4, "tokens", 8, 4, 1, 1, False, True, 1.5),
+    "13b-int8-256x1024-tight": HandShape(1, "heads", 16, 1, 1, 0, True),
+    "13b-bf16-16x16384-uneven": HandShape(8, "heads", 4, 8, 1, 0, True),
+    "32b-int8-512x2048": HandShape(1, "heads", 4, 16),
+    "32b-bf16-64x8192-thin": HandShape(4, "heads", 8, 4),
+    "32b-fp32-48x4096-tight": HandShape(2, "tensor", 10, 4, 1, 2),
+    "70b-bf16-256x4096": HandShape(2, "heads", 20, 4, 1, 0, True),
+    "70b-int8-128x2048-uneven": HandShape(1, "heads", 10, 8),
+    "70b-fp32-16x8192": HandShape(8, "heads", 8, 8, 1, 1, True),
+    "moe1b-int8-64x2048": HandShape(1, "heads", 4),
+    "moe7b-bf16-128x4096": HandShape(1, "heads", 4, 4, 1, 0, True),
+    "moe7b-int8-64x512-tight": HandShape(1, "heads", 8, 7, 1, 1, True, True, 1.5),
+    "moe30b-int8-512x2048": HandShape(1, "heads", 24, 2, 1, 0, True),
+    "moe30b-bf16-16x32768": HandShape(4, "heads", 6, 8, 1, 0, True),
+    "moe47b-int8-256x2048-thin": HandShape(1, "heads", 8, 4, 1, 0, True),
+    "moe47b-bf16-32x8192-uneven": HandShape(4, "heads", 12, 3),
+}
 
 
 def main() -> None:
@@ -151,9 +170,10 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+")
     parser.add_argument("--descent-seconds", type=float, default=0.0)
     options = parser.parse_args()
-    cases, ratios = list_cases(), []
-    for name in options.cases or cases:
-        job, (cluster, start) = build_job(name), cases[name]
+    clusters = list_clusters()
+    ratios = []
+    for name in options.cases or clusters:
+        job, cluster, start = build_job(name), clusters[name], BEST_HAND_SHAPES[name]
         plan = search_nodes(job, cluster).plan
         with pause_collector():
             problem = Problem(job, cluster)

@@ -136,7 +136,9 @@ class Replica:
             unit.piece + 1 == len(unit.pieces) or unit.pieces[unit.piece + 1].phase != phase
         )
         if is_last_piece and phase != Phase.WEIGHT_GRADIENT:
-            self._is_forward_due = phase == Phase.INPUT_GRADIENT
+            # The last stage's input gradients only follow its own forward tasks.
+            is_last_stage = self.stage == len(self._shapes) - 1
+            self._is_forward_due = phase == Phase.INPUT_GRADIENT and not is_last_stage
         max_count = self._shapes[self.stage].max_joint_count
         if phase == Phase.WEIGHT_GRADIENT and max_count > 1:
             others = [self._units[number] for _, number in sorted(ready)]
