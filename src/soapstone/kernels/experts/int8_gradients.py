@@ -256,11 +256,11 @@ def _add_group(
                 scales = load_row_scales(fields + _SCALES + 4 * row)
                 tiles.store_tile(tile, PANEL_ROW_BYTES, int8.scale_tile(products, scales))
                 bits = fields + _ROW_BITS + 4 * row, fields + _COLUMN_BITS + 4 * column
-                while tile_locks and not chain and system.atomic_exchange(lock, 1):
+                while tile_locks and system.atomic_exchange(lock, 1):
                     system.pause_cpu()
                 add_tile(output, tile, rounding, first_row + row, bits, group.scratch + _TOTALS)
-            if tile_locks:
-                system.atomic_store(lock, 0)
+                if tile_locks:
+                    system.atomic_store(lock, 0)
 
 
 @kernel
