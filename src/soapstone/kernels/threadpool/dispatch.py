@@ -35,7 +35,7 @@ _ADAPTER, _BODY, _ITEM_COUNT, _TICKET_COUNT, _RANGE_COUNT = 0, 8, 16, 24, 32  # 
 _STATUS, _ARGUMENTS = 64, 128
 _THREADS, _THREAD_BYTES = _SLOTS + SLOT_COUNT * _SLOT_BYTES, 256
 _NEXT_ITEM, _STOP_ITEM, _YIELD_TIME, _HAS_TICKET = 0, 8, 128, 136  # Within a thread's entry.
-_PROGRESS_COUNT = 144
+_PROGRESS_COUNT, _WORK_TIME = 144, 152
 
 _TICKET_LIMIT = 1 << 16
 
@@ -46,6 +46,11 @@ _SPIN_ROUNDS = 3000
 # The time for which a thread works between two calls of `yield_ticket`.
 _MIN_WORK_NANOSECONDS = 150_000
 _MAX_WORK_NANOSECONDS = 1_200_000
+
+_IDLE_YIELD_NANOSECONDS = 20_000
+"""A shorter yield ran no other thread. It still costs 3 us, so the next one is an eighth later."""
+
+_MAX_IDLE_WORK_NANOSECONDS = 600_000
 
 
 def get_control_bytes(thread_count: int) -> int:
@@ -124,6 +129,10 @@ def yield_ticket(control: int, scratch: int, status: int) -> bool:
     now = system.read_nanoseconds()
     # Working as long as it has waited leaves the thread a share beside a program that never blocks.
     work_time = min(max(now - start_time, _MIN_WORK_NANOSECONDS), _MAX_WORK_NANOSECONDS)
+    if now - start_time < _IDLE_YIELD_NANOSECONDS:
+        longer_time = load_scalar(np.int64, entry + _WORK_TIME) * 9 // 8
+        work_time = max(work_time, min(longer_time, _MAX_IDLE_WORK_NANOSECONDS))
+    store(entry + _WORK_TIME, work_time)
     store(entry + _YIELD_TIME, now + work_time)
     while True:
         state = system.atomic_load(control + _UNFINISHED)
