@@ -78,14 +78,17 @@ def _process_query_tile(
             continue
         offset = key * tiles.stride
         # Each product of the last panel prefetches one operand of the next query tile.
-        ahead = row - TILE_SIZE if key + count == key_count else row
+        is_last = key + count >= min(key_count, row + query_count - key_row)
+        ahead = row - TILE_SIZE if is_last else row
         panel, upcoming = tiles.transposed_keys + offset, skip_array_rows(operands.queries, ahead)
         multiply_by_panel(tiles, tiles.weights, tiles.paired_queries, panel, query_count, upcoming)
         mask_scores(tiles.weights, query_count, distance - window + 1, window)
         position, has_own_keys = key_position + key, key_row + key_count > 0
-        pair = TilePair(query_count, own_count, ahead, offset, count, position, has_own_keys)
+        pair = TilePair(
+            query_count, own_count, ahead, offset, count, position, has_own_keys, is_last
+        )
         if is_int8:
-            backward_int8.add_gradient_terms(tiles, pair, scale, dropout)
+            backward_int8.add_gradient_terms(tiles, operands, pair, scale, dropout)
         else:
             backward_float.add_gradient_terms(tiles, operands, pair, scale, dropout)
 

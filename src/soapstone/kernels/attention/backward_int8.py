@@ -14,6 +14,7 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.attention.backward_tiles import (
+    QueryOperands,
     TilePair,
     Tiles,
     differentiate_softmax,
@@ -28,6 +29,7 @@ from soapstone.kernels.attention.tiles import (
     fill_vectors,
     load_array_values,
     pair_columns,
+    prefetch_four_rows,
     skip_array_rows,
     skip_rows,
 )
@@ -315,8 +317,50 @@ def _pack_columns(block: int, source: int, word_count: int, scales: int, peaks: 
     _write_header(block, get_scale(magnitudes), word_count)
 
 
+@inline_function
+def _prefetch_queries(operands: QueryOperands, row: int, head_size: int) -> None:
+    """Start to load four rows of the operands that the product of the scores does not prefetch."""
+    prefetch_four_rows(skip_array_rows(operands.output_gradients, row), head_size)
+    prefetch_four_rows(skip_array_rows(operands.partial_gradients, row), head_size)
+    prefetch_four_rows(skip_array_rows(operands.log_sums, row), 1)
+    prefetch_four_rows(skip_array_rows(operands.deltas, row), 1)
+
+
+class _ScoreRow(NamedTuple):
+    """The row `query` of a score tile, and the address of its keys' scales.
+
+    `factors` are the output gradient's scale, that times the softmax's, and the query's scale.
+    """
+
+    tiles: Tiles
+    query: int
+    position: int
+    factors: tuple[Any, Any, Any]
+    key_scales: int
+    dropout: WeightDropout
+
+
+@inline_function
+def _differentiate_vector(row: _ScoreRow, key: int, column_peaks: Any, row_peaks: Any) -> Any:
+    """Replace 16 scores from `key` on, and return the updated `column_peaks` and `row_peaks`.
+
+    The columns have peaks of the weights and of the scores' gradients.
+    """
+    tiles, query, position, (gradient_scale, factor, query_scale), key_scales, dropout = row
+    weights, gradients = differentiate_softmax(tiles, query, key, position, factor, dropout)
+    offset = query * PANEL_ROW_BYTES + 4 * key
+    simd.store(tiles.weights + offset, weights)
+    simd.store(tiles.score_gradients + offset, gradients)
+    weight_peaks = update_peaks(column_peaks[0], weights * gradient_scale)
+    score_peaks = update_peaks(column_peaks[1], gradients * query_scale)
+    row_peaks = update_peaks(row_peaks, gradients * simd.load(np.float32, key_scales + 4 * key))
+    return (weight_peaks, score_peaks), row_peaks
+
+
 @native_function
-def _quantize_scores(tiles: Tiles, pair: TilePair, scale: float, dropout: WeightDropout) -> None:
+def _quantize_scores(
+    tiles: Tiles, operands: QueryOperands, pair: TilePair, scale: float, dropout: WeightDropout
+) -> None:
     """Differentiate the softmax, and write both right operands and the peaks of the rows."""
     buffers = _get_buffers(tiles)
     gradient_scales = buffers.gradient_factors + _SCALES
@@ -325,41 +369,47 @@ def _quantize_scores(tiles: Tiles, pair: TilePair, scale: float, dropout: Weight
     padding = pair.query_count * PANEL_ROW_BYTES
     fill_vectors(tiles.weights + padding, row_count * PANEL_ROW_BYTES - padding, 0.0)
     fill_vectors(tiles.score_gradients + padding, row_count * PANEL_ROW_BYTES - padding, 0.0)
-    fill_vectors(buffers.peaks, TILE_SIZE * VECTOR_BYTES, 0.0)
-    for key in range(0, TILE_SIZE, LANE_COUNT):
-        key_scales = simd.load(np.float32, _get_key_factors(tiles, pair.offset) + _SCALES + 4 * key)
-        weight_peaks = score_peaks = get_initial_peaks()
-        for query in range(pair.query_count):
-            gradient_scale = _load_factor(gradient_scales, query)
-            factor = gradient_scale * np.float32(scale)
-            weights, gradients = differentiate_softmax(
-                tiles, query, key, pair.position, factor, dropout
-            )
-            offset = query * PANEL_ROW_BYTES + 4 * key
-            simd.store(tiles.weights + offset, weights)
-            simd.store(tiles.score_gradients + offset, gradients)
-            weight_peaks = update_peaks(weight_peaks, weights * gradient_scale)
-            score_peaks = update_peaks(score_peaks, gradients * _load_factor(query_scales, query))
-            address = buffers.peaks + query * VECTOR_BYTES
-            simd.store(address, update_peaks(simd.load(np.int32, address), gradients * key_scales))
-        if pair.has_own_keys:
-            block = _get_block(buffers.weight_blocks, key, _TILE_WORDS)
-            source = tiles.weights + 4 * key
-            _pack_columns(block, source, row_count >> 2, gradient_scales, weight_peaks)
-            block = _get_block(buffers.score_blocks, key, _TILE_WORDS)
-            source = tiles.score_gradients + 4 * key
-            _pack_columns(block, source, row_count >> 2, query_scales, score_peaks)
+    padding = pair.query_count * VECTOR_BYTES
+    fill_vectors(buffers.peaks + padding, TILE_SIZE * VECTOR_BYTES - padding, 0.0)
+    key_scales = _get_key_factors(tiles, pair.offset) + _SCALES
+    first = second = third = fourth = get_initial_peaks(), get_initial_peaks()
+    for query in range(pair.query_count):
+        if pair.is_last and query % 4 == 0:
+            _prefetch_queries(operands, pair.upcoming_row + query, tiles.head_size)
+        gradient_scale = _load_factor(gradient_scales, query)
+        factors = (
+            gradient_scale,
+            gradient_scale * np.float32(scale),
+            _load_factor(query_scales, query),
+        )
+        row = _ScoreRow(tiles, query, pair.position, factors, key_scales, dropout)
+        # One vector's chain of operations takes 55 cycles, so the four of a row must overlap.
+        first, peaks = _differentiate_vector(row, 0, first, simd.broadcast(np.int32, 0))
+        second, peaks = _differentiate_vector(row, LANE_COUNT, second, peaks)
+        third, peaks = _differentiate_vector(row, 2 * LANE_COUNT, third, peaks)
+        fourth, peaks = _differentiate_vector(row, 3 * LANE_COUNT, fourth, peaks)
+        simd.store(buffers.peaks + query * VECTOR_BYTES, peaks)
+    for key in range(0, TILE_SIZE * pair.has_own_keys, LANE_COUNT):
+        weight_peaks, score_peaks = (first, second, third, fourth)[key // LANE_COUNT]
+        block = _get_block(buffers.weight_blocks, key, _TILE_WORDS)
+        source = tiles.weights + 4 * key
+        _pack_columns(block, source, row_count >> 2, gradient_scales, weight_peaks)
+        block = _get_block(buffers.score_blocks, key, _TILE_WORDS)
+        source = tiles.score_gradients + 4 * key
+        _pack_columns(block, source, row_count >> 2, query_scales, score_peaks)
 
 
 @inline_function
-def add_gradient_terms(tiles: Tiles, pair: TilePair, scale: float, dropout: WeightDropout) -> None:
+def add_gradient_terms(
+    tiles: Tiles, operands: QueryOperands, pair: TilePair, scale: float, dropout: WeightDropout
+) -> None:
     """Add the terms of `pair`, whose masked scores are in `tiles.weights`, to the gradients."""
     buffers, size, offset = _get_buffers(tiles), tiles.head_size, pair.offset
     gradients = tiles.score_gradients, PANEL_ROW_BYTES
     left, right = (buffers.output_gradients, buffers.width), tiles.transposed_values + offset
     shape = pair.query_count, TILE_SIZE, (size + 3) >> 2
     _multiply_bytes(gradients, left, right, shape, buffers.width >> 2, (0, 0))
-    _quantize_scores(tiles, pair, scale, dropout)
+    _quantize_scores(tiles, operands, pair, scale, dropout)
     if pair.own_count:
         left, factors = (tiles.weights, TILE_SIZE), buffers.score_factors
         key_scales = _get_key_factors(tiles, offset) + _SCALES

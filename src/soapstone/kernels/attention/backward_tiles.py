@@ -67,6 +67,7 @@ class TilePair(NamedTuple):
     """The loaded queries, of which `own_count` need a gradient, and the key tile at `offset`.
 
     `upcoming_row` starts the query tile to prefetch. `position` is that of the first key.
+    `is_last` says that the queries have no further key tile in this block.
     """
 
     query_count: int
@@ -76,6 +77,7 @@ class TilePair(NamedTuple):
     key_count: int
     position: int
     has_own_keys: bool
+    is_last: bool
 
 
 @inline_function

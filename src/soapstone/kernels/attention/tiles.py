@@ -145,7 +145,8 @@ def _run_chains(
 
 
 @inline_function
-def _prefetch_four_rows(rows: ArrayRows, column_count: int) -> None:
+def prefetch_four_rows(rows: ArrayRows, column_count: int) -> None:
+    """Start to load the first `column_count` values of four of `rows`."""
     for offset in range(0, rows.value_bytes * column_count, VECTOR_BYTES):
         for row in range(4):
             simd.prefetch(rows[0] + row * rows[1] + offset)
@@ -175,7 +176,7 @@ def multiply_tiles(
     for column in range(0, PANEL_ROW_BYTES, _REGISTER_ROW_BYTES):
         for row in range(0, shape[0], 4):
             if column == 0 and row < TILE_SIZE:
-                _prefetch_four_rows(skip_array_rows(upcoming, row), upcoming_column_count)
+                prefetch_four_rows(skip_array_rows(upcoming, row), upcoming_column_count)
             address = target[0] + row * stride + column
             first = second = third = fourth = (zero, zero, zero, zero)
             if corrections:
