@@ -27,6 +27,7 @@ from soapstone.kernels.jit.compiler import (
 )
 from soapstone.kernels.rowwise.norm import compute_scale, load_weights
 from soapstone.kernels.rowwise.rows import (
+    count_prefetched_rows,
     count_row_items,
     get_item_rows,
     get_vector,
@@ -101,6 +102,7 @@ def _differentiate_block(
     block, strip = divmod(item, -(-source.shape[1] // (item_heads * size)))
     first_head = strip * item_heads
     head_count = min(item_heads, source.shape[1] // size - first_head)
+    rows_ahead = count_prefetched_rows(head_count * size)
     totals = scratch + 8 * padded_size  # The integer sums come first.
     for column in range(0, (2 + head_count) * padded_size, LANE_COUNT):
         simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
@@ -116,8 +118,9 @@ def _differentiate_block(
             scale = _compute_head_scale(source, row, start, size, epsilon)
             slope = simd.sum_lanes(products) / np.float32(size) * scale * scale
             for column in range(start, stop, LANE_COUNT):
-                prefetch_values(source, row + 1, column)
-                prefetch_values(gradient, row + 1, column)
+                prefetch_values(source, row + rows_ahead, column)
+                prefetch_values(gradient, row + rows_ahead, column)
+                prefetch_values(source_gradient, row + rows_ahead, column)
                 values = load_values_before(source, row, column, stop)
                 terms = load_values_before(gradient, row, column, stop)
                 address = totals + 4 * (index * padded_size + column - start)

@@ -11,6 +11,7 @@ from soapstone.kernels.jit.compiler import FloatMatrix, inline_function
 from soapstone.kernels.simd.bfloat16 import narrow_to_bfloat16
 
 _ITEM_ELEMENTS = 8192
+_PREFETCH_ELEMENTS = 1024
 
 
 def count_row_items(*matrices: NDArray[Any]) -> int:
@@ -129,6 +130,12 @@ def load_values(matrix: FloatMatrix, row: int, column: int) -> Any:
 def store_values(matrix: FloatMatrix, row: int, column: int, values: Any) -> None:
     """Like `store_values_before`, up to the last column of `matrix`."""
     store_values_before(matrix, row, column, matrix.shape[1], values)
+
+
+@inline_function
+def count_prefetched_rows(width: int) -> int:
+    """Return by how many rows to prefetch ahead in a strip of `width` columns."""
+    return _PREFETCH_ELEMENTS // width + 1
 
 
 @inline_function
