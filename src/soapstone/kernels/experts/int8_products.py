@@ -15,19 +15,21 @@ from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.experts.assignments import ItemShape, build_assignments, get_item
 from soapstone.kernels.experts.layout import ProductLayout, get_prepared_bytes, get_product_layout
 from soapstone.kernels.experts.operands import (
-    add_entry_checksums,
+    ROW,
     claim_slot_checksums,
-    copy_elements,
     describe_rows,
     get_element_bytes,
     get_entry_address,
+    get_slot_offset,
     prefetch_entry,
     round_up,
 )
 from soapstone.kernels.experts.products import check_product
+from soapstone.kernels.fused_checksums import add_output_terms
 from soapstone.kernels.int8 import blocks
 from soapstone.kernels.int8.kernel import load_row_scales
 from soapstone.kernels.int8.layout import HEADER_BYTES, MAX_BLOCK_LENGTH
+from soapstone.kernels.int8.output import add_terms, write_row
 from soapstone.kernels.jit.compiler import (
     Float32Matrix,
     FloatMatrix,
@@ -53,11 +55,11 @@ _BAND_BYTES = 2**19
 """The quantized rows that stay in the L2 cache."""
 
 _ITEM_COLUMNS = 128
-_CHECKSUM_COLUMNS = 256
 _PREFETCH_ROWS = 4
 
 # Byte offsets in a thread's scratch memory. Each pair has a float32 sum for each tile of a panel.
-_BUFFER = 0
+_OUTPUT_TERMS = 0
+_BUFFER = _OUTPUT_TERMS + 128
 _BLOCK = _BUFFER + max(blocks.PANEL_BUFFER_BYTES, blocks.COLUMN_BUFFER_BYTES)
 _SUMS = _BLOCK + TILE_COLUMNS * (MAX_BLOCK_LENGTH + HEADER_BYTES)
 _SUM_BYTES = _MAX_BAND_ROWS * PANEL_ROW_BYTES
@@ -118,6 +120,7 @@ def multiply_slots_int8(
         items,
         describe_rows([output], slot_count),
         claim_slot_checksums(output, slot_count),
+        output.shape[1] * output.itemsize // 4,
         len(pairs),
         describe_rows([first_left], left_slot_count),
         first_weights,
@@ -254,19 +257,23 @@ class _Step(NamedTuple):
     length: int
     sums: int
     is_resumed: bool
+    row_words: int
+    output_terms: int
 
 
 @inline_function
 def _write_tile(
-    output: Int64Matrix, entries: Int32Matrix, row: int, columns: range, tile: int
+    step: _Step, output: Int64Matrix, entries: Int32Matrix, row: int, columns: range
 ) -> None:
+    """Write the first tile of `step.sums` to the entries from `row` on, and sum its terms."""
+    terms = simd.broadcast(np.int64, 0)
     for index in range(row, min(row + TILE_ROWS, len(entries))):
-        address = get_entry_address(output, entries, index, columns.start)
-        source = tile + (index - row) * PANEL_ROW_BYTES, 4
-        if len(columns) == TILE_COLUMNS and get_element_bytes(output) == 2:
-            copy_elements((address, 2), source, TILE_COLUMNS)
-        else:
-            copy_elements((address, get_element_bytes(output)), source, len(columns))
+        target = get_entry_address(output, entries, index, columns.start), get_element_bytes(output)
+        word = entries[index, ROW] * step.row_words
+        word += get_slot_offset(output, entries, index, columns.start) >> 2
+        source = step.sums + (index - row) * PANEL_ROW_BYTES
+        terms += write_row(target, source, len(columns), word, step.output_terms)
+    add_terms(step.output_terms, terms)
 
 
 @unspecialized_function
@@ -300,7 +307,7 @@ def _run_step(
             offset = 0  # The first tile's sums are no longer needed, and stay in the L1 cache.
         tiles.store_tile(step.sums + offset, PANEL_ROW_BYTES, tile)
         if len(columns):
-            _write_tile(output, entries, row, columns, step.sums)
+            _write_tile(step, output, entries, row, columns)
 
 
 @kernel
@@ -311,6 +318,7 @@ def _multiply_band(
     items: Int64Matrix,
     output: Int64Matrix,
     checksums: Int64Matrix,
+    row_words: int,
     pair_count: int,
     first_left: Int64Matrix,
     first_weights: FloatMatrix,
@@ -332,7 +340,8 @@ def _multiply_band(
     copies = simd.get_address(first_prepared), simd.get_address(last_prepared)
     for pair in range(pair_count):
         _quantize_left(scratch, layout, last_left if pair else first_left, entries, pair)
-    checked_column = first_column
+    terms = scratch + _OUTPUT_TERMS
+    simd.store(terms, simd.broadcast(np.int64, 0))
     for column in range(first_column, stop_column, TILE_COLUMNS):
         stop = min(column + TILE_COLUMNS, stop_column)
         for pair in range(pair_count):
@@ -352,9 +361,7 @@ def _multiply_band(
                     _quantize_block(scratch, right, weights, sums_hidden, layout, block)
                 left = _locate_left(scratch, layout, len(entries), pair, start)
                 sums = scratch + _SUMS + pair * _SUM_BYTES
-                step = _Step(left, right, next_right, length, sums, start > 0)
+                step = _Step(left, right, next_right, length, sums, start > 0, row_words, terms)
                 addends = scratch + _SUMS if is_end and pair else 0
                 _run_step(step, output, entries, range(column, stop if is_end else column), addends)
-        if stop - checked_column >= _CHECKSUM_COLUMNS or stop == stop_column:
-            add_entry_checksums(checksums, scratch, output, entries, range(checked_column, stop))
-            checked_column = stop
+    add_output_terms(checksums, scratch, simd.load(np.int64, terms))

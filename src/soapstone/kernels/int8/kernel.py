@@ -10,7 +10,9 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.fused_checksums import add_output_terms
 from soapstone.kernels.int8 import layout
+from soapstone.kernels.int8.output import add_terms, write_row
 from soapstone.kernels.int8.quantize import locate_block, locate_panel, locate_scale
 from soapstone.kernels.int8.rounding import (
     Rounding,
@@ -38,7 +40,6 @@ from soapstone.kernels.matmul.queues import (
     Lookahead,
     Unit,
     Work,
-    add_unit_checksums,
     count_panels,
     define_driver,
 )
@@ -49,7 +50,6 @@ from soapstone.kernels.matmul.tile import (
     merge_tile,
     prefetch_tile,
 )
-from soapstone.kernels.rowwise.rows import store_bfloat16_columns, store_columns
 from soapstone.kernels.simd import int8, system
 from soapstone.kernels.simd import tile as tiles
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
@@ -60,7 +60,8 @@ ADDEND_STEP, ADDEND_ROW = range(2)
 
 # Byte offsets in a thread's scratch memory, in the buffers that the other precisions pack into.
 _TOTALS = partition.PACKED_RIGHT
-_SPARE_TILE = _TOTALS + 256
+_OUTPUT_TERMS = _TOTALS + 256
+_SPARE_TILE = _OUTPUT_TERMS + 128
 _UNIT_STEPS = _SPARE_TILE + TILE_BYTES
 
 _ITERATION_BYTES = 4 * int8.ITERATION_WORDS * TILE_ROWS
@@ -87,6 +88,7 @@ class _Product(NamedTuple):
     output_address: int
     output_stride: int
     value_bytes: int
+    row_words: int
     left: _Operand
     right: _Operand
     blocks: Any
@@ -235,27 +237,15 @@ def _add_addends(product: _Product, step: int, row: int, column: int, tile: int)
 
 
 @inline_function
-def _write_rows(output: Region, tile: int, value_bytes: int) -> None:
-    column_count = output.row_bytes >> (value_bytes >> 1)
+def _write_tile(product: _Product, output: Region, tile: int, index: int, totals: int) -> None:
+    """Copy the stored `tile` to `output`, which starts at the word `index`, and sum its terms."""
+    count = output.row_bytes >> (product.value_bytes >> 1)
+    terms = simd.broadcast(np.int64, 0)
     for row in range(output.row_count):
-        for column in range(0, column_count, LANE_COUNT):
-            values = simd.load(np.float32, tile + row * PANEL_ROW_BYTES + 4 * column)
-            address = output.address + row * output.stride
-            if value_bytes == 4:
-                store_columns(address, column, column_count, values)
-            else:
-                store_bfloat16_columns(address, column, column_count, values)
-
-
-@inline_function
-def write_tile(output: Region, tile: int, value_bytes: int) -> None:
-    """Copy the stored `tile` to `output`, as float32, or as bfloat16 if `value_bytes` is 2."""
-    if output.row_count < TILE_ROWS or output.row_bytes < TILE_COLUMNS * value_bytes:
-        _write_rows(output, tile, value_bytes)
-    elif value_bytes == 4:
-        _write_rows(Region(output.address, output.stride, TILE_ROWS, 4 * TILE_COLUMNS), tile, 4)
-    else:
-        _write_rows(Region(output.address, output.stride, TILE_ROWS, 2 * TILE_COLUMNS), tile, 2)
+        target = output.address + row * output.stride, product.value_bytes
+        source = tile + row * PANEL_ROW_BYTES
+        terms += write_row(target, source, count, index + row * product.row_words, totals)
+    add_terms(totals, terms)
 
 
 @native_function
@@ -311,7 +301,9 @@ def _multiply_strip(
                 if steps[step, schedule.DESTINATION] != schedule.TO_OUTPUT:
                     continue
                 if not product.accumulate:
-                    write_tile(output, result, product.value_bytes)
+                    word = output_row * product.row_words
+                    word += output_column * product.value_bytes >> 2
+                    _write_tile(product, output, result, word, scratch + _OUTPUT_TERMS)
                     continue
                 while tile_locks and system.atomic_exchange(lock, 1):
                     system.pause_cpu()
@@ -336,11 +328,13 @@ def _run_unit(
     steps = work.steps[unit.left.first_step : unit.left.stop_step]
     has_output = work.groups[unit.group, schedule.HAS_OUTPUT] != 0
     clear_totals(scratch + _TOTALS)
+    simd.store(scratch + _OUTPUT_TERMS, simd.broadcast(np.int64, 0))
     stride = _describe_steps(product, steps, unit, lookahead, scratch)
     _multiply_strip(product, steps, unit, stride, scratch, stacks, has_output, work.tile_locks)
     if not product.accumulate:
         if has_output:
-            add_unit_checksums(product.output_checksums, scratch, unit, product.value_bytes)
+            terms = simd.load(np.int64, scratch + _OUTPUT_TERMS)
+            add_output_terms(product.output_checksums, scratch, terms)
         return 0, state
     limit = product.rounding.block_limit
     return flush_totals(scratch + _TOTALS, product.checksum_address, limit), state
@@ -391,6 +385,7 @@ def multiply_quantized(
         simd.get_address(output),
         output.strides[0],
         output.strides[1],
+        (output.shape[1] * output.strides[1] + 3) >> 2,
         _Operand(simd.get_address(left), left_padded_count),
         _Operand(simd.get_address(right), right_padded_count),
         blocks,

@@ -104,11 +104,12 @@ def count_panels(block: Block) -> int:
 
 
 @inline_function
-def add_unit_checksums(checksums: Any, scratch: int, unit: Unit, value_bytes: int) -> None:
+def add_unit_checksums(checksums: Any, scratch: int, unit: Unit) -> None:
     """Add the terms of the output that `unit` has written to the claimed `checksums`."""
     rows = range(unit.left.first_index, unit.left.first_index + unit.left.index_count)
-    start = unit.right.first_index * value_bytes
-    offsets = range(start, start + unit.right.index_count * value_bytes)
+    offsets = range(
+        4 * unit.right.first_index, 4 * (unit.right.first_index + unit.right.index_count)
+    )
     add_block_checksums(checksums, scratch, rows, offsets)
 
 

@@ -35,3 +35,14 @@ def multiply_widening(typing: Any, left: Any, right: Any) -> Any:
         )
 
     return Vector(types.int64)(Vector(types.uint32), Vector(types.uint32)), lower
+
+
+@intrinsic
+def concatenate_halves(typing: Any, first: Any, second: Any) -> Any:
+    """Return the uint32 words that the lanes of two uint16 vectors form, in order."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        halves = emit_shuffle(builder, values[0], values[1], range(2 * LANE_COUNT))
+        return builder.bitcast(halves, context.get_value_type(signature.return_type))
+
+    return Vector(types.uint32)(Vector(types.uint16), Vector(types.uint16)), lower
