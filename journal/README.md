@@ -104,6 +104,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [command-timings](command-timings.md) | The slowest commands on large inputs, and files as users save them |
 | [embedded-cluster](embedded-cluster.md) | Start-up, shutdown and output files of `train` |
 | [queue](queue.md) | The fair-share policy against its alternatives; access control |
+| [queue-leases](queue-leases.md) | Rebuilding that policy on stored leases, a maximum flow and contested jobs; sweeps side by side |
 | [installation](installation.md) | `init`, `doctor`, and how the operator's guide was checked |
 | [event-log](event-log.md) | A durable record of faults that no commit waits for |
 | [web-page](web-page.md) | A page that stays usable with 1,000 nodes and 100,000 steps |

@@ -9,6 +9,7 @@ from soapstone.controller import commands
 from soapstone.controller.environment import PlanFailure
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.controller.queue.deferred_admission import DeferredAdmission
+from soapstone.controller.queue.forecast import iterate_starts
 from soapstone.protocol import api
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
@@ -257,3 +258,34 @@ def test_a_failover_keeps_the_time_for_which_a_wide_job_was_passed():
     world.run_until(lambda: wide in world.coordinator.queue.grants)
     waits = world.coordinator.queue.scheduler.aging.select_longest_waits()
     assert waits.get(wide, 0.0) >= expected_seconds > 5
+
+
+@pytest.mark.parametrize(("efficient_nodes", "expected_counts"), [(1, [2, 2]), (None, [4, 0])])
+def test_a_sweep_runs_side_by_side_unless_it_scales_linearly(efficient_nodes, expected_counts):
+    world = World(seed=1, node_count=4)
+    sizing = Sizing(1, None, 1000, 4.0, efficient_nodes=efficient_nodes)
+    job_ids = [submit_job(world, "a", key, 10_000, sizing) for key in "12"]
+    world.queue.run_for(30)
+    assert [len(world.get_status(job_id).nodes) for job_id in job_ids] == expected_counts
+
+
+def test_the_estimated_start_counts_on_a_node_that_is_avoided_only_for_a_while():
+    world = World(seed=1, node_count=2)
+    other = submit_job(world, "a", "other", 100_000, resources=Resources(1, 1))
+    (held_name,) = world.wait_for_status(other, "running", 1).nodes
+    (idle_name,) = world.agents.keys() - {held_name}
+    job_id = submit_job(world, "a", last_step=100_000, resources=Resources(1, 1))
+    world.wait_for_status(job_id, "running", 1)
+
+    def is_avoiding_idle_node():
+        return idle_name in world.coordinator.jobs[job_id].policy.avoidance.list_avoided()
+
+    world.step_errors[world.get_status(job_id).step + 2] = "system"
+    world.run_until(is_avoiding_idle_node, 60)
+    world.step_errors.clear()
+    world.wait_for_status(job_id, "queued")
+    world.queue.run_for(2)
+    model = reports.build_queue_model(world.coordinator)
+    estimated_at = next(starts[job_id] for starts in iterate_starts(model) if job_id in starts)
+    world.wait_for_status(job_id, "running", seconds=600)
+    assert estimated_at == pytest.approx(world.coordinator.environment.get_unix_time(), abs=5)

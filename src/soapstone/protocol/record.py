@@ -49,7 +49,7 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
 
     The job fits on `min_nodes`, and its scaling flattens at `max_nodes` (None: not within the
     cluster), where a step takes `step_node_seconds`. `state_bytes` is one copy of one step, to
-    which a redo log adds at most `log_bytes`.
+    which a redo log adds at most `log_bytes`. Scaling is nearly linear up to `efficient_nodes`.
     """
 
     min_nodes: int
@@ -57,6 +57,7 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
     state_bytes: int
     step_node_seconds: float
     log_bytes: int = 0
+    efficient_nodes: int | None = None
 
 
 StepRanges = tuple[tuple[int, int, int], ...]

@@ -51,6 +51,12 @@ class Avoidance:
             return names
         return [name for name in names if name not in self._slow_names]
 
+    def get_remaining_seconds(self, name: str) -> float | None:
+        """Return for how much longer node `name` is avoided, or None if time does not decide."""
+        now = self._context.environment.get_time()
+        ends_at = self._ends_at.get(name, now)
+        return ends_at - now if ends_at > now else None
+
     def has_idle_node(self) -> bool:
         """Return whether the job avoids a usable node on which no other job has a worker."""
         avoided = set(self.list_avoided())

@@ -27,6 +27,8 @@ from soapstone.spec.plan import StrategyName
 
 # Scaling has flattened where twice the nodes are less than this many times as fast.
 MIN_DOUBLING_SPEEDUP = 1.25
+# Below this speedup, two jobs end sooner side by side than one after the other.
+EFFICIENT_DOUBLING_SPEEDUP = 1.8
 
 
 @pause_collector()
@@ -41,7 +43,9 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
     cluster = cluster.select_nodes(nodes)
     work = measure_model_work(job, build_graph(job))
     if planning.plan is None:
-        min_nodes, max_nodes, node_seconds = _find_node_range(job, cluster, planning.strategy)
+        min_nodes, efficient_nodes, max_nodes, node_seconds = _find_node_range(
+            job, cluster, planning.strategy
+        )
         if (job.resources.min_nodes or 1) > min_nodes:
             _check_required_nodes(job, cluster, planning.strategy)
         counts = {max(min_nodes, count) for count in list_node_counts(len(nodes))}
@@ -51,7 +55,7 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         )
     else:
         plan = adapt_plan(job, cluster, planning.plan)
-        min_nodes = max_nodes = len(plan.nodes)
+        min_nodes = efficient_nodes = max_nodes = len(plan.nodes)
         node_seconds, interval = plan.predicted.step_seconds * min_nodes, plan.snapshot_interval
     return Sizing(
         min_nodes,
@@ -59,6 +63,7 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         state_bytes=STATE_BYTES_PER_ELEMENT * work.parameter_count,
         step_node_seconds=node_seconds,
         log_bytes=get_log_bytes_per_element(interval) * work.parameter_count,
+        efficient_nodes=efficient_nodes,
     )
 
 
@@ -73,8 +78,11 @@ def _check_required_nodes(job: Job, cluster: Cluster, strategy: StrategyName) ->
 
 def _find_node_range(
     job: Job, cluster: Cluster, strategy: StrategyName
-) -> tuple[int, int | None, float]:
-    """Return `min_nodes`, `max_nodes` and `step_node_seconds`. The largest nodes come first."""
+) -> tuple[int, int | None, int | None, float]:
+    """Return `min_nodes`, `efficient_nodes`, `max_nodes` and `step_node_seconds`.
+
+    The largest nodes come first.
+    """
     nodes = cluster.nodes
 
     @cache
@@ -100,18 +108,21 @@ def _find_node_range(
     count = next(filter(is_fitting, list_node_counts(len(nodes))), None)
     if count is None:
         check_fit(job, cluster, strategy)
-        return len(nodes), None, 0.0
+        return len(nodes), None, None, 0.0
     smaller = range(count // 2 + 1, count)
     index = bisect_left(smaller, True, key=lambda count: estimate_seconds(count) is not None)
     if index < len(smaller) and not is_fitting(smaller[index]):
         index = bisect_left(smaller, True, lo=index + 1, key=is_fitting)
     min_nodes, seconds = smaller.start + index, estimate_seconds(count) or 0.0
+    efficient_nodes = None
     while 2 * count <= len(nodes):
         doubled_seconds = estimate_seconds(2 * count)
+        if doubled_seconds is None or seconds < EFFICIENT_DOUBLING_SPEEDUP * doubled_seconds:
+            efficient_nodes = efficient_nodes or count
         if doubled_seconds is None or seconds < MIN_DOUBLING_SPEEDUP * doubled_seconds:
-            return min_nodes, count, seconds * count
+            return min_nodes, efficient_nodes, count, seconds * count
         count, seconds = 2 * count, doubled_seconds
-    return min_nodes, None, seconds * count
+    return min_nodes, efficient_nodes, None, seconds * count
 
 
 def _find_best_seconds(problem: Problem, strategy: StrategyName) -> float | None:

@@ -1,7 +1,7 @@
 """Runs the queue policy forward in simulated time, to estimate starts and to replay traces."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from math import floor
 
 from soapstone.controller.queue.allocation import Grant
@@ -23,6 +23,7 @@ class ModelledJob:
     """A job with `step_count` steps to go at `running_at`, when its run on `nodes` has loaded.
 
     `get_step_seconds` takes a node count. `started_at` is the time of the job's first start.
+    `avoided_until` has, by node name, the time at which the job uses the node again.
     """
 
     job_id: str
@@ -37,7 +38,7 @@ class ModelledJob:
     declined_count: int = 0
     started_at: float | None = None
     start_count: int = 0
-    avoided_nodes: frozenset[str] = frozenset()
+    avoided_until: Mapping[str, float] = field(default_factory=dict)
     required_nodes: frozenset[str] = frozenset()
 
     @property
@@ -62,7 +63,9 @@ class ModelledJob:
             declined_count=self.declined_count,
             is_new=self.is_new and not (self.nodes and self.count_commits(now)),
             quantum_seconds=quantum_seconds,
-            avoided_nodes=self.avoided_nodes,
+            avoided_nodes=frozenset(
+                name for name, time in self.avoided_until.items() if now < time
+            ),
             required_nodes=self.required_nodes,
         )
 
@@ -130,7 +133,7 @@ class QueueModel:
 
     def _get_demand(self, job: ModelledJob) -> Demand:
         """A job's demand is constant until its first start."""
-        if job.nodes or job.start_count:
+        if job.nodes or job.start_count or job.avoided_until:
             return job.build_demand(self.now)
         if job.job_id not in self._first_demands:
             self._first_demands[job.job_id] = job.build_demand(self.now)

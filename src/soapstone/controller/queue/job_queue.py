@@ -1,6 +1,8 @@
 """Connects the jobs' state machines to the scheduler."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping
+from math import ceil
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -94,8 +96,14 @@ class JobQueue:
         nodes = {node.name: node for node in usable}
         previous_needs = self._needs
         self._needs = {}
+        sweep_keys = {}
         for machine in active:
-            self._update_needs(machine, previous_needs.get(machine), nodes, len(active) == 1)
+            with machine.isolate_errors():
+                sweep_keys[machine] = _get_sweep_key(machine)
+        sweep_sizes = Counter(sweep_keys.values())
+        for machine, key in sweep_keys.items():
+            sweep_share = ceil(len(nodes) / sweep_sizes[key]) if len(active) > 1 else None
+            self._update_needs(machine, previous_needs.get(machine), nodes, sweep_share)
         obstacles = self._find_obstacles(machines, archived_bytes)
         demands = [
             needs.demand for needs in self._needs.values() if needs.demand.job_id not in obstacles
@@ -126,12 +134,16 @@ class JobQueue:
         machine: JobMachine,
         previous: _Needs | None,
         usable: Mapping[str, Node],
-        is_alone: bool,
+        sweep_share: int | None,
     ) -> None:
-        """The needs of a job that has never had nodes change only with their `inputs`."""
+        """The needs of a job that has never had nodes change only with their `inputs`.
+
+        `sweep_share` is the job's equal part of the nodes within its sweep. It is None for the only
+        job of a cluster, which is offered every node.
+        """
         record = machine.record
         user = self.registry.get_charged_user(record.owner)
-        inputs = (record, user, len(usable), is_alone)
+        inputs = (record, user, len(usable), sweep_share)
         has_failed = machine.plans.unfit_sets.failure is not None
         has_had_nodes = record.plan_id is not None or record.state == "starting" or has_failed
         if previous is not None and previous.inputs == inputs and not has_had_nodes:
@@ -144,7 +156,7 @@ class JobQueue:
                 pools = self._list_pools(record.job_id, usable)
                 requirement = machine.queue_view.find_requirement(pools, min_nodes)
             demand = _build_demand(
-                machine, user, usable, requirement or Requirement(min_nodes), is_alone
+                machine, user, usable, requirement or Requirement(min_nodes), sweep_share
             )
             disk = admission.compute_disk_demand(machine)
             self._needs[machine] = _Needs(inputs, demand, disk, requirement is not None)
@@ -189,19 +201,19 @@ def _build_demand(
     user: str,
     usable: Mapping[str, Node],
     requirement: Requirement,
-    is_alone: bool,
+    sweep_share: int | None,
 ) -> Demand:
     record, plan, view = machine.record, machine.plans.current, machine.queue_view
     held = view.held_nodes
     return Demand(
         record.job_id,
-        _resolve_resources(machine, requirement.node_count, is_alone),
+        _resolve_resources(machine, requirement.node_count, sweep_share),
         avoided_nodes=view.select_avoided_nodes(usable, requirement.node_count) - requirement.names,
         required_nodes=requirement.names,
         plan_nodes=held or frozenset(plan.outline.nodes if plan else ()),
         is_running=bool(held),
         user=user,
-        is_protected=bool(held) and not is_alone and view.is_protected,
+        is_protected=bool(held) and sweep_share is not None and view.is_protected,
         declined_count=machine.plans.declined_node_count,
         is_new=record.latest is None,
         quantum_seconds=view.quantum_seconds,
@@ -215,10 +227,22 @@ def _count_min_nodes(machine: JobMachine, usable_count: int) -> int:
     return max(resources.min_nodes or 1, min(count, usable_count))
 
 
-def _resolve_resources(machine: JobMachine, min_nodes: int, is_alone: bool) -> Resources:
-    """Fill in the planner's limits. The only job of a cluster is offered every node."""
+def _get_sweep_key(machine: JobMachine) -> tuple[str, int, int]:
+    """Return the owner, priority and model size, which the jobs of one sweep have in common."""
+    record = machine.record
+    state_bytes = record.sizing.state_bytes if record.sizing else 0
+    return record.owner, machine.job.resources.priority, state_bytes
+
+
+def _resolve_resources(machine: JobMachine, min_nodes: int, sweep_share: int | None) -> Resources:
+    """Fill in the planner's limits. `sweep_share` is as in `_update_needs`."""
     resources, sizing = machine.job.resources, machine.record.sizing
     max_nodes = resources.max_nodes
-    if max_nodes is None and sizing is not None and sizing.max_nodes is not None and not is_alone:
-        max_nodes = max(min_nodes, sizing.max_nodes)
-    return replace(resources, min_nodes=min_nodes, max_nodes=max_nodes)
+    if max_nodes is None and sizing is not None and sweep_share is not None:
+        max_nodes = sizing.max_nodes
+        if sizing.efficient_nodes is not None:
+            count = max(sizing.efficient_nodes, sweep_share)
+            max_nodes = min(count, max_nodes or count)
+    return replace(
+        resources, min_nodes=min_nodes, max_nodes=max_nodes and max(min_nodes, max_nodes)
+    )

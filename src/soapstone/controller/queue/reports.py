@@ -2,6 +2,7 @@
 
 from collections import Counter
 from copy import deepcopy
+from math import inf
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.job.machine import JobMachine
@@ -90,6 +91,7 @@ def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob |
         run_step_count = record.step - run.start_step
         running_at = row.committed_at - run_step_count * node_seconds / len(run.outline.nodes)
         step_count += run_step_count
+    get_remaining_seconds = machine.policy.avoidance.get_remaining_seconds
     job = ModelledJob(
         job_id=demand.job_id,
         user=demand.user,
@@ -101,7 +103,9 @@ def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob |
         running_at=running_at,
         is_new=demand.is_new,
         declined_count=demand.declined_count,
-        avoided_nodes=demand.avoided_nodes,
+        avoided_until={
+            name: now + (get_remaining_seconds(name) or inf) for name in demand.avoided_nodes
+        },
         required_nodes=demand.required_nodes,
     )
     if (limit_seconds := demand.resources.time_limit_seconds) is not None:
