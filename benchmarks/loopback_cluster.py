@@ -44,6 +44,7 @@ class LoopbackCluster:
         self.data_root = directory / "data"
         self.node_names = [f"n{index:02}" for index in range(options.nodes)]
         self.processes: dict[str, subprocess.Popen] = {}
+        self._is_pinned = options.pin
         self._program = [options.python, "-m", "soapstone"]
         cpu_ids = sorted(os.sched_getaffinity(0))
         if options.pin and len(cpu_ids) < options.nodes:
@@ -70,13 +71,15 @@ class LoopbackCluster:
             ]
 
     def __enter__(self) -> "LoopbackCluster":
-        """Start one node at a time, so that none disturbs another's profile."""
+        """Nodes that share CPUs start one at a time, so that none disturbs another's profile."""
         self.data_root.mkdir(parents=True, exist_ok=True)
         try:
             self.start_member("controller")
             for name in self.node_names:
                 self.start_member(name)
-                wait_until(lambda name=name: name in self.list_connected_nodes())
+                if not self._is_pinned or name == self.node_names[0]:  # That one may compile.
+                    wait_until(lambda name=name: name in self.list_connected_nodes())
+            wait_until(lambda: len(self.list_connected_nodes()) == len(self.node_names))
         except BaseException:
             self.__exit__()
             raise

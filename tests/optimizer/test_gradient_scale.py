@@ -246,7 +246,7 @@ def test_a_false_overflow_changes_no_digest(
     else:
         corrupt_values(failpoint, value)
         if failpoint == "embedding.gradient":
-            monkeypatch.setattr(ActivationCheck, "verify_batch", lambda _: None)
+            monkeypatch.setattr(ActivationCheck, "verify_sums", lambda *_: None)
     if strategy:
         assert run_engines(job, plan_job(job, build_cluster(3), strategy)) == expected
     else:

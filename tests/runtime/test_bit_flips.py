@@ -340,7 +340,4 @@ def test_the_checks_of_an_interrupted_batch_pass_only_after_a_reset(tmp_path):
             messages.append(str(error))
         check.reset()
         check.verify_batch()
-    assert [message.split(" of ")[0] for message in messages] == [
-        "the accumulated gradient",
-        "an activation",
-    ]
+    assert [message.split(" of ")[0] for message in messages] == ["the accumulated gradient"]

@@ -1,5 +1,6 @@
 """Simulated agents and workers, which follow the protocol of `soapstone.protocol.messages`."""
 
+from soapstone.node.supervisor import STANDBY_SECONDS
 from soapstone.node.worker_history import WorkerHistory
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
@@ -12,13 +13,14 @@ from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chai
 from tests.simulation import training
 from tests.simulation.disk import Gradient, Store
 from tests.simulation.events import Process, Session
+from tests.simulation.kept_work import WorkGroup
 from tests.simulation.witness import WitnessService
 
 COMPUTE_SECONDS = 0.5
 
 
 class Agent(Process):
-    """One run of a node's process on `disk`."""
+    """One run of a node's process on `disk`. A `standby` is kept for the next generation."""
 
     def __init__(self, world, node, disk, draining=False):
         super().__init__(world.queue, node.name)
@@ -26,6 +28,7 @@ class Agent(Process):
         self.store = Store(world, self, disk)
         self.witness = WitnessService(self)
         self.session = self.worker = None
+        self.standby = None
         self.is_leaving = False
         self._heard_at = 0.0
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
@@ -57,6 +60,23 @@ class Agent(Process):
     def kill_worker(self):
         if self.worker is not None:
             self.worker.is_alive, self.worker = False, None
+        self._kill_standby(self.standby)
+
+    def _kill_standby(self, standby):
+        if standby is not None and standby is self.standby:
+            standby.is_alive = False
+            self.standby = None
+
+    def _stop_standby(self, job_id, max_generation):
+        standby = self.standby
+        if standby and standby.job_id == job_id and standby.generation < max_generation:
+            self._kill_standby(standby)
+
+    def _start_worker(self, start):
+        kept = self.standby
+        self.kill_worker()
+        is_next = kept and (kept.job_id, kept.generation + 1) == (start.job_id, start.generation)
+        self.worker = Worker(self, start, kept if is_next else None)
 
     def _keep_running_worker(self):
         running = self.worker and self.worker.history.describe_worker()
@@ -88,6 +108,7 @@ class Agent(Process):
             case messages.Fence():
                 if is_same_job and worker.generation < message.generation:
                     self.kill_worker()
+                self._stop_standby(message.job_id, message.generation - 1)
                 self.send(self.store.fence(message))
             case messages.ProbeStores(job_id=job_id, generation=generation):
                 for peer in message.addresses:
@@ -112,8 +133,13 @@ class Agent(Process):
                 self.send(self.store.discard(message))
             case messages.StartWorker():
                 if not (is_same_job and worker.generation >= message.generation):
-                    self.kill_worker()
-                    self.worker = Worker(self, message)
+                    self._start_worker(message)
+            case messages.StopWorker(keeps_process=True) if (
+                is_same_job and worker.generation == message.generation
+            ):
+                self.standby = worker
+                self.worker = None
+                self.schedule(STANDBY_SECONDS, self._kill_standby, worker)
             case messages.StopWorker() if is_same_job and worker.generation <= message.generation:
                 self.kill_worker()
             case messages.ConnectMesh() | messages.RunSteps() | messages.StepCommitted():
@@ -233,9 +259,12 @@ class Agent(Process):
 
 
 class Worker(Process):
-    """Computes a step only once all of its peers have applied the one before."""
+    """Computes a step only once all of its peers have applied the one before.
 
-    def __init__(self, agent, start):
+    It runs in the process of the worker `kept`, if any, and has that one's sums and failure.
+    """
+
+    def __init__(self, agent, start, kept=None):
         super().__init__(agent.queue, agent.name)
         self.job_id, self.generation = start.job_id, start.generation
         self.applied_step = None
@@ -248,8 +277,18 @@ class Worker(Process):
         self._computed_step = self._committed_step = start.step
         self._received_types = set()
         self._awaited_holders, self._broken_chunks = set(), set()
-        self._frozen_at = 0.0
-        self._report(messages.WorkerListening, address=(self.name, 2))
+        self._frozen_at = kept._frozen_at if kept else 0.0
+        self.frozen_until = kept.frozen_until if kept else self.frozen_until
+        self._own_failure = kept and kept._own_failure
+        self._group = self._world.work_groups.setdefault(
+            (self.job_id, self.generation), WorkGroup(self.generation, start.step + 1)
+        )
+        sums = kept and kept._sums.get(start.step + 1)
+        self._sums = {start.step + 1: self._group.add_offer(start.node_index, sums, self.queue.now)}
+        if not self.is_responsive:
+            self.schedule(0.0, self._report_start)
+        else:
+            self._report_start()
 
     @property
     def is_responsive(self):
@@ -264,6 +303,8 @@ class Worker(Process):
         self._frozen_at, self.frozen_until = self.queue.now, self.queue.now + seconds
 
     def fail(self, kind, reason="simulated", peer=None):
+        if kind not in ("peer", "store", "load"):
+            self._own_failure = kind
         self._report(messages.WorkerFailed, kind=kind, reason=reason, peer=peer)
 
     def describe_progress(self):
@@ -294,6 +335,12 @@ class Worker(Process):
         self.history.record_message(report, self.queue.now)
         self._agent.send(report)
 
+    def _report_start(self):
+        if self._own_failure:
+            self.fail(self._own_failure)
+        else:
+            self._report(messages.WorkerListening, address=(self.name, 2))
+
     def _load_state(self):
         if (kind := self._world.node_errors.get(self.name)) is not None:
             self.fail(kind, f"simulated {kind}")
@@ -318,6 +365,9 @@ class Worker(Process):
     def _start_computing(self):
         if self.applied_step < self._job.last_step:
             seconds = self._world.slow_seconds + self.queue.random.uniform(0.2, COMPUTE_SECONDS)
+            step = self.applied_step + 1
+            node = self._start.node_index
+            self._sums[step] = self._group.start_step(node, step, self.queue.now, seconds)
             self.schedule(seconds, self._finish_computing)
 
     def _finish_computing(self):
@@ -349,6 +399,7 @@ class Worker(Process):
         if self.applied_step != step - 1 or self._committed_step < step - 1:
             return
         self._world.checker.check_update(self.job_id, step)
+        self._world.checker.check_terms(step, self.generation, self._group.count_terms(step))
         error = self._world.miscompute(self.name, step)
         is_wrong = self._world.is_miscomputed(self.job_id, step, self.generation)
         gradient = Gradient(training.compute_gradient(self._job, step) + is_wrong, self._key)

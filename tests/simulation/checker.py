@@ -9,6 +9,7 @@ from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.protocol.record import JobRecord
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require
+from tests.simulation.kept_work import MICRO_BATCH_COUNT
 from tests.simulation.log_checker import LogChecker
 from tests.simulation.training import CHUNK_COUNT, compute_digest, compute_reference_digest
 
@@ -19,6 +20,7 @@ class Checker:
     def __init__(self, world):
         self.records = {}
         self.miscomputed_job_ids = set()
+        self.resumed_update_count = 0
         self.log = LogChecker(world)
         self._world = world
         self._fsynced_hosts = defaultdict(set)
@@ -61,6 +63,12 @@ class Checker:
         is_used = any(agent.name in run.nodes for run in runs)
         is_blocked = coordinator.membership.log_problem is not None
         require(is_blocked or not is_used, f"node {agent.name} was released during a step")
+
+    def check_terms(self, step, generation, term_counts):
+        """A worker of `generation` applies the sum of the (micro-batch, generation) terms."""
+        numbers = sorted(number for number, _ in term_counts.elements())
+        require(numbers == list(range(MICRO_BATCH_COUNT)), f"P3: step {step} sums {numbers}")
+        self.resumed_update_count += any(other != generation for _, other in term_counts)
 
     def list_needed_keys(self, job_id):
         """Return the states that the job's own timeline has released, or may be about to."""

@@ -64,6 +64,7 @@ class World:
         self.read_only_backup_nodes = set()
         self.step_errors, self.work = {}, {}
         self.node_errors = {}
+        self.work_groups = {}
         self.empty_steps = set()
         self._miscomputed_generations = {}
         self.miscompute = lambda name, step: 0

@@ -14,7 +14,8 @@ class MemoryNetwork:
     idle. A payload is read at its delivery, which is the latest moment that `Mesh.send` allows.
     """
 
-    def __init__(self, node_count, seed, pause_seconds=0.0005):
+    def __init__(self, node_count, seed, pause_seconds=0.0005, before_delivery=lambda: None):
+        self._before_delivery = before_delivery
         self.factories = [partial(self._create_mesh, node) for node in range(node_count)]
         self._generator = random.Random(seed)
         self._pause_seconds = pause_seconds
@@ -45,6 +46,7 @@ class MemoryNetwork:
             header, payload, on_sent = self._queues[key].popleft()
             sender, receiver, _ = key
             handler = self._handlers[receiver]
+        self._before_delivery()
         try:
             if data := memoryview(b"".join(payload)):
                 for buffer in handler.get_buffers(sender, header, len(data)):

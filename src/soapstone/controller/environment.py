@@ -34,7 +34,7 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
 
     A request in the background must not delay the others. It is to replace the `running` plan.
-    `speeds` correct the profiles in `cluster`.
+    `speeds` correct the profiles in `cluster`. A repair `keeps_stages` for workers with kept work.
     """
 
     job_id: str
@@ -44,6 +44,7 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     is_background: bool
     speeds: Speeds = {}
     running: bytes | None = None
+    keeps_stages: bool = False
 
 
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):

@@ -55,8 +55,8 @@ def _locate_block(matrix: Any, first: int, buffer: int, item_bytes: int) -> int:
 
 
 @inline_function
-def _move_block(matrix: Any, first: int, buffer: int, is_into_buffer: bool) -> None:
-    """Add the block at element `first` to `buffer`, or the reverse, and zero what was read."""
+def _move_block(matrix: Any, first: int, buffer: int, is_into_buffer: bool, clears: bool) -> None:
+    """Add the block at element `first` to `buffer`, or the reverse. `clears` zeroes the source."""
     dtype = matrix.dtype.type
     row, column = divmod(first, matrix.shape[1])
     for index in range(min(PACKED_BLOCK_SIZE, matrix.size - first)):
@@ -65,7 +65,8 @@ def _move_block(matrix: Any, first: int, buffer: int, is_into_buffer: bool) -> N
         if is_into_buffer:
             source, target = target, source
         simd.store(target, dtype(simd.load_scalar(dtype, target) + simd.load_scalar(dtype, source)))
-        simd.store(source, dtype(0))
+        if clears:
+            simd.store(source, dtype(0))
         column += 1
         if column == matrix.shape[1]:
             row, column = row + 1, 0
@@ -112,7 +113,7 @@ def _read_planes(planes: int, first: int, unsigned: Any, bit_width: int) -> Any:
 
 @inline_function
 def _pack_blocks(
-    scratch: int, packed: UInt8Array, matrix: Any, unsigned: Any, item_bytes: int
+    scratch: int, packed: UInt8Array, matrix: Any, unsigned: Any, item_bytes: int, clears: bool
 ) -> tuple[int, int]:
     """Return the fields of `Packing`."""
     dtype = matrix.dtype.type
@@ -123,7 +124,7 @@ def _pack_blocks(
     for start in range(0, matrix.size, PACKED_BLOCK_SIZE):
         block = _locate_block(matrix, start, scratch, item_bytes)
         if block == scratch:
-            _move_block(matrix, start, scratch, True)
+            _move_block(matrix, start, scratch, True, clears)
         bits = simd.broadcast(unsigned, 0)
         for first in range(0, PACKED_BLOCK_SIZE, LANE_COUNT):
             values = simd.load(dtype, block + item_bytes * first)
@@ -136,7 +137,8 @@ def _pack_blocks(
                 values = simd.load(dtype, block + item_bytes * first)
                 codes = _encode_zigzag(values, unsigned, item_bytes)
                 _write_planes(simd.get_address(packed) + offset + 1, first, codes, bit_width)
-            _clear_block(block, item_bytes)
+            if clears or block == scratch:
+                _clear_block(block, item_bytes)
             offset += 1 + 8 * bit_width
         elif is_run_open and packed[offset - 1] != _LAST_RUN_HEADER:
             packed[offset - 1] += 1
@@ -171,7 +173,7 @@ def _add_blocks(
             address = block + item_bytes * first
             simd.store(address, simd.load(dtype, address) + values)
         if block == scratch:
-            _move_block(matrix, start, scratch, False)
+            _move_block(matrix, start, scratch, False, True)
         offset += 8 * bit_width
         start += PACKED_BLOCK_SIZE
     return offset != len(packed) or not 0 <= start - matrix.size < PACKED_BLOCK_SIZE
@@ -179,16 +181,26 @@ def _add_blocks(
 
 @kernel
 def _pack_int32(
-    item: int, scratch: int, packed: UInt8Array, matrix: Int32Matrix, results: Int64Array
+    item: int,
+    scratch: int,
+    packed: UInt8Array,
+    matrix: Int32Matrix,
+    results: Int64Array,
+    clears: bool,
 ) -> None:
-    results[0], results[1] = _pack_blocks(scratch, packed, matrix, np.uint32, 4)
+    results[0], results[1] = _pack_blocks(scratch, packed, matrix, np.uint32, 4, clears)
 
 
 @kernel
 def _pack_int64(
-    item: int, scratch: int, packed: UInt8Array, matrix: Int64Matrix, results: Int64Array
+    item: int,
+    scratch: int,
+    packed: UInt8Array,
+    matrix: Int64Matrix,
+    results: Int64Array,
+    clears: bool,
 ) -> None:
-    results[0], results[1] = _pack_blocks(scratch, packed, matrix, np.uint64, 8)
+    results[0], results[1] = _pack_blocks(scratch, packed, matrix, np.uint64, 8, clears)
 
 
 @kernel
@@ -205,8 +217,8 @@ def _merge_rows(matrix: IntegerMatrix) -> IntegerMatrix:
     return matrix.reshape(1, -1) if matrix.flags.c_contiguous else matrix
 
 
-def pack_integers(packed: UInt8Array, accumulator: IntegerMatrix) -> Packing:
-    """Write `accumulator` to the start of `packed`, and zero it."""
+def pack_integers(packed: UInt8Array, accumulator: IntegerMatrix, clears: bool = True) -> Packing:
+    """Write `accumulator` to the start of `packed`, and zero it if `clears`."""
     required_bytes = get_max_packed_bytes(1, accumulator.size, accumulator.itemsize)
     if len(packed) < required_bytes:
         raise ValueError(
@@ -214,7 +226,7 @@ def pack_integers(packed: UInt8Array, accumulator: IntegerMatrix) -> Packing:
         )
     results = np.empty(len(Packing._fields), np.int64)
     pack = _pack_int32 if accumulator.dtype == np.int32 else _pack_int64
-    pack.run_serial(1, packed, _merge_rows(accumulator), results)
+    pack.run_serial(1, packed, _merge_rows(accumulator), results, clears)
     return Packing(*results.tolist())
 
 

@@ -35,7 +35,8 @@ _FromWorker = messages.FromWorker | ProgressReport
 class _Worker:
     """One requested worker. It has a process id and a channel only while its process exists.
 
-    Until it has its `start`, it is a standby that only reserves memory, and reports nothing.
+    Without a `start` it is a standby, and reports nothing: a new process that reserves memory, or
+    a kept one with the work of an earlier generation.
     """
 
     def __init__(self, job_id: str, generation: int) -> None:
@@ -100,13 +101,19 @@ class Supervisor:
             worker.assign_start(start, settings, report)
 
     def start_standby(self, stop: messages.StopWorker, settings: WorkerSettings) -> None:
-        """Replace the worker of `stop` by one for the next generation, with as much memory."""
-        previous = self._get_worker(stop)
-        self.stop_job_worker(stop.job_id, stop.generation)
-        if previous is not None:
-            settings = msgspec.structs.replace(settings, reserved_bytes=previous.arena_bytes)
+        """Keep the worker of `stop` for the next generation, or start one with as much memory."""
+        worker = self._get_worker(stop)
+        if worker is None:
+            self.stop_job_worker(stop.job_id, stop.generation)
+            return
+        if stop.keeps_process:
+            worker.start = None
+            worker.generation += 1
+        else:
+            settings = msgspec.structs.replace(settings, reserved_bytes=worker.arena_bytes)
             worker = self._replace_worker(stop.job_id, stop.generation + 1, settings)
-            asyncio.get_running_loop().call_later(STANDBY_SECONDS, self._expire_standby, worker)
+        loop = asyncio.get_running_loop()
+        loop.call_later(STANDBY_SECONDS, self._expire_standby, worker, worker.generation)
 
     def keep_running_worker(self) -> messages.RunningWorker | None:
         """Describe the current worker if a controller can adopt it, and otherwise kill it."""
@@ -148,7 +155,9 @@ class Supervisor:
         if self._worker is None or self._worker.start is None:
             return None
         silent_seconds = time.monotonic() - self._worker.progress_time
-        return msgspec.structs.replace(self._worker.progress, silent_seconds=silent_seconds)
+        return msgspec.structs.replace(
+            self._worker.progress, generation=self._worker.generation, silent_seconds=silent_seconds
+        )
 
     def enforce_memory_limit(self, limit_bytes: int) -> None:
         """Kill and report the worker if the last measurement exceeds `limit_bytes`."""
@@ -163,8 +172,8 @@ class Supervisor:
         self._task_group.create_task(self._run_worker(self._worker, settings))
         return self._worker
 
-    def _expire_standby(self, worker: _Worker) -> None:
-        if worker is self._worker and worker.start is None:
+    def _expire_standby(self, worker: _Worker, generation: int) -> None:
+        if worker is self._worker and worker.start is None and worker.generation == generation:
             self.stop_worker()
 
     def _get_worker(self, message: messages.JobMessage) -> _Worker | None:
@@ -201,7 +210,8 @@ class Supervisor:
                 with suppress(OSError):
                     await self._relay_messages(worker, channel)
             worker.kill_process()
-            self._expire_standby(worker)  # A start that arrives while it is reaped needs a new one.
+            # A start that arrives while it is reaped needs a new one.
+            self._expire_standby(worker, worker.generation)
             exit_code = await self._zygote.reap_worker()
         if exit_code == CORRUPT_FRAME_EXIT_STATUS:
             self._fail_worker(worker, "corruption", "a frame to the worker had a wrong checksum")
@@ -219,5 +229,6 @@ class Supervisor:
                 worker.progress, worker.progress_time = message.progress, time.monotonic()
                 worker.arena_bytes = message.arena_bytes
             elif worker is self._worker:
-                worker.history.record_message(message, time.monotonic())
+                if message.generation == worker.generation:
+                    worker.history.record_message(message, time.monotonic())
                 worker.report(message)

@@ -18,6 +18,7 @@ from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error, check
 from soapstone.planner.node_sets import list_worker_sets, try_node_sets
 from soapstone.planner.problem import Problem
 from soapstone.planner.replan.repair import list_remaining_owners, repair_plan
+from soapstone.planner.replan.resize import resize_plan
 from soapstone.planner.search.candidates import estimate_best
 from soapstone.planner.search.finalists import Finalist, search_strategy, simulate_strategy
 from soapstone.planner.search.random_strategy import draw_strategy
@@ -63,11 +64,13 @@ def plan_job(
     search_seed: int = 0,
     previous: Plan | None = None,
     search_seconds: float | None = None,
+    keeps_stages: bool = False,
 ) -> Plan:
     """Return a plan on all nodes of `cluster`, or raise InputError if nothing fits.
 
     With `previous`, chunks stay with the owners that remain, and `search` starts from that plan.
     The predicted step time is then the estimator's, because a job is waiting for the plan.
+    If it `keeps_stages`, only the replicas change, unless that would waste too many nodes.
     """
     if previous is None:
         return find_plan(job, cluster, strategy_name, search_seed, search_seconds).plan
@@ -77,9 +80,10 @@ def plan_job(
         owners = list_remaining_owners(problem, previous)
         finalist = _draw_finalist(problem, Random(search_seed), owners)
         return _build_result(problem, finalist, time.perf_counter() - start_time).plan
-    return _build_plan(
-        problem, *repair_plan(problem, previous, strategy_name), time.perf_counter() - start_time
-    )
+    may_resize = keeps_stages and strategy_name in ("search", "data")
+    repair = may_resize and resize_plan(problem, previous)
+    repair = repair or repair_plan(problem, previous, strategy_name)
+    return _build_plan(problem, *repair, time.perf_counter() - start_time)
 
 
 @pause_collector()

@@ -50,7 +50,7 @@ class ChunkOffsets(NamedTuple):
 
 
 class SumOffset(NamedTuple):
-    """Where the sum of an owned chunk starts: inside the resident accumulator `shard`, if any."""
+    """Where an owned chunk's sum starts: in the arena, or in the resident accumulator `shard`."""
 
     offset: int
     shard: ParameterShard | None
@@ -121,6 +121,8 @@ class StateLayout(_Layout):
 class ArenaLayout(_Layout):
     """Byte offsets of all that a plan needs besides `state`. The task memory starts at 0.
 
+    The resident `accumulators` have an allocation of their own, of `accumulator_bytes`. With
+    `retains_gradients`, no sum lies inside them.
     `resident_weights` are in order of use, and `weights` has those that `state` lacks.
     `multipliers` has two copies of the row multipliers of each quantized parameter in `templates`.
     With `has_deltas`, each owned chunk of a matrix has `symbols` (`kernels/deltas.py`).
@@ -136,6 +138,7 @@ class ArenaLayout(_Layout):
         task_bytes: int,
         state: StateLayout,
         has_deltas: bool,
+        retains_gradients: bool = False,
     ) -> None:
         self._reserve(task_bytes)
         self.resident_weights = dict.fromkeys(s for t in templates for s in t.resident_weights)
@@ -156,10 +159,12 @@ class ArenaLayout(_Layout):
             attrgetter("encoding"),
         )
         accumulators = chain(*(template.resident_accumulators for template in templates))
-        self.accumulators = self._reserve_shards(
+        accumulator_layout = _Layout()
+        self.accumulators = accumulator_layout._reserve_shards(
             (shard for shard in accumulators if shard not in self.sparse_accumulators),
             attrgetter("accumulator_encoding"),
         )
+        self.accumulator_bytes = accumulator_layout.size_bytes
         self.preparations = {s: p for item in templates for s, p in item.preparations.items()}
         self.prepared_weights = {
             s: self._reserve(p.size_bytes) for s, p in self.preparations.items()
@@ -171,7 +176,8 @@ class ArenaLayout(_Layout):
             for parameter in _list_parameters(templates)
             if parameter.is_quantized
         }
-        containing = _find_containing_shards(state.owned, self.accumulators)
+        shared_accumulators = () if retains_gradients else self.accumulators
+        containing = _find_containing_shards(state.owned, shared_accumulators)
         self.sums: dict[int, SumOffset] = {}
         for chunk in state.owned:
             shard = containing.get(chunk.number)
@@ -211,12 +217,13 @@ def measure_worker_bytes(
     task_bytes: int,
     owned: Sequence[Chunk],
     has_deltas: bool,
+    retains_gradients: bool = False,
 ) -> int:
     """Return the size of a new worker's state, arena, sparse tables and copies of their rows."""
     state = StateLayout(owned, templates)
-    arena = ArenaLayout(graph, templates, task_bytes, state, has_deltas)
+    arena = ArenaLayout(graph, templates, task_bytes, state, has_deltas, retains_gradients)
     outside_bytes = arena.sparse_bytes + _TEMPORARY_ROW_COPIES * arena.message_bytes
-    return state.size_bytes + arena.size_bytes + outside_bytes
+    return state.size_bytes + arena.size_bytes + arena.accumulator_bytes + outside_bytes
 
 
 def _list_parameters(templates: Iterable[Template]) -> Collection[Parameter]:

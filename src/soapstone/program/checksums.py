@@ -1,7 +1,7 @@
 """The last pass of lowering: checksums of each activation, from its write to its last read.
 
 A view's checksum is added to one of the template's sums after its write, and subtracted after its
-buffer's last read. All micro-batches share that sum, which is zero after a batch unless a bit has
+buffer's last read. Each micro-batch has its own sums, which are zero at its end unless a bit has
 flipped. If an instruction overwrites what it reads, the subtraction precedes it. A received view
 starts with its sender's checksum.
 """

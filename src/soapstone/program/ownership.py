@@ -67,6 +67,7 @@ def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[
                 parameter, region = shard
                 is_sparse = shard in template.sparse_tables
                 saved_bytes = _get_sum_bytes(parameter) * options.resident_accumulators
+                saved_bytes *= not lowering.strategy.retains_gradients
                 saved_bytes += 4 * (options.resident_weights and not parameter.is_quantized)
                 for number, _, chunk_region in graph.chunks_by_parameter[parameter]:
                     if region.contains(chunk_region) and not is_sparse:

@@ -14,7 +14,7 @@ Recovery, which is also how a job starts::
 
     Fence        ->                       stores refuse older generations from here on
                  <- Inventory
-    StartWorker  ->                       a fresh process for each (job, generation)
+    StartWorker  ->                       a fresh process, or one that `StopWorker` has kept
                  <- WorkerListening       as early as possible
     ConnectMesh  ->
                  <- WorkerLoaded          the partial digests must sum to the committed digest
@@ -442,7 +442,7 @@ class DeleteJob(Message, frozen=True, kw_only=True):
 
 
 class StartWorker(JobMessage, frozen=True, kw_only=True):
-    """Kill the node's worker, whatever its job, and start one as node `node_index` of the plan.
+    """Start a worker as node `node_index` of the plan. Kill any other than the job's standby.
 
     `job` is for `decompress_value`, and `plan` for `decompress_broadcast`. The worker begins
     with the state of `step`. It reads its own chunks from `source`, whose job may be another one,
@@ -566,10 +566,12 @@ class StepCommitted(JobMessage, frozen=True, kw_only=True):
 class StopWorker(JobMessage, frozen=True, kw_only=True):
     """Kill the job's worker if it is of `generation` or an older one. There is no answer.
 
-    If the job `is_restarting`, the node prepares a process for the next generation.
+    If the job `is_restarting`, the node prepares a process for the next generation. If it also
+    `keeps_process`, that is the present one, which computes on until the job's next `StartWorker`.
     """
 
     is_restarting: bool = False
+    keeps_process: bool = False
 
 
 FailureKind = Literal[

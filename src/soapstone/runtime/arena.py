@@ -31,6 +31,13 @@ class Arena:
         """The address of the byte at offset 0."""
         return self.memory.ctypes.data
 
+    def release_pages(self) -> None:
+        """Return the memory to the operating system, although arrays may still refer to it."""
+        owner: Any = self.memory
+        while not isinstance(owner, mmap.mmap):
+            owner = owner.obj if isinstance(owner, memoryview) else owner.base
+        owner.madvise(mmap.MADV_DONTNEED)
+
     def get_array(self, offset: int, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         """Return the contiguous array that starts at `offset` bytes."""
         return np.ndarray(shape, dtype, self.memory, offset)

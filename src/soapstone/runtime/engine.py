@@ -1,5 +1,7 @@
 """One node's share of training: its program, its exchanges and the optimizer step."""
 
+import dataclasses
+import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -36,12 +38,15 @@ from soapstone.runtime.integrity.activations import ActivationCheck
 from soapstone.runtime.integrity.recomputation import RecomputationCheck
 from soapstone.runtime.integrity.rotary_tables import RotaryTableCheck
 from soapstone.runtime.integrity.weight_copies import WeightCopyCheck
+from soapstone.runtime.kept_work import agree_on_work
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.policy_host import PolicyHost
 from soapstone.runtime.reservation import Reservation
+from soapstone.runtime.resident_sums import ResidentSums, build_work_key
+from soapstone.runtime.step_ledger import StepLedger
 from soapstone.runtime.work_meter import WorkMeter
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
@@ -51,17 +56,24 @@ from soapstone.spec.plan import Plan
 from soapstone.spec.waits import WaitReason
 from soapstone.transport.mesh import Mesh, MeshHandler
 
+logger = logging.getLogger(__name__)
+
+RETAINING_STEP_COUNT = 50
+"""After this many steps of one engine, losses are too rare for retained gradients to pay."""
+
 
 class StepHooks(NamedTuple):
     """Callbacks of `Engine.run_step`, which may block.
 
     Until `before_overwrite` returns, `state.gradients` stay as the last update used them, and until
     `before_update` returns, `state.chunks` do. `after_update` runs before the validation.
+    If the step cannot end, the previous step's retained sums stay until `before_clearing` returns.
     """
 
     before_overwrite: Callable[[], object] = lambda: None
     before_update: Callable[[], object] = lambda: None
     after_update: Callable[[StepMetrics], object] = lambda metrics: None
+    before_clearing: Callable[[], object] = lambda: None
 
 
 class Engine:
@@ -70,6 +82,10 @@ class Engine:
     Fill `state.chunks`, or pass the `state` of a closed engine, and call `start`. Then all nodes
     call `run_step` for each step, for which the engine is the `StepBackend`. `work` describes the
     last step, and `overflow_count` counts the computations of the current one that overflowed.
+
+    After `suspend`, `run_step` raises SuspendedError, and `release_memory` returns the node's
+    finished work. An engine that gets this as `kept_sums` builds on it, if its plan has the same
+    stages. `kept_unit_count` units of all nodes were thus not computed again.
     """
 
     def __init__(
@@ -80,10 +96,12 @@ class Engine:
         create_mesh: Callable[[MeshHandler], Mesh],
         reservation: Reservation | None = None,
         state: OwnedState | None = None,
+        kept_sums: ResidentSums | None = None,
     ) -> None:
         self._job = job
         self._node_index = node_index
-        self.graph = state.graph if state else build_graph(job)
+        earlier = state or kept_sums
+        self.graph = earlier.graph if earlier else build_graph(job)
         slicings = plan.schedule.list_slicings()
         self._lowerings = {
             mode: lower_strategy(job, self.graph, plan.strategy, mode, node_index, slicings)
@@ -98,11 +116,12 @@ class Engine:
             list(self._lowerings.values()), plan.schedule, lane_counts, node_index
         )
         owners = plan.list_owners()
-        layout = self._allocate_memory(owners, task_layout.size_bytes, reservation, state)
+        layout = self._allocate_memory(plan, task_layout.size_bytes, reservation, state, kept_sums)
         self._monitor = Monitor()
         self._peers = Peers(node_index, self._monitor)
         self._parameters = Parameters(
             self.state,
+            self.sums,
             owners,
             self._templates,
             ExchangeRoutes(self._lowerings[Mode.TRAINING]),
@@ -129,10 +148,10 @@ class Engine:
             self._activation_check,
         )
         attention_tokens = get_attention_tokens(job, self.graph)
-        all_gather = AllGather(self._peers, self._monitor, len(plan.nodes))
+        self._all_gather = AllGather(self._peers, self._monitor, len(plan.nodes))
         token_budget = plan.strategy.micro_batch_tokens
         self._loaders = {
-            mode: BatchLoader(job, mode, token_budget, attention_tokens, all_gather)
+            mode: BatchLoader(job, mode, token_budget, attention_tokens, self._all_gather)
             for mode in self._lowerings
         }
         self._sample_schedule = SampleSchedule(job)
@@ -147,12 +166,20 @@ class Engine:
         self._hooks = StepHooks()
         self.overflow_count = 0
         self._expected_instruction_count = 1.0
+        self._has_agreed = False
+        self.kept_unit_count = 0
+        self._retaining_step_count = RETAINING_STEP_COUNT * plan.strategy.retains_gradients
         self._peers.connect(create_mesh)
 
     @property
     def resident_bytes(self) -> int:
-        """The memory of the state and the arena that has been touched."""
-        return self.state.memory.resident_bytes + self.arena.resident_bytes
+        """The memory of the state, the accumulators and the arena that has been touched."""
+        return sum(a.resident_bytes for a in (self.state.memory, self.sums.memory, self.arena))
+
+    @property
+    def expects_losses(self) -> bool:
+        """Whether the plan follows a recent loss, so that the engine retains its gradients."""
+        return self._retaining_step_count > 0
 
     @property
     def progress_count(self) -> int:
@@ -190,6 +217,7 @@ class Engine:
         self._hooks = hooks or StepHooks()
         metrics = run_step(self._job, self, step, self.state.gradient_exponent)
         self.overflow_count = 0
+        self._retaining_step_count -= 1
         return metrics
 
     def has_samples(self, step: int) -> bool:
@@ -201,9 +229,12 @@ class Engine:
         start_time = self._step_end_time or time.monotonic()
         batch = self._wait_for_batch(Mode.TRAINING, self._get_batch(step))
         self._prefetch_batch(step + 1)
-        results = self._run_batch(step, scale, batch, Mode.TRAINING)
+        ledger, batch, is_resumed = self._start_ledger(step, scale, batch)
+        self._run_batch(ledger, batch, Mode.TRAINING)
+        changed_count = self._finish_ledger(ledger)
+        self._monitor.wait_until(lambda: self._monitor.can_finish_step)  # Else flushes are missing.
         self._reach_failpoint("engine.after_passes", step)
-        totals = build_totals(self.graph, results)
+        totals = build_totals(self.graph, ledger.results)
         expected_multipliers = self.state.compute_expected_multipliers(self._job, step)
         target_tokens = batch.target_tokens
         if target_tokens is None:
@@ -223,6 +254,9 @@ class Engine:
         totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.state.chunks))
         totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
         totals = self._sum_over_nodes(totals)
+        ledger.is_valid &= not totals.has_overflow
+        if is_resumed and not self._confirm_kept_work(ledger, changed_count):
+            return self.compute_gradients(step, scale)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
         work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
@@ -256,15 +290,47 @@ class Engine:
 
     def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
         """Return the totals of one part of `Job.validation` for the weights of `step`."""
-        results = PassResults()
+        ledger = StepLedger(step, scale)
         with self._monitor.waits.record_wait(WaitReason.VALIDATION):
             for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
                 pending = self._loaders[Mode.VALIDATION].start_batch(sample_ids)
                 batch = self._wait_for_batch(Mode.VALIDATION, pending)
-                results.add_results(self._run_batch(step, scale, batch, Mode.VALIDATION))
-            totals = self._sum_over_nodes(build_totals(self.graph, results))
+                self._run_batch(ledger, batch, Mode.VALIDATION)
+                self._parameters.release_rows()
+            totals = self._sum_over_nodes(build_totals(self.graph, ledger.results))
         self._verify_weights(totals)
         return totals
+
+    def record_lost_peer(self) -> None:
+        """Go on computing, but send no further resident accumulator. Any thread may call this."""
+        with self._monitor.lock:
+            self._monitor.can_finish_step = False
+
+    def suspend(self) -> None:
+        """End the started micro-batches as far as possible. Any thread may call this."""
+        with self._monitor.lock:
+            self._host.suspend()
+            self._monitor.suspend()
+
+    def release_memory(self, step: int | None) -> ResidentSums | None:
+        """Close the idle engine and free its memory, but return sums with finished units of `step`.
+
+        Those have passed the checks that end a step. The next engine verifies their weights.
+        """
+        has_failed = self._monitor.has_failed
+        self.close()
+        self._parameters.join_threads()
+        ledger = self.sums.ledger
+        has_own_sums = not has_failed and self._parameters.collector.mixed_step != step
+        is_kept = ledger is not None and has_own_sums and ledger.can_resume(step)
+        if ledger is not None and is_kept:
+            self._verify_unfinished_step(ledger)
+        else:
+            self.sums.release_pages()
+        self.arena.release_pages()
+        self.state.memory.release_pages()
+        self._parameters.release_pages()
+        return self.sums if is_kept else None
 
     def close(self) -> None:
         """Close the mesh, and make blocked and later calls raise."""
@@ -275,21 +341,38 @@ class Engine:
 
     def _allocate_memory(
         self,
-        owners: list[int],
+        plan: Plan,
         task_bytes: int,
         reservation: Reservation | None,
         state: OwnedState | None,
+        kept_sums: ResidentSums | None,
     ) -> ArenaLayout:
-        """Set `state` and `arena`, which starts with `task_bytes` for slots and lanes."""
+        """Set `state`, `sums` and `arena`, which starts with `task_bytes` for slots and lanes."""
+        owners = plan.list_owners()
         templates = self._templates[Mode.TRAINING].values()
         owned = [chunk for chunk in self.graph.chunks if owners[chunk.number] == self._node_index]
         self.state = state or OwnedState(self.graph, StateLayout(owned, templates))
         if self.state.layout.owned != owned:
             raise ValueError(f"the plan gives node {self._node_index} other chunks than its state")
-        has_deltas = self._lowerings[Mode.TRAINING].strategy.has_weight_deltas
-        layout = ArenaLayout(self.graph, templates, task_bytes, self.state.layout, has_deltas)
+        layout = ArenaLayout(
+            self.graph,
+            templates,
+            task_bytes,
+            self.state.layout,
+            plan.strategy.has_weight_deltas,
+            plan.strategy.retains_gradients,
+        )
         self.arena = Arena(layout.size_bytes)
-        touch_arenas([self.arena] if state else [self.state.memory, self.arena], reservation)
+        new_arenas = [self.arena] if state else [self.state.memory, self.arena]
+        key = build_work_key(plan, self._node_index)
+        if kept_sums and kept_sums.key == key:
+            self.sums = kept_sums
+        else:
+            if kept_sums:
+                kept_sums.release_pages()
+            self.sums = ResidentSums(self.graph, key, layout)
+            new_arenas.append(self.sums.memory)
+        touch_arenas(new_arenas, reservation)
         return layout
 
     def _create_checks(self, layout: ArenaLayout) -> None:
@@ -304,16 +387,78 @@ class Engine:
             layout.recomputation_buffer, (layout.recomputation_bytes,), np.uint8
         )
         self.recomputation_check = RecomputationCheck(self.graph, scratch_memory)
-        self._activation_check = ActivationCheck(self.graph, templates)
+        self._activation_check = ActivationCheck(self.graph)
+        self._rotary_check = RotaryTableCheck(self.graph.operators if templates else ())
         self.checks = (
             self.recomputation_check,
             WeightCopyCheck(templates, parameters.list_weight_copies),
             parameters.accumulator_check,
             parameters.multipliers,
             parameters.prepared,
-            self._activation_check,
-            RotaryTableCheck(self.graph.operators if templates else ()),
+            self._rotary_check,
         )
+
+    def _start_ledger(
+        self, step: int, scale: StepScale, batch: Batch
+    ) -> tuple[StepLedger, Batch, bool]:
+        """Return the ledger, the part of `batch` that must run, and whether any node keeps work."""
+        ledger = StepLedger(step, scale)
+        is_resumed = False
+        if not self._has_agreed:
+            self._has_agreed = True
+            kept = self.sums.ledger
+            is_usable = kept is not None and (kept.step, kept.scale) == (step, scale)
+            if kept is not None and not is_usable:
+                self.sums.clear_matrices()
+            lowering = self._lowerings[Mode.TRAINING]
+            units = kept.finished_units if kept and is_usable else ()
+            agreement = agree_on_work(self._all_gather, lowering, self._node_index, units)
+            if self._node_index in agreement.dropping_nodes:
+                self.sums.clear_matrices()
+            if agreement.dropping_nodes:
+                self._all_reduce.sum_integers([])  # No gradient may arrive before that is done.
+            ledger = self.sums.ledger or ledger
+            ledger.repeated_units = agreement.list_repeated_units(lowering, self._node_index)
+            ledger.has_all_passes = False
+            filled = [n for n in batch.filled if n not in agreement.complete_micro_batches]
+            batch = dataclasses.replace(batch, filled=filled)
+            self.kept_unit_count = len(agreement.units)
+            is_resumed = bool(agreement.units)
+        self._parameters.start_ledger(ledger, self.expects_losses, self._hooks.before_clearing)
+        return ledger, batch, is_resumed
+
+    def _finish_ledger(self, ledger: StepLedger) -> int:
+        """End the passes of `ledger`. Return how many weights its kept units had used otherwise."""
+        changed_count = self._parameters.count_changed_weights(ledger.weight_checksums)
+        ledger.is_valid &= not changed_count
+        if ledger.is_valid:
+            ledger.weight_checksums = self._parameters.list_weight_checksums()
+        ledger.has_all_passes = True
+        self._parameters.release_rows()
+        return changed_count
+
+    def _confirm_kept_work(self, ledger: StepLedger, changed_count: int) -> bool:
+        """Return whether all kept units had the weights and inputs that they would have now.
+
+        A lost node may have sent wrong values, and ended before its own checks.
+        """
+        balance, changed_count = self._all_reduce.sum_integers(
+            [ledger.transfer_balance, changed_count]
+        )
+        if balance or changed_count:
+            logger.warning("step %d is repeated, because its kept work is unproven", ledger.step)
+            ledger.is_valid = False
+            self.kept_unit_count = 0
+        return not (balance or changed_count)
+
+    def _verify_unfinished_step(self, ledger: StepLedger) -> None:
+        """Run the checks that precede the barrier, apart from those of the exchanges."""
+        if not ledger.has_all_passes:
+            ledger.weight_checksums += self._parameters.list_weight_checksums()
+        for check in (self._parameters.multipliers, self._parameters.prepared, self._rotary_check):
+            check.verify_batch()
+        if self.state.step is not None:
+            self.state.check.verify_weights()
 
     def _verify_weights(self, totals: StepTotals) -> None:
         """Verify the owned weights behind `totals` that take effect before AdamW next does so."""
@@ -324,7 +469,9 @@ class Engine:
     def _reach_failpoint(self, name: str, step: int) -> None:
         reach_failpoint(name, memory=self._parameters.memory, step=step, node=self._node_index)
 
-    def _run_batch(self, step: int, scale: StepScale, batch: Batch, mode: Mode) -> PassResults:
+    def _run_batch(self, ledger: StepLedger, batch: Batch, mode: Mode) -> None:
+        step = ledger.step
+        scale = ledger.scale
         is_training = mode is Mode.TRAINING
         self._reach_failpoint("engine.before_passes" if is_training else "engine.validating", step)
         settings = PassSettings(
@@ -346,9 +493,7 @@ class Engine:
                 for speed in self._host.speeds.groups.values():
                     speed.record_idle_step(*cpu_shares)
         with use_workspace(self._parameters.workspace):
-            results = self._executor.finish_batch(batch, settings)
-        self._parameters.release_rows()
-        return results
+            self._executor.finish_batch(batch, settings, ledger)
 
     def _estimate_instructions(self, mode: Mode, micro_batch_count: int) -> float:
         """Return the node's instructions in a batch that is routed by the planned speeds."""

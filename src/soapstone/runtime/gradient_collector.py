@@ -50,6 +50,7 @@ class OwnedAccumulator(NamedTuple):
     matrix: Accumulator
     term_count: int
     lock: threading.Lock
+    is_in_accumulator: bool
 
 
 class GradientCollector:
@@ -58,6 +59,8 @@ class GradientCollector:
     It needs no list of senders: a chunk is complete when each element includes each of the step's
     token blocks once for each use of the parameter. Pieces that this node only passes on go to
     the function in `relays` for their chunk and shard region.
+
+    `mixed_step` is the last step of which another node's terms went into a resident accumulator.
     """
 
     def __init__(
@@ -78,6 +81,7 @@ class GradientCollector:
         self._received_bytes: dict[int, int] = {}
         self._coverage: dict[tuple[int, int], Coverage] = {}
         self.relays: dict[tuple[int, tuple[int, ...]], AddPiece] = {}
+        self.mixed_step: int | None = None
         self._unpacker = unpacker
         peers.register(GradientOffer, self._handle_offer)
         peers.register(GradientData, self._handle_data, self._get_buffers)
@@ -90,13 +94,18 @@ class GradientCollector:
         piece: Accumulator,
         coverage: Coverage,
         rows: NDArray[np.bool_] | slice,
+        clears: bool,
     ) -> None:
-        """Move this node's `piece` of `shard` into the sum of `chunk`. Only `rows` are nonzero."""
+        """Add this node's `piece` of `shard` to the sum of `chunk`, and zero it if `clears`.
+
+        Only `rows` are nonzero.
+        """
         owned = self._owned[chunk]
         if not np.may_share_memory(piece, owned.matrix):
             with owned.lock:
                 self._get_piece(chunk, shard.region)[rows] += piece[rows]
-            piece[rows] = 0
+            if clears:
+                piece[rows] = 0
         self._record_coverage(step, chunk, coverage, piece.size)
 
     def wait_for_chunk(self, step: int, chunk: int, step_coverage: Coverage) -> Accumulator:
@@ -158,6 +167,9 @@ class GradientCollector:
         is_relayed = (chunk, offer.region) in self.relays
         reach_failpoint("gradient.received", arrays=[data], step=offer.step, is_relayed=is_relayed)
         self._check.add_checksum(self._ownership.get_parameter(chunk), message.checksum)
+        chunks = [chunk] if offer.rows is None else offer.chunks
+        if is_relayed or any(self._owned[number].is_in_accumulator for number in chunks):
+            self.mixed_step = offer.step
         add_piece(offer, chunk, Payload(data, message.is_packed))
         with self._monitor.lock:
             self._free_slots.append(slot)

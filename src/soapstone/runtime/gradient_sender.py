@@ -54,14 +54,15 @@ class _Rows(NamedTuple):
     matrix: Accumulator
     indices: NDArray[np.int64]
 
-    def pop_values(self) -> Accumulator:
+    def read_values(self, clears: bool) -> Accumulator:
         values = self.matrix[self.indices]
-        self.matrix[self.indices] = 0
+        if clears:
+            self.matrix[self.indices] = 0
         return values
 
 
 class GradientSender:
-    """Sends each piece of an accumulator when its target has a buffer for it, and zeroes it."""
+    """Sends each piece of an accumulator when its target has a buffer for it."""
 
     def __init__(
         self,
@@ -83,6 +84,7 @@ class GradientSender:
         self._flush_ids = count()
         self._pieces: dict[int, dict[int, Accumulator]] = {}  # Unsent, by flush and chunk.
         self._rows: dict[tuple[int, int], _Rows] = {}  # Those that stand for such a piece.
+        self._retained_flushes: set[int] = set()
         self._targets: dict[tuple[int, Region], int] = {}  # By chunk and resident shard region.
         self._relays: dict[tuple[int, Region], _Relay] = {}
         self._packer = packer
@@ -105,10 +107,12 @@ class GradientSender:
         matrix: Accumulator,
         coverage: Coverage,
         is_used: NDArray[np.bool_] | None,
+        is_retained: bool,
     ) -> int:
         """Start sending `matrix`, a sum over `coverage`, which may be empty. Return a flush id.
 
         With `is_used`, only those rows can be nonzero, and they go directly to their owners.
+        Unless `matrix` `is_retained`, each piece is zeroed as it is sent.
         """
         flush, shard = next(self._flush_ids), use.shard
         pieces, relayed, chunks_by_target = {}, [], defaultdict(list)
@@ -125,6 +129,8 @@ class GradientSender:
                 pieces[chunk] = matrix[index]
         if pieces:
             self._pieces[flush] = pieces
+            if is_retained:
+                self._retained_flushes.add(flush)
         for chunk in relayed:
             self._count_relayed_term(step, chunk, shard.region, coverage)
         for target, chunks in chunks_by_target.items():
@@ -207,9 +213,9 @@ class GradientSender:
         for chunk in chunks:
             span = self._ownership.get_shard_rows(chunk, shard.region)
             rows = slice(None) if is_used is None else is_used[span]
-            self._collector.add_local_piece(
-                step, chunk, shard, self._pieces[flush][chunk], coverage, rows
-            )
+            piece = self._pieces[flush][chunk]
+            clears = flush not in self._retained_flushes
+            self._collector.add_local_piece(step, chunk, shard, piece, coverage, rows, clears)
             self._finish_piece(flush, chunk)
 
     def _handle_credit(self, peer: int, credit: GradientCredit) -> None:
@@ -217,11 +223,12 @@ class GradientSender:
 
     def _send_piece(self, peer: int, credit: GradientCredit) -> None:
         rows = self._rows.pop((credit.offer, credit.chunk), None)
-        piece = rows.pop_values() if rows else self._pieces[credit.offer][credit.chunk]
+        clears = credit.offer not in self._retained_flushes
+        piece = rows.read_values(clears) if rows else self._pieces[credit.offer][credit.chunk]
         if rows or self._routes.is_packed:
             if (buffer := self._free_buffers.get()) is None:
                 raise ConnectionError("the gradient sender is closed")
-            byte_count, checksum = pack_integers(buffer, piece)
+            byte_count, checksum = pack_integers(buffer, piece, clears)
             on_sent = partial(self._free_buffers.put, buffer)
             self._send_data(peer, credit, buffer[:byte_count], checksum, on_sent)
             self._finish_piece(credit.offer, credit.chunk)
@@ -243,7 +250,8 @@ class GradientSender:
         self._peers.send(peer, message, get_byte_views(data), on_sent)
 
     def _clear_piece(self, credit: GradientCredit) -> None:
-        self._pieces[credit.offer][credit.chunk].fill(0)
+        if credit.offer not in self._retained_flushes:
+            self._pieces[credit.offer][credit.chunk].fill(0)
         self._finish_piece(credit.offer, credit.chunk)
 
     def _finish_piece(self, flush: int, chunk: int) -> None:
@@ -251,4 +259,5 @@ class GradientSender:
             del self._pieces[flush][chunk]
             if not self._pieces[flush]:
                 del self._pieces[flush]
+                self._retained_flushes.discard(flush)
                 self._monitor.notify()

@@ -37,6 +37,7 @@ from soapstone.runtime.integrity.check import IntegrityCheck, PassArrays, PassCa
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.slot_table import Slot, SlotTable
+from soapstone.runtime.step_ledger import OpenUnit
 
 _RECORDED_INSTRUCTIONS = 256
 _MIN_OVERLAP_THREADS = 4
@@ -51,6 +52,7 @@ class Binding(NamedTuple):
     coverage: BatchCoverage
     inspector: PassInspector | None
     checksums: SlotChecksums
+    unit: OpenUnit
 
 
 Condition = Callable[[], bool] | None
@@ -64,6 +66,8 @@ class Interpreter:
 
     Once any node has seen an overflow, the batch's results are useless, so its remaining kernels
     are skipped. Transfers and flushes still run, which leaves the exchanges ready for a repeat.
+
+    A repeated unit runs only the passes that write activations, and discards their sums.
     """
 
     def __init__(
@@ -135,7 +139,7 @@ class Interpreter:
         binding = bindings[0]
         checksums = [item.checksums for item in bindings]
         record = functools.partial(record_checked_launches, instruction, checksums)
-        if self._all_reduce.has_overflow or not _has_rows(binding, instruction):
+        if self._all_reduce.has_overflow or not _has_effect(binding, instruction):
             return record([[]] * len(bindings), None)
         if isinstance(instruction, Combine):
             sources = [self._get_matrix(binding, view) for view in instruction.sources]
@@ -152,7 +156,8 @@ class Interpreter:
         get_checksum = self._parameters.accumulator_check.get_kernel_checksum
         checksums = [get_checksum(use.shard.parameter) for use in compute.accumulators]
         accumulators = arrays[0].accumulators
-        with track_accumulators(list(zip(accumulators, checksums, strict=True))):
+        tracked = list(zip(accumulators, checksums, strict=True))
+        with track_accumulators([] if bindings[0].unit.is_repeated else tracked):
             if compute.work.run_many:
                 calls = [(b.context, *item.reads) for b, item in zip(bindings, arrays, strict=True)]
                 compute.work.run_many(calls, *accumulators)
@@ -160,11 +165,14 @@ class Interpreter:
                 compute.work.run(bindings[0].context, *itertools.chain(*arrays[0]))
 
     def _get_pass_arrays(self, binding: Binding, compute: Compute) -> PassArrays:
+        get_accumulator = self._parameters.get_accumulator
+        if binding.unit.is_repeated:
+            get_accumulator = self._parameters.get_discarded_accumulator
         return PassArrays(
             [self._get_matrix(binding, view) for view in compute.reads],
             list(map(self._parameters.get_weights, compute.weights)),
             [self._get_matrix(binding, view) for view in compute.writes],
-            list(map(self._parameters.get_accumulator, compute.accumulators)),
+            list(map(get_accumulator, compute.accumulators)),
         )
 
     def _execute(
@@ -179,6 +187,7 @@ class Interpreter:
                 self._start_launches(itertools.chain(*launches))
             case Send(_, view):
                 checksum = binding.checksums.compute_sent_checksum(instruction)
+                binding.unit.transfer_balance += checksum
                 matrix = self._get_matrix(binding, view)
                 reach_failpoint("activation.sending", arrays=[matrix] if matrix.size else [])
                 with self._monitor.lock:
@@ -190,6 +199,7 @@ class Interpreter:
                     self._channels.post_receive(key, slot.nodes[peer.rank], target)
             case Wait(Receive() as receive, index):
                 checksum = self._channels.pop_checksum(self._slots.get_channel_key(slot, receive))
+                binding.unit.transfer_balance -= checksum
                 if index is not None:
                     binding.checksums.add_received_checksum(index, checksum)
             case Gather(use):
@@ -221,6 +231,8 @@ class Interpreter:
             if not parameters.has_weights(use):
                 stream.finish_launches()
             parameters.wait_for_weights(use)
+        if compute.accumulators:
+            parameters.start_adding(item.unit for item in bindings)
         call, *joint_calls = (
             PassCall(compute, item.context, functools.partial(self._get_pass_arrays, item, compute))
             for item in bindings
@@ -235,7 +247,7 @@ class Interpreter:
             reach_failpoint(
                 "pass.starting", arrays=call.get_arrays().reads, phase=compute.work.phase
             )
-        if not _has_rows(binding, compute):
+        if binding.unit.is_repeated or not _has_rows(binding, compute):
             self._start_launches(launches)
             return
         locks = []
@@ -284,10 +296,18 @@ def _list_calls(bindings: Sequence[Binding], piece: Piece) -> Iterator[_Call]:
         return
     for item in piece.instructions:
         is_joint = type(item) is Compute and item.work.run_many
-        if is_joint and all(_has_rows(binding, item) for binding in bindings):
+        if is_joint and all(_has_effect(binding, item) for binding in bindings):
             yield bindings, item
         else:
             yield from (((binding,), item) for binding in bindings)
+
+
+def _has_effect(binding: Binding, instruction: Instruction) -> bool:
+    """Return whether the kernels of `instruction` must run."""
+    if binding.unit.is_repeated and type(instruction) is Compute and instruction.accumulators:
+        changes_activations = instruction.writes or instruction.work.modifies_first_read
+        return bool(changes_activations) and _has_rows(binding, instruction)
+    return _has_rows(binding, instruction)
 
 
 def _has_rows(binding: Binding, instruction: Instruction) -> bool:

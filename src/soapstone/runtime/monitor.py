@@ -10,10 +10,15 @@ from soapstone.runtime.wait_log import WaitLog
 from soapstone.spec.waits import WaitReason
 
 
+class SuspendedError(Exception):
+    """A later generation has begun, so what the worker waits for may never happen."""
+
+
 class Monitor:
     """Guards the state that the executor shares with the I/O and gradient threads.
 
     `sent_bytes` counts the payloads that the worker has sent to its peers, by message type.
+    `can_finish_step` is false once a peer is lost or the worker is suspended.
     """
 
     def __init__(self) -> None:
@@ -23,7 +28,14 @@ class Monitor:
         self.waits = WaitLog()
         self.sent_bytes: Counter[str] = Counter()
         self.is_waiting = False
+        self.can_finish_step = True
+        self._is_suspended = False
         self._error: BaseException | None = None
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether any thread has called `fail`."""
+        return self._error is not None
 
     def notify(self) -> None:
         """Make the executor evaluate its predicate again."""
@@ -36,19 +48,40 @@ class Monitor:
         self._error = self._error or error
         self.notify()
 
-    def wait_until(
-        self, predicate: Callable[[], object], reason: WaitReason = WaitReason.OTHER
-    ) -> None:
-        """Block the executor until `predicate` is true, and record a wait for `reason`."""
+    def suspend(self) -> None:
+        """Make this and every later wait raise SuspendedError instead of blocking."""
         with self.lock:
-            if self._error is None and not predicate():
+            self.can_finish_step = False
+            self._is_suspended = True
+            self.notify()
+
+    def wait_until(
+        self,
+        predicate: Callable[[], object],
+        reason: WaitReason = WaitReason.OTHER,
+        grace_seconds: float = 0.0,
+    ) -> None:
+        """Block the executor until `predicate` is true, and record a wait for `reason`.
+
+        After `suspend`, raise SuspendedError if that takes longer than `grace_seconds`.
+        """
+
+        def has_ended() -> object:
+            return self._error or predicate()
+
+        with self.lock:
+            is_met = has_ended()
+            if not is_met:
                 start_time, self.is_waiting = time.perf_counter(), True
                 with self.waits.record_wait(reason):
-                    self.lock.wait_for(lambda: self._error or predicate())
+                    self.lock.wait_for(lambda: self._is_suspended or has_ended())
+                    is_met = not self._is_suspended or self.lock.wait_for(has_ended, grace_seconds)
                 self.wait_seconds += time.perf_counter() - start_time
                 self.is_waiting = False
             if self._error is not None:
                 raise self._error
+            if not is_met:
+                raise SuspendedError
 
 
 class BackgroundQueue:
@@ -57,7 +90,8 @@ class BackgroundQueue:
     def __init__(self, name: str, monitor: Monitor) -> None:
         self._queue: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
         self._monitor = monitor
-        threading.Thread(target=self._run, name=name, daemon=True).start()
+        self._thread = threading.Thread(target=self._run, name=name, daemon=True)
+        self._thread.start()
 
     def submit(self, work: Callable[[], None]) -> None:
         """Queue `work`."""
@@ -66,6 +100,10 @@ class BackgroundQueue:
     def close(self) -> None:
         """End the thread after the queued work."""
         self._queue.put(None)
+
+    def join(self) -> None:
+        """Return once the closed queue's thread has ended."""
+        self._thread.join()
 
     def _run(self) -> None:
         try:

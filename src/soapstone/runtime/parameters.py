@@ -2,15 +2,16 @@
 
 import threading
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.graph.batch import PassContext
+from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
+from soapstone.kernels.checksums import compute_checksum
 from soapstone.optimizer.state import ChunkState
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
@@ -26,8 +27,10 @@ from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.prepared_weights import PreparedWeights
+from soapstone.runtime.resident_sums import ResidentSums
 from soapstone.runtime.row_exchange import RowExchange, RowFetch
 from soapstone.runtime.row_multipliers import RowMultipliers
+from soapstone.runtime.step_ledger import OpenUnit, StepLedger, WeightChecksum
 from soapstone.runtime.weight_fetcher import Fetch, WeightCopy, WeightFetcher
 from soapstone.runtime.weight_server import DEFAULT_WINDOW, UPLINK_WINDOW, WeightServer
 from soapstone.spec.job import Job
@@ -47,6 +50,7 @@ class Parameters:
     def __init__(
         self,
         state: OwnedState,
+        resident_sums: ResidentSums,
         owners: list[int],
         templates: Mapping[Mode, Mapping[int, Template]],
         routes: ExchangeRoutes,
@@ -58,6 +62,7 @@ class Parameters:
     ) -> None:
         graph = state.graph
         self._state = state
+        self._resident_sums = resident_sums
         self._monitor = monitor
         self._arena = arena
         self._layout = layout
@@ -70,17 +75,15 @@ class Parameters:
             ParameterUse(shard, None): SparseTable(shard.region, shard.parameter.encoding)
             for shard in layout.sparse_weights
         }
-        self._sparse_accumulators = {
-            ParameterUse(s, None): SparseTable(s.region, s.parameter.accumulator_encoding)
-            for s in layout.sparse_accumulators
-        }
         all_templates = [item for stages in templates.values() for item in stages.values()]
         self._first_operators = find_whole_uses(all_templates)
         sums = {}
         for number, (offset, shard) in layout.sums.items():
             _, parameter, region = graph.chunks[number]
-            matrix = arena.get_matrix(offset, region, parameter.accumulator_encoding.dtype)
-            sums[number] = OwnedAccumulator(matrix, graph.term_counts[parameter], self.locks[shard])
+            memory = resident_sums.memory if shard else arena
+            matrix = memory.get_matrix(offset, region, parameter.accumulator_encoding.dtype)
+            term_count = graph.term_counts[parameter]
+            sums[number] = OwnedAccumulator(matrix, term_count, self.locks[shard], bool(shard))
         send_buffers, receive_buffers = (
             [arena.get_array(offset, (layout.message_bytes,), np.uint8) for offset in offsets]
             for offsets in (layout.send_buffers, layout.receive_buffers)
@@ -142,7 +145,7 @@ class Parameters:
             for shard in accumulator_shards
             if not routes.has_whole_shard(shard, peers.node, is_accumulator=True)
         }
-        accumulators = {s: self.get_accumulator(ParameterUse(s, None)) for s in accumulator_shards}
+        accumulators = resident_sums.matrices
         for shard, matrix in accumulators.items():
             self.sender.route_shard(shard, matrix, self.locks[shard])
         self.memory: dict[str, list[NDArray[Any]]] = {
@@ -169,9 +172,8 @@ class Parameters:
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._resident_fetches: list[Fetch] = []
         self._row_fetches: dict[ParameterUse, RowFetch] = {}
-        self._used_rows: dict[ParameterUse, NDArray[np.bool_]] = {}
         self._flushes: dict[ParameterUse, int] = {}
-        self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
+        self._discarded_accumulators: dict[ParameterShard, Accumulator] = {}
 
     def is_starting_step(self) -> bool:
         """Return whether the node moves the step's weights, or uses them for the first time.
@@ -215,7 +217,8 @@ class Parameters:
             if compute.weights and use in self._row_fetches:
                 self._rows.request_rows(self._row_fetches[use], indices)
             if compute.accumulators and (use.buffer or use.shard in self._row_accumulators):
-                self._used_rows.setdefault(use, np.zeros(region.row_count, bool))[indices] = True
+                used_rows = self._ledger.used_rows
+                used_rows.setdefault(use, np.zeros(region.row_count, bool))[indices] = True
 
     def prefetch_rows(self, template: Template, context: PassContext) -> None:
         """Start fetching the rows of resident weights that a later task of `template` looks up."""
@@ -249,7 +252,10 @@ class Parameters:
             return self._state.memory.get_matrix(offset, use.shard.region, np.float32)
         if table := self._sparse_weights.get(use):
             return table.matrix
-        offset = self._get_offset(use, self._layout.weights)
+        if use.buffer:
+            offset = self.scratch_offset + use.buffer.offset
+        else:
+            offset = self._layout.weights[use.shard]
         return self._arena.get_matrix(offset, use.shard.region, use.shard.parameter.encoding.dtype)
 
     def has_weights(self, use: ParameterUse) -> bool:
@@ -269,26 +275,81 @@ class Parameters:
         """Return the copied pieces of the weights of `use`, after `wait_for_weights`."""
         return (self._row_fetches.get(use) or self._fetches[use]).copies
 
+    def list_weight_checksums(self) -> list[WeightChecksum]:
+        """Return the checksums of the resident weights that have arrived, except owned rows."""
+        parts: list[tuple[ParameterShard, Indices | None]] = [
+            (fetch.shard, None) for fetch in self._resident_fetches if fetch.is_complete
+        ]
+        for fetch in self._row_fetches.values():
+            if rows := [copy.rows for copy in fetch.copies if copy.rows is not None]:
+                parts += [(fetch.shard, np.concatenate(rows))] * fetch.is_resident
+        return [WeightChecksum(*part, self._compute_weight_checksum(*part)) for part in parts]
+
+    def count_changed_weights(self, checksums: list[WeightChecksum]) -> int:
+        """Fetch the weights that `checksums` name, and return how many have another checksum."""
+        for shard, rows, _ in checksums:
+            use = ParameterUse(shard, None)
+            if rows is not None:
+                self._rows.request_rows(self._row_fetches[use], rows)
+            self.wait_for_weights(use)
+        return sum(self._compute_weight_checksum(s, rows) != c for s, rows, c in checksums)
+
+    def start_ledger(
+        self, ledger: StepLedger, retains_sums: bool, before_clearing: Callable[[], object]
+    ) -> None:
+        """Record the coming passes' sums in `ledger`, which may be that of the accumulators.
+
+        With `retains_sums`, a node that relays nothing keeps its accumulators until the next
+        ledger needs them. If the step can no longer end by then, `before_clearing` may block.
+        """
+        self._ledger = ledger
+        self._retains_sums = retains_sums and not self.collector.relays
+        self._before_clearing = before_clearing
+        self.accumulator_check.use_kernel_checksums(ledger.kernel_checksums)
+
+    def start_adding(self, units: Iterable[OpenUnit]) -> None:
+        """Prepare the accumulators for a pass of `units`."""
+        self._prepare_accumulators()
+        self._ledger.partial_units.update(unit.unit for unit in units if not unit.is_repeated)
+
     def get_accumulator(self, use: ParameterUse) -> Accumulator:
         """Return the accumulator of `use`. Hold `locks[use.shard]` while adding to it."""
-        if table := self._sparse_accumulators.get(use):
-            return table.matrix
-        offset = self._get_offset(use, self._layout.accumulators)
+        if not use.buffer:
+            return self._resident_sums.matrices[use.shard]
         parameter, region = use.shard
+        offset = self.scratch_offset + use.buffer.offset
         return self._arena.get_matrix(offset, region, parameter.accumulator_encoding.dtype)
+
+    def get_discarded_accumulator(self, use: ParameterUse) -> Accumulator:
+        """Return a matrix like the accumulator of `use`, whose sums no step uses."""
+        if use.shard not in self._discarded_accumulators:
+            self._discarded_accumulators[use.shard] = np.zeros_like(self.get_accumulator(use))
+        return self._discarded_accumulators[use.shard]
 
     def add_coverage(self, use: ParameterUse, coverage: Coverage, term_count: int) -> None:
         """Record that each token block of `coverage` added `term_count` terms to `use`."""
-        self._coverage[use] = self._coverage[use].add(coverage, term_count)
+        self._ledger.coverage[use] = self._ledger.coverage[use].add(coverage, term_count)
 
     def start_flush(self, use: ParameterUse) -> None:
         """Start sending the accumulator of `use`. A resident one is sent once in every step.
 
         That holds even if no pass used it, because other nodes may relay through this one.
+        If the step can no longer end, a resident one stays as it is for the next generation.
         """
-        matrix, coverage = self.get_accumulator(use), self._coverage.pop(use, Coverage())
-        is_used = self._used_rows.pop(use, None)
-        self._flushes[use] = self.sender.start_flush(self._step + 1, use, matrix, coverage, is_used)
+        if not (use.buffer or self._monitor.can_finish_step):
+            return
+        self._prepare_accumulators()
+        ledger = self._ledger
+        is_retained = self._retains_sums and not use.buffer
+        coverage = ledger.coverage[use]
+        is_used = ledger.used_rows.get(use)
+        if not is_retained:
+            ledger.is_valid = False
+            del ledger.coverage[use]
+            ledger.used_rows.pop(use, None)
+        self._flushes[use] = self.sender.start_flush(
+            self._step + 1, use, self.get_accumulator(use), coverage, is_used, is_retained
+        )
 
     def wait_for_flush(self, use: ParameterUse) -> None:
         """Block until the memory of `use` can be reused."""
@@ -299,8 +360,8 @@ class Parameters:
         for use in (*self._fetches, *self._row_fetches):
             self.wait_for_weights(use)
         self.sender.wait_for_all_flushes()
-        for table in self._sparse_accumulators.values():
-            table.release_pages()
+        if not self._resident_sums.is_retained:
+            self._resident_sums.release_tables()
 
     def close(self) -> None:
         """End the threads that pack and unpack."""
@@ -308,7 +369,31 @@ class Parameters:
         self._packer.close()
         self._unpacker.close()
 
-    def _get_offset(self, use: ParameterUse, resident_offsets: dict[ParameterShard, int]) -> int:
-        if use.buffer:
-            return self.scratch_offset + use.buffer.offset
-        return resident_offsets[use.shard]
+    def join_threads(self) -> None:
+        """Return once no thread of the closed exchanges reads or writes any array."""
+        self._packer.join()
+        self._unpacker.join()
+
+    def release_pages(self) -> None:
+        """Free the memory of the sparse weights."""
+        for table in self._sparse_weights.values():
+            table.release_pages()
+
+    def _prepare_accumulators(self) -> None:
+        """Make the resident accumulators those of the present ledger."""
+        sums = self._resident_sums
+        if sums.is_retained and sums.ledger is not self._ledger:
+            if not self._monitor.can_finish_step:
+                self._before_clearing()
+            sums.clear_matrices()
+        sums.ledger = self._ledger
+        sums.is_retained = self._retains_sums
+
+    def _compute_weight_checksum(self, shard: ParameterShard, rows: Indices | None) -> int:
+        """The multipliers of a quantized parameter count as a part of its rows."""
+        index = slice(None) if rows is None else rows
+        checksum = compute_checksum(self.get_weights(ParameterUse(shard, None))[index])
+        if shard.parameter.is_quantized:
+            multipliers = self.multipliers.values[shard.parameter][shard.region.row_start :]
+            checksum += compute_checksum(multipliers[: shard.region.row_count][index])
+        return checksum

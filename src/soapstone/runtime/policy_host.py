@@ -24,6 +24,8 @@ class PolicyHost:
 
     All nodes start the same batches in the same order, so a count identifies a batch. A message
     for a later batch waits for it, and one for an earlier batch is dropped.
+
+    `wide_micro_batch_seconds` is the planned time of a micro-batch in the node's wide replicas.
     """
 
     def __init__(
@@ -47,6 +49,12 @@ class PolicyHost:
         self._sequence = 0
         self._queues: dict[int, deque[PolicyMessage | Command]] = defaultdict(deque)
         self._is_delivering = False
+        self._is_suspended = False
+        self.wide_micro_batch_seconds = sum(
+            schedule.micro_batch_seconds[stage][replica]
+            for stage, (replica, _) in lowerings[Mode.TRAINING].roles[peers.node].items()
+            if len(layout.groups[stage]) > 1
+        )
         peers.register(PolicyData, self._handle_data)
 
     def start_batch(self, mode: Mode, micro_batches: Sequence[int]) -> SlotTable:
@@ -75,8 +83,16 @@ class PolicyHost:
             self._queue_message,
             self._queue_command,
         )
+        if self._is_suspended:
+            self._policy.suspend()
         self._deliver_messages()
         return self._slots
+
+    def suspend(self) -> None:
+        """Let the node start no further micro-batch."""
+        self._is_suspended = True
+        if self._sequence:
+            self._policy.suspend()
 
     def _queue_message(self, node: int, message: PolicyMessage | Command) -> None:
         """Send `message` to `node`. If that is this one, it waits for `_deliver_messages`."""

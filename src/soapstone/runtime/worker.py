@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from contextlib import suppress
 
 from soapstone.data.files import get_read_count
 from soapstone.data.roots import restrict_process
@@ -19,9 +20,11 @@ from soapstone.protocol.encoding import decompress_broadcast, decompress_value
 from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
 from soapstone.runtime.commit_pacer import CommitPacer
 from soapstone.runtime.engine import Engine, StepHooks
+from soapstone.runtime.monitor import SuspendedError
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.reservation import Reservation
-from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
+from soapstone.runtime.resident_sums import ResidentSums
+from soapstone.runtime.worker_link import AgentLink, GenerationLink, exit_on_disconnection
 from soapstone.spec.commit_streams import count_commit_streams
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
@@ -33,6 +36,7 @@ from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chai
 from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import Connection
+from soapstone.transport.frames import ChecksumError
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 MAX_SET_UP_CPU_SECONDS = 900
@@ -49,38 +53,90 @@ def run_worker(agent_socket: socket.socket) -> None:
     settings: WorkerSettings = connection.receive(WorkerSettings)
     if settings.reserved_bytes:
         reservation = Reservation(settings.reserved_bytes, settings.thread_count, settings.niceness)
-    link = AgentLink(connection, settings)
+    agent = AgentLink(connection, settings)
     restrict_process(settings.data_roots)
-    worker = _Worker(link, reservation)
-    threading.Thread(target=worker.report_progress, name="progress", daemon=True).start()
+    resources = _Resources(reservation)
+    agent.on_suspension = resources.suspend_engine
+    worker = _Worker(agent.latest, settings, resources)
+
+    def report_progress() -> None:
+        while True:
+            agent.send_message(worker.build_progress_report())
+            time.sleep(settings.progress_interval_seconds)
+
+    threading.Thread(target=report_progress, name="progress", daemon=True).start()
     os.nice(settings.niceness)  # Affects only this thread and those that it starts later.
-    try:
-        worker.train_job()
-    except Exception as error:
-        worker.report_failure(error)
-    link.wait_until_killed()
+    while True:
+        worker.run_generation(agent.own_failure)
+        worker = _Worker(agent.latest, settings, resources)
+
+
+class _Resources:
+    """What each generation leaves to the next one: the last `engine`, and the kernels' `pools`."""
+
+    def __init__(self, reservation: Reservation | None) -> None:
+        self.engine: Engine | None = None
+        self.pools: list[pool.Pool] = []
+        self._reservation = reservation
+        self._encoded_job = b""
+
+    def suspend_engine(self) -> None:
+        if self.engine is not None:
+            self.engine.suspend()
+
+    def replace_engine(
+        self,
+        start: messages.StartWorker,
+        job: Job,
+        plan: Plan,
+        create_mesh: Callable[[MeshHandler], Mesh],
+    ) -> Engine:
+        """Return an engine that has the last one's work on the step after `start.step`, if any."""
+        kept_sums: ResidentSums | None = None
+        if self.engine is not None:
+            is_same_job = start.job == self._encoded_job
+            kept_sums = self.engine.release_memory(start.step + 1 if is_same_job else None)
+            self.engine = None
+        reservation = self._reservation
+        self._reservation = None
+        self._encoded_job = start.job
+        self.engine = Engine(job, plan, start.node_index, create_mesh, reservation, None, kept_sums)
+        return self.engine
 
 
 class _PeerRecorder:
-    """Passes events on to the engine's `handler`, and remembers the first peer that failed."""
+    """Passes events on to the engine's `handler`, and remembers the first peer that failed.
 
-    def __init__(self, handler: MeshHandler) -> None:
+    A broken connection goes to `on_loss` instead, so that the engine computes what it still can.
+    """
+
+    def __init__(self, handler: MeshHandler, on_loss: Callable[[Exception], None]) -> None:
         self.get_buffers, self.handle_message = handler.get_buffers, handler.handle_message
         self.failed_peer: int | None = None
         self._handler = handler
+        self._on_loss = on_loss
 
     def handle_error(self, peer: int, error: Exception) -> None:
         if self.failed_peer is None:
             self.failed_peer = peer
-        self._handler.handle_error(peer, error)
+        if isinstance(error, OSError) and not isinstance(error, ChecksumError):
+            self._on_loss(ConnectionError(f"the connection to worker {peer} failed: {error}"))
+        else:
+            self._handler.handle_error(peer, error)
 
 
 class _Worker:
     """One generation of one job on this node."""
 
-    def __init__(self, link: AgentLink, reservation: Reservation | None) -> None:
-        self._link, self._start, self._settings = link, link.start, link.settings
-        self._step, self._reservation = self._start.step, reservation
+    def __init__(
+        self, link: GenerationLink, settings: WorkerSettings, resources: _Resources
+    ) -> None:
+        self._link = link
+        self._start = link.start
+        self._settings = settings
+        self._resources = resources
+        self._step = link.start.step
+        self._listener: socket.socket | None = None
         self._engine: Engine | None = None
         self._reader: StateReader | None = None
         self._writer: ConcurrentWriter | None = None
@@ -88,27 +144,68 @@ class _Worker:
         self._mesh: Mesh | None = None
         self._storer = ThreadPoolExecutor(1, "state-writer")
         self._set_up_clock = time.pthread_getcpuclockid(threading.get_ident())
+        self._set_up_start_seconds = time.thread_time()
         self._set_up_seconds = 0
-        self._pools: list[pool.Pool] = []
+        self._is_closed = False
 
-    def train_job(self) -> None:
-        start, settings = self._start, self._settings
+    def run_generation(self, earlier_failure: Exception | None) -> None:
+        """Train until the next generation. A process with an `earlier_failure` only reports it."""
+        try:
+            if earlier_failure is not None:
+                raise earlier_failure
+            with suppress(SuspendedError):
+                self._train_job()
+        except Exception as error:
+            self._report_failure(error)
+        self._link.wait_for_suspension()
+        self._is_closed = True
+        if self._writer is not None:
+            self._storer.submit(self._writer.close)
+        self._storer.shutdown(wait=False)
+        if self._listener is not None and self._mesh is None:
+            self._listener.close()
+
+    def build_progress_report(self) -> ProgressReport:
+        engine = self._engine
+        progress = messages.WorkerProgress(
+            job_id=self._start.job_id,
+            generation=self._start.generation,
+            progress_count=self._count_progress(),
+            step=self._step,
+            step_fraction=engine.step_fraction if engine else 0.0,
+            is_waiting=self._link.is_waiting or bool(engine and engine.is_waiting),
+            overflow_count=engine.overflow_count if engine else 0,
+        )
+        engine = self._resources.engine
+        arena_bytes = engine.resident_bytes if engine else self._settings.reserved_bytes
+        return ProgressReport(progress=progress, arena_bytes=arena_bytes)
+
+    def _train_job(self) -> None:
+        start, settings, resources = self._start, self._settings, self._resources
         self._listener = open_listener(settings.bind_host)
         address = settings.advertise_host, get_listener_address(self._listener)[1]
         self._link.send_report(messages.WorkerListening, address=address)
         job = decompress_value(start.job, Job)
         self._plan = decompress_broadcast(start.plan, Plan)
-        pool.start_threads(settings.thread_count, settings.cpu_ids)
-        self._pools = pool.list_pools()
-        engine = self._engine = Engine(
-            job, self._plan, start.node_index, self._create_mesh, self._reservation
-        )
+        if not resources.pools:
+            pool.start_threads(settings.thread_count, settings.cpu_ids)
+            resources.pools = pool.list_pools()
+        if resources.engine is not None:
+            # Once all workers listen, none needs the last mesh to end a micro-batch.
+            self._link.wait_for_addresses()
+            self._link.check_suspension()
+        engine = self._engine = resources.replace_engine(start, job, self._plan, self._create_mesh)
+        self._link.check_suspension()
+        if self._recorder is not None and self._recorder.failed_peer is not None:
+            engine.record_lost_peer()
         partial_digest = self._load_state(job, engine)
         own_name = self._plan.nodes[start.node_index]
         partners = (start.holders.keys() - {own_name}) & set(self._plan.nodes)
         partner = self._plan.nodes.index(partners.pop()) if partners else None
-        is_busy = functools.partial(engine.is_starting_step, partner)
-        self._pacer = CommitPacer(is_busy, settings.peer_timeout_seconds / 2)
+        self._pacer = CommitPacer(
+            lambda: not engine.expects_losses and engine.is_starting_step(partner),
+            settings.peer_timeout_seconds / 2,
+        )
         create_writer = functools.partial(
             StateWriter,
             start.job_id,
@@ -140,34 +237,23 @@ class _Worker:
             partial_digest=partial_digest,
             moved_bytes=self._count_moved_bytes(),
         )
-        gc.freeze()
+        gc.collect()  # The last generation's program.
         self._link.wait_for_run()
         for self._step in range(start.step + 1, job.last_step + 1):
             self._run_step(job, engine, writer)
 
-    def report_failure(self, error: Exception) -> None:
+    def _report_failure(self, error: Exception) -> None:
         """Report `error` after the step that is being stored, which can then still commit."""
         peer = self._recorder.failed_peer if self._recorder else None
         peer_name = None if peer is None else self._plan.nodes[peer]
         if not isinstance(error, ConnectionError):
-            self._storer.shutdown()
+            self._storer.submit(lambda: None).result()
         self._link.report_failure(error, peer_name)
 
-    def report_progress(self) -> None:
-        while True:
-            engine = self._engine
-            progress = messages.WorkerProgress(
-                job_id=self._start.job_id,
-                generation=self._start.generation,
-                progress_count=self._count_progress(),
-                step=self._step,
-                step_fraction=engine.step_fraction if engine else 0.0,
-                is_waiting=self._link.is_waiting or bool(engine and engine.is_waiting),
-                overflow_count=engine.overflow_count if engine else 0,
-            )
-            arena_bytes = engine.resident_bytes if engine else self._settings.reserved_bytes
-            self._link.send_message(ProgressReport(progress=progress, arena_bytes=arena_bytes))
-            time.sleep(self._settings.progress_interval_seconds)
+    def _handle_lost_peer(self, error: Exception) -> None:
+        if self._engine is not None:
+            self._engine.record_lost_peer()
+        self._report_failure(error)
 
     def _count_progress(self) -> int:
         """Set-up has no instructions to count, so the main thread's CPU time stands for them.
@@ -175,10 +261,11 @@ class _Worker:
         Only whole seconds count, so a thread that merely polls makes no progress.
         """
         if self._writer is None:
-            self._set_up_seconds = int(time.clock_gettime(self._set_up_clock))
+            cpu_seconds = time.clock_gettime(self._set_up_clock)
+            self._set_up_seconds = int(cpu_seconds - self._set_up_start_seconds)
         return (
             min(self._set_up_seconds, MAX_SET_UP_CPU_SECONDS)
-            + sum(item.count_progress() for item in self._pools)
+            + sum(item.count_progress() for item in self._resources.pools)
             + get_read_count()
             + (self._engine.progress_count if self._engine else 0)
             + (self._mesh.progress_count if self._mesh else 0)
@@ -189,7 +276,8 @@ class _Worker:
     def _create_mesh(self, handler: MeshHandler) -> Mesh:
         start, settings = self._start, self._settings
         addresses = self._link.wait_for_addresses()
-        self._recorder = _PeerRecorder(handler)
+        self._recorder = _PeerRecorder(handler, self._handle_lost_peer)
+        assert self._listener is not None
         self._mesh = Mesh(
             self._listener,
             addresses,
@@ -216,9 +304,17 @@ class _Worker:
                 verify_initial_state(engine.state.chunks, checksum)
             return digest
         self._reader = StateReader(start.source, settings.secret, settings.peer_timeout_seconds)
-        with self._reader as reader:
-            reader.read_states(engine.state.chunks)
-            return reader.compute_digest()
+        states = dict(engine.state.chunks)
+
+        def read_states(reader: StateReader) -> str:
+            with reader:
+                reader.read_states(states)
+                return reader.compute_digest()
+
+        try:  # A frozen holder must not delay the next generation.
+            return self._link.wait_for_result(self._storer.submit(read_states, self._reader))
+        finally:
+            states.clear()  # An abandoned read ends at its next chunk.
 
     def _count_moved_bytes(self) -> int:
         if self._reader is None:
@@ -239,7 +335,11 @@ class _Worker:
             )
             self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
 
-        hooks = StepHooks(before_update=wait_for_commit, after_update=start_storing)
+        hooks = StepHooks(
+            before_update=wait_for_commit,
+            after_update=start_storing,
+            before_clearing=wait_for_commit,
+        )
         if self._plan.snapshot_interval > 1:
             # Until its commit, the previous step's gradients may be on their way to the stores.
             hooks = hooks._replace(before_overwrite=wait_for_commit)
@@ -286,4 +386,5 @@ class _Worker:
         except CancelledError:
             pass
         except Exception as error:
-            self._link.report_failure(error)
+            if not self._is_closed:  # The state's memory may have been freed.
+                self._link.report_failure(error)

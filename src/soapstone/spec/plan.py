@@ -79,6 +79,11 @@ class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     two relay resident weights in the other direction. `hosts` and `racks` number each node's host
     and rack; for `rack`, empty `hosts` mean one node on each. Without `pack_gradients`, gradients
     and weights travel unpacked, which takes two to three times the bytes and less CPU time.
+
+    With `retains_gradients`, owners sum in memory of their own, so that an accumulator still has
+    only its node's work after the exchange. A loss at the end of a step then costs little. That
+    takes memory and one more pass over the accumulators, so only the repair after a loss sets it
+    (journal/kept-work.md).
     """
 
     stages: tuple[Stage, ...]
@@ -87,6 +92,7 @@ class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     racks: tuple[int, ...] = ()
     hosts: tuple[int, ...] = ()
     pack_gradients: bool = True
+    retains_gradients: bool = False
 
     @property
     def has_weight_deltas(self) -> bool:

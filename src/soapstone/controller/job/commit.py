@@ -113,10 +113,10 @@ def _find_move(machine: "JobMachine", run: Run, step_count: int) -> Restart | No
     is_searching = machine.specification.planning.is_searching
     cost_seconds = 2 * run.start_seconds
     if machine.plans.switch_to_candidate(view.cluster, step_count, cost_seconds, is_searching):
-        return Restart("starting", "switching to a faster plan")
+        return Restart("starting", "switching to a faster plan", keeps_workers=True)
     avoided_nodes = machine.policy.avoidance.list_avoided()
     if machine.startup.partners.decide_restart(machine.job, run.outline, avoided_nodes):
-        return Restart("starting", "moving second copies to other nodes")
+        return Restart("starting", "moving second copies to other nodes", keeps_workers=True)
     return None
 
 

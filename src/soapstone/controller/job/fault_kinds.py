@@ -24,13 +24,15 @@ class FaultRule(NamedTuple):
 
     The job avoids a node from its `suspicion_count`th fault. It may fail from `max_attempts`
     faults in one step, once they have shown that no node is to blame. A fault that has moved
-    between nodes `max_move_count` times follows the job.
+    between nodes `max_move_count` times follows the job. One that `keeps_workers` casts no doubt on
+    what the remaining workers have computed.
     """
 
     cause: FaultCause
     suspicion_count: int = 1
     max_attempts: int | None = None
     max_move_count: int = 20
+    keeps_workers: bool = False
 
 
 FAULT_RULES: dict[FaultKind, FaultRule] = {
@@ -40,17 +42,17 @@ FAULT_RULES: dict[FaultKind, FaultRule] = {
     "memory": FaultRule(FaultCause.JOB, max_attempts=3),
     "data_unavailable": FaultRule(FaultCause.JOB, suspicion_count=2),
     "stall": FaultRule(FaultCause.JOB),
-    "load": FaultRule(FaultCause.JOB, suspicion_count=3),
+    "load": FaultRule(FaultCause.JOB, suspicion_count=3, keeps_workers=True),
     "system": FaultRule(FaultCause.NODE),
     "allocation": FaultRule(FaultCause.NODE, max_attempts=3),
     "internal": FaultRule(FaultCause.NODE, max_attempts=3),
-    "crash": FaultRule(FaultCause.NODE, suspicion_count=2, max_attempts=20),
-    "silence": FaultRule(FaultCause.NODE, suspicion_count=2),
+    "crash": FaultRule(FaultCause.NODE, suspicion_count=2, max_attempts=20, keeps_workers=True),
+    "silence": FaultRule(FaultCause.NODE, suspicion_count=2, keeps_workers=True),
     "corruption": FaultRule(FaultCause.NODE, suspicion_count=3),
     "miscomputation": FaultRule(FaultCause.NODE),
-    "disconnect": FaultRule(FaultCause.NODE),
-    "peer": FaultRule(FaultCause.LINK, suspicion_count=2),
-    "store": FaultRule(FaultCause.DISK, suspicion_count=2),
+    "disconnect": FaultRule(FaultCause.NODE, keeps_workers=True),
+    "peer": FaultRule(FaultCause.LINK, suspicion_count=2, keeps_workers=True),
+    "store": FaultRule(FaultCause.DISK, suspicion_count=2, keeps_workers=True),
 }
 
 

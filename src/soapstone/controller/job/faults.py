@@ -1,6 +1,7 @@
 """What a job does after a fault: restart, avoid nodes, pause or stop."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 import msgspec
 
@@ -71,6 +72,15 @@ class FaultPolicy:
         reaction = self._choose_reaction(fault, step)
         self.avoidance.add_fault(fault, reaction.delay_seconds)
         return reaction
+
+    def select_kept_workers(self, fault: Fault, workers: Iterable[str]) -> set[str]:
+        """Return the `workers` that keep their processes and work after the counted `fault`.
+
+        If a step keeps failing for other reasons than lost nodes, all start afresh.
+        """
+        if not fault.rule.keeps_workers or self._counts.total() >= REPORTED_FAULT_COUNT:
+            return set()
+        return set(workers).difference(fault.suspects if fault.kind == "silence" else ())
 
     def _choose_reaction(self, fault: Fault, step: int) -> Reaction:
         count = self._counts[fault.kind]

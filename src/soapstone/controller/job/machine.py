@@ -1,7 +1,7 @@
 """The state machine of one job: its phases, and one step function for each."""
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Set
 from contextlib import contextmanager
 from typing import assert_never
 
@@ -165,9 +165,16 @@ class JobMachine:
         if self.run is not None and record is not None and self.run.is_awaiting_commit(record):
             self.run.release_step()
 
-    def restart(self, state: JobState, reason: str | None, floor: int = 0) -> None:
+    def restart(
+        self,
+        state: JobState,
+        reason: str | None,
+        floor: int = 0,
+        kept_nodes: Set[str] = frozenset(),
+    ) -> None:
         """Kill the workers, and enter `state` in a generation above the current one and `floor`.
 
+        The workers of `kept_nodes` keep their processes and finished work for a new start.
         The next phase follows from `state` and the record's `is_held`. A job that stops also ends
         a recomputation that it does not need.
         """
@@ -180,8 +187,9 @@ class JobMachine:
             self.apply_restart(self.recomputer.finish(reason))
             return
         self._stored_step = None
+        self.plans.has_kept_workers = bool(kept_nodes)
         if self.run is not None:
-            self.run.stop(is_restarting=state == "starting")
+            self.run.stop(state == "starting", kept_nodes)
             self.run = None
         elif self.adoption is not None:
             self.adoption.stop_workers(is_restarting=state == "starting")
@@ -193,7 +201,8 @@ class JobMachine:
     def apply_restart(self, restart: Restart | None) -> None:
         """Call `restart` with the arguments that a component has asked for, if any."""
         if restart is not None:
-            self.restart(restart.state, restart.reason, restart.floor)
+            kept_nodes = self.run.nodes if self.run and restart.keeps_workers else set()
+            self.restart(restart.state, restart.reason, restart.floor, kept_nodes)
 
     def fail(self, reason: str, is_input_error: bool = False) -> None:
         """Fail the job, or only its recomputation if the job does not need that."""
@@ -451,7 +460,9 @@ class JobMachine:
             self.policy.pause_reason = reaction.pause_reason
         else:
             self._count_recovery(fault.reason)
-            self.restart("starting", self.record.reason)
+            assert self.run is not None
+            kept_nodes = self.policy.select_kept_workers(fault, self.run.outline.nodes)
+            self.restart("starting", self.record.reason, kept_nodes=kept_nodes)
         batch_seconds = FAULT_BATCH_SECONDS_PER_NODE * len(self.queue_view.cluster.nodes)
         delay_seconds = max(reaction.delay_seconds, FAULT_BATCH_SECONDS, batch_seconds)
         self._retry_at = self.context.environment.get_time() + delay_seconds

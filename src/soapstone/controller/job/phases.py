@@ -31,11 +31,15 @@ class JobPhase(Enum):
 
 
 class Restart(msgspec.Struct, frozen=True):
-    """Kill the workers, and enter `state` in a generation above the current one and `floor`."""
+    """Stop the workers, and enter `state` in a generation above the current one and `floor`.
+
+    If it `keeps_workers`, the next generation gets their processes and their finished work.
+    """
 
     state: JobState
     reason: str | None
     floor: int = 0
+    keeps_workers: bool = False
 
 
 def get_initial_phase(record: JobRecord) -> JobPhase:

@@ -70,7 +70,7 @@ class PlanSelector:
     """Holds a job's `current` plan, and a `candidate` that a background search has found.
 
     `declined_node_count` is the size of the last offer whose further nodes did not pay, or 0.
-    `traced` is the last step with spans.
+    `traced` is the last step with spans. If the job `has_kept_workers`, a repair keeps the stages.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -85,6 +85,7 @@ class PlanSelector:
         self._unfit_sets = ("", UnfitSets())
         self._given_plan_hashes: dict[str, str] = {}
         self.declined_node_count = 0
+        self.has_kept_workers = False
         self._searched_offer: Offer | None = None
         self._link_version = context.membership.link_version
         self._search_trigger = SearchTrigger(context.environment.get_time())
@@ -379,6 +380,7 @@ class PlanSelector:
             is_background=is_background,
             speeds=self._get_speeds([node.name for node in cluster.nodes]),
             running=self.current.outline.plan if is_background and self.current else None,
+            keeps_stages=previous is not None and self.has_kept_workers,
         )
         self._awaited[is_background] = request
         self._link_version = self._context.membership.link_version

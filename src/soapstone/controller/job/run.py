@@ -1,6 +1,7 @@
 """The workers of one generation: their start, and the reports that allow a step to commit."""
 
 from collections import Counter, defaultdict
+from collections.abc import Set
 
 import msgspec
 from msgspec.structs import replace
@@ -128,11 +129,19 @@ class Run:
         self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
         self._broadcast(messages.StepCommitted, step=step)
 
-    def stop(self, is_restarting: bool) -> None:
-        """Kill the workers."""
+    def stop(self, is_restarting: bool, kept_nodes: Set[str]) -> None:
+        """Kill the workers, except that those of `kept_nodes` stay for a restart."""
         self._context.membership.step_bytes.pop(self._context.job_id, None)
         self.record_peak_memory()
-        self._broadcast(messages.StopWorker, is_restarting=is_restarting)
+        for is_kept in (False, True):
+            message = messages.StopWorker(
+                job_id=self._context.job_id,
+                generation=self.generation,
+                is_restarting=is_restarting,
+                keeps_process=is_kept,
+            )
+            names = [name for name in self.outline.nodes if (name in kept_nodes) == is_kept]
+            self._context.environment.send(names, message)
 
     def record_peak_memory(self) -> None:
         """Raise the record's `peak_memory_bytes` to this run's."""

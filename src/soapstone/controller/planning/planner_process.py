@@ -56,7 +56,12 @@ def get_background_seconds(predicted: Prediction) -> float:
     return min(seconds, MAX_BACKGROUND_SECONDS) if seconds >= MIN_BACKGROUND_SECONDS else 0.0
 
 
-def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
+def choose_plan(
+    specification: Specification,
+    cluster: Cluster,
+    previous: Plan | None,
+    keeps_stages: bool = False,
+) -> Plan:
     """Plan as the user asked. A given plan that has lost nodes is repaired like any other.
 
     If nothing fits all nodes, the smaller ones are left out, as they were in the job's sizing.
@@ -73,10 +78,11 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
 
     def plan_on_nodes(nodes: Cluster) -> Plan:
         limited = _limit_redo_log(job, nodes, planning.plan) if planning.plan else job
+        plan = partial(plan_job, limited, nodes, planning.strategy, planning.search_seed)
         if previous is not None:
             with suppress(InputError):  # A repair tries only a few shapes.
-                return plan_job(limited, nodes, planning.strategy, planning.search_seed, previous)
-        return plan_job(limited, nodes, planning.strategy, planning.search_seed, None, seconds)
+                return plan(previous=previous, keeps_stages=keeps_stages)
+        return plan(search_seconds=seconds)
 
     return try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
 
@@ -137,7 +143,7 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
                 specification, cluster, decompress_broadcast(request.running, Plan)
             )
         previous = decompress_broadcast(request.previous, Plan) if request.previous else None
-        plan = choose_plan(specification, cluster, previous)
+        plan = choose_plan(specification, cluster, previous, request.keeps_stages)
         may_improve = get_background_seconds(plan.predicted) > (planning.search_seconds or 0)
         return msgspec.structs.replace(
             outline_plan(specification.job, plan), may_improve=may_improve

@@ -54,8 +54,12 @@ class MemoryBudget:
         program_bytes += _estimate_commit_bytes(problem)
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
-        has_deltas = lowerings[0].strategy.has_weight_deltas
-        self._measure_worker = partial(measure_worker_bytes, problem.graph, has_deltas=has_deltas)
+        self._measure_worker = partial(
+            measure_worker_bytes,
+            problem.graph,
+            has_deltas=lowerings[0].strategy.has_weight_deltas,
+            retains_gradients=lowerings[0].strategy.retains_gradients,
+        )
         sizes = {key: self._measure_worker(key, 0, []) for key in set(keys)}
         total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
         self._free_bytes = (total_bytes * (1 - RESERVED_FRACTION)).astype(int) - self._fixed_bytes

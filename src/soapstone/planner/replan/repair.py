@@ -37,7 +37,7 @@ class Repair(NamedTuple):
 
 def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
     """Return the new index of each chunk's previous owner, if that node remains."""
-    indices = _map_nodes(problem, previous)
+    indices = map_nodes(problem, previous)
     owners = enumerate(previous.list_owners())
     return {chunk: indices[owner] for chunk, owner in owners if owner in indices}
 
@@ -82,7 +82,8 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
     raise build_fit_error(problem, errors.values())
 
 
-def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
+def map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
+    """Return the new index of each remaining node of `previous`, by its old one."""
     indices = {node.name: index for index, node in enumerate(problem.hardware.nodes)}
     return {old: indices[name] for old, name in enumerate(previous.nodes) if name in indices}
 
@@ -141,7 +142,7 @@ def _iterate_groups(builder: LayoutBuilder, previous: Plan) -> Iterator[dict[Rep
 
     A node that was in several groups, which the estimator does not model, stays in the first.
     """
-    indices, used = _map_nodes(builder.problem, previous), set[int]()
+    indices, used = map_nodes(builder.problem, previous), set[int]()
     survivors: dict[Replicas, Replicas] = {}
     for old in dict.fromkeys(stage.replicas for stage in previous.strategy.stages):
         whole = (tuple(map(indices.__getitem__, r)) for r in old if indices.keys() >= set(r))

@@ -60,10 +60,14 @@ class InputArrival(_Message):
 
 
 class PieceEnd(_Message):
-    """To a leader, from its own rank: `lane` has ended its piece, in a usual time if `is_timed`."""
+    """To a leader, from its own rank: `lane` has ended its piece, in a usual time if `is_timed`.
+
+    If the piece `is_abandoned`, its micro-batches get no further one.
+    """
 
     lane: int
     is_timed: bool
+    is_abandoned: bool = False
 
 
 class SlotRelease(_Message):

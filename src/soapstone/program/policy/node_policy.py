@@ -99,6 +99,11 @@ class NodePolicy:
             group.handle_message(message, now)
             self._changed[group] = None
 
+    def suspend(self) -> None:
+        """Order only the pieces that end started micro-batches from now on."""
+        for stage, group in self._groups.items():
+            group.replicas[stage].suspend()
+
     def dispatch(self, now: float) -> None:
         """Send the assignments, commands and reports that the messages so far call for."""
         for part in self._changed:
@@ -180,7 +185,7 @@ class _Group:
         # The first forward task of each step also waits for the stage's weights.
         if end.is_timed and not (is_first and (phase == Phase.FORWARD or not self._speed.is_warm)):
             self._record_piece(end.lane, len(units) * fraction * replica.planned_seconds)
-        for unit in units:
+        for unit in () if end.is_abandoned else units:
             replica.end_piece(unit)
         self._speed.is_warm |= is_first and units[0].piece == len(units[0].pieces)
         self._is_report_due |= phase == Phase.INPUT_GRADIENT

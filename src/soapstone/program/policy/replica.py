@@ -77,6 +77,7 @@ class Replica:
         self._is_forward_due = False
         self._assigned_count = 0
         self._is_closed = False
+        self._is_suspended = False
         self._has_gradient = stage == len(shapes) - 1
 
     def add_assignment(self, assignment: Assignment) -> None:
@@ -109,6 +110,12 @@ class Replica:
             self._send_command(self.nodes, CloseStage(self.stage))
             ready = self._ready[Phase.WEIGHT_GRADIENT]
             ready[:] = sorted(self._get_key(self._units[number]) for _, number in ready)
+
+    def suspend(self) -> None:
+        """Start no further micro-batch."""
+        self._is_suspended = True
+        for ready in self._ready.values():
+            ready[:] = sorted(key for key in ready if self._may_run(self._units[key[-1]]))
 
     def get_priority(self) -> tuple[int, int, int] | None:
         """Return the rank of the best ready piece among those of the nodes' other stages.
@@ -185,8 +192,17 @@ class Replica:
         self._queue_if_ready(unit)
 
     def _queue_if_ready(self, unit: Unit) -> None:
-        if not unit.missing_counts[unit.piece]:
+        if not unit.missing_counts[unit.piece] and self._may_run(unit):
             heapq.heappush(self._ready[unit.pieces[unit.piece].phase], self._get_key(unit))
+
+    def _may_run(self, unit: Unit) -> bool:
+        """A suspended rank waits for further pieces only while it has partial sums.
+
+        Input gradients leave those, and so may the last stage's forward task.
+        """
+        if not self._is_suspended or unit.pieces[unit.piece].phase == Phase.WEIGHT_GRADIENT:
+            return True
+        return unit.piece > 0 and (len(self.nodes) == 1 or self.stage == len(self._shapes) - 1)
 
     def _choose_phase(self) -> Phase | None:
         if self._is_forward_due and self._ready[Phase.FORWARD]:

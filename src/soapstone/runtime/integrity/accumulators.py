@@ -2,7 +2,7 @@
 
 import threading
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,7 +20,10 @@ class AccumulatorCheck(IntegrityCheck):
     """
 
     def __init__(self, parameters: Sequence[Parameter]) -> None:
-        self._kernel_sums = {parameter: np.empty(1, np.int64) for parameter in parameters}
+        self._parameters = parameters
+        self._kernel_sums: Mapping[Parameter, NDArray[np.int64]] = {
+            parameter: np.empty(1, np.int64) for parameter in parameters
+        }
         self._other_sums: Counter[Parameter] = Counter()
         self._lock = threading.Lock()
         self.reset()
@@ -31,6 +34,12 @@ class AccumulatorCheck(IntegrityCheck):
             self._other_sums.clear()
         for kernel_sum in self._kernel_sums.values():
             kernel_sum.fill(0)
+
+    def use_kernel_checksums(self, checksums: Mapping[Parameter, NDArray[np.int64]]) -> None:
+        """Let kernels add to `checksums` from now on. Their present values count as entered."""
+        for parameter, kernel_sum in self._kernel_sums.items():
+            self.add_checksum(parameter, kernel_sum.item())
+        self._kernel_sums = {parameter: checksums[parameter] for parameter in self._parameters}
 
     def get_kernel_checksum(self, parameter: Parameter) -> NDArray[np.int64]:
         """Return the checksum that kernels update when they add to `parameter`'s accumulators."""

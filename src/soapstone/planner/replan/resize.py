@@ -1,0 +1,137 @@
+"""The previous plan's stages on the nodes that there are now, so that workers keep their work."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from statistics import harmonic_mean
+
+import numpy as np
+from msgspec.structs import replace
+
+from soapstone.planner.assembly import Assembler, Assembly
+from soapstone.planner.layout import build_strategy
+from soapstone.planner.memory.fit import DoesNotFitError
+from soapstone.planner.problem import Problem
+from soapstone.planner.replan.repair import Repair, list_remaining_owners, map_nodes
+from soapstone.program.slots import Group
+from soapstone.spec.plan import Plan, Schedule, Strategy
+
+_MIN_EFFICIENCY = 0.7
+"""Below this part of the previous speed for each node, other stages are worth the kept work."""
+
+_MIN_MOVE_GAIN = 1.1
+"""A replica that changes its stage loses its work, so it must raise the rate by this factor."""
+
+Role = tuple[int, ...]
+"""The stages of which one group of nodes is a replica."""
+
+
+def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
+    """Return `previous` without its lost replicas and with free nodes, or None if that is poor.
+
+    A remaining node keeps its stages, its rank and its chunks. A free node takes the place of a
+    lost one, or else joins a new replica of the slowest stage.
+    """
+    stages = previous.strategy.stages
+    if not all(stage.resident_weights and stage.resident_accumulators for stage in stages):
+        return None
+    groups = _Groups(problem, previous)
+    groups.add_replicas()
+    while groups.move_replica():
+        pass
+    node_fraction = min(1.0, len(problem.hardware) / previous.node_count)
+    if groups.compute_rate() < _MIN_EFFICIENCY * node_fraction * groups.previous_rate:
+        return None
+    new_stages = [
+        replace(stage, replicas=tuple(g for g, role in groups.roles.items() if index in role))
+        for index, stage in enumerate(stages)
+    ]
+    exchange = previous.strategy.gradient_exchange
+    tokens = previous.strategy.micro_batch_tokens
+    strategy = build_strategy(problem.hardware, new_stages, tokens, exchange)
+    strategy = replace(strategy, pack_gradients=previous.strategy.pack_gradients)
+    for retains_gradients in dict.fromkeys((exchange == "direct", False)):
+        with suppress(DoesNotFitError):
+            retaining = replace(strategy, retains_gradients=retains_gradients)
+            assembly = _assemble(problem, retaining, previous)
+            seconds = previous.predicted.step_seconds * groups.previous_rate / groups.compute_rate()
+            return Repair(assembly, seconds, previous.estimate_scale)
+    return None
+
+
+def _assemble(problem: Problem, strategy: Strategy, previous: Plan) -> Assembly:
+    """The same micro-batches stay sliced, since kept work names the transfers that it had."""
+    assembler = Assembler(problem, strategy, previous.schedule)
+    return assembler.assemble(list_remaining_owners(problem, previous))
+
+
+def _list_roles(strategy: Strategy) -> dict[Group, Role]:
+    roles: dict[Group, Role] = defaultdict(tuple)
+    for index, stage in enumerate(strategy.stages):
+        for group in stage.replicas:
+            roles[group] += (index,)
+    return dict(roles)
+
+
+class _Groups:
+    """The `roles` of groups of the problem's nodes. A rate is in micro-batches a second."""
+
+    def __init__(self, problem: Problem, previous: Plan) -> None:
+        self._schedule: Schedule = previous.schedule
+        self._widths = [stage.width for stage in previous.strategy.stages]
+        self._stage_seconds = list(map(harmonic_mean, previous.schedule.micro_batch_seconds))
+        nodes = range(len(problem.hardware))
+        self._nodes: Sequence[int] = sorted(nodes, key=lambda node: -problem.node_speeds[node])
+        self.roles = previous_roles = _list_roles(previous.strategy)
+        self._known_roles = list(dict.fromkeys(previous_roles.values()))
+        self.previous_rate = self.compute_rate()
+        indices = map_nodes(problem, previous)
+        computing = dict.fromkeys(node for group in previous_roles for node in group)
+        used = {indices[node] for node in computing if node in indices}
+        free = (node for node in self._nodes if node not in used)
+        indices |= zip([node for node in computing if node not in indices], free, strict=False)
+        self.roles = {
+            tuple(indices[node] for node in group): role
+            for group, role in previous_roles.items()
+            if indices.keys() >= set(group)
+        }
+
+    def compute_rate(self) -> float:
+        """Return the rate of the slowest stage."""
+        return float(self._compute_stage_rates().min())
+
+    def add_replicas(self) -> None:
+        """Give free nodes to the slowest stages, while a micro-batch is left for them."""
+        used = {node for group in self.roles for node in group}
+        free = [node for node in self._nodes if node not in used]
+        while roles := [role for role in self._known_roles if self._can_grow(role, len(free))]:
+            rates = self._compute_stage_rates()
+            role = min(roles, key=lambda role: sorted(rates[list(role)]))
+            width = self._widths[role[0]]
+            self.roles[tuple(free[:width])] = role
+            del free[:width]
+
+    def move_replica(self) -> bool:
+        """Move one replica to the slowest stage if that pays, and return whether it did."""
+        roles = self.roles
+        best_roles = roles
+        best_rate = _MIN_MOVE_GAIN * self.compute_rate()
+        for group in {role: group for group, role in roles.items()}.values():
+            self.roles = {other: role for other, role in roles.items() if other != group}
+            self.add_replicas()
+            if self.compute_rate() > best_rate:
+                best_roles = self.roles
+                best_rate = self.compute_rate()
+        self.roles = best_roles
+        return best_roles is not roles
+
+    def _can_grow(self, role: Role, free_count: int) -> bool:
+        replica_count = sum(role[0] in other for other in self.roles.values())
+        has_micro_batch = replica_count < self._schedule.micro_batch_count
+        return has_micro_batch and self._widths[role[0]] <= free_count
+
+    def _compute_stage_rates(self) -> np.ndarray:
+        rates = np.zeros(len(self._widths))
+        for role in self.roles.values():
+            rates[list(role)] += 1 / sum(self._stage_seconds[stage] for stage in role)
+        return rates

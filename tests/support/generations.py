@@ -1,0 +1,119 @@
+"""Runs a job's engines on threads through several generations, each of which a loss may end."""
+
+import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import numpy as np
+
+from soapstone.models.weights import load_initial_weights
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.runtime.engine import Engine, StepHooks
+from soapstone.runtime.monitor import SuspendedError
+from tests.support.memory_mesh import MemoryNetwork
+
+TIMEOUT_SECONDS = 300
+
+
+class Generations:
+    """Stands for the controller and the stores of `job`.
+
+    `history` has (metrics, digest) of each committed step, and `kept_counts` the number of units
+    that it took from earlier generations. `engines` has the last engine of each node, by name.
+    """
+
+    def __init__(self, job):
+        self.history = []
+        self.kept_counts = []
+        self.engines = {}
+        self._job = job
+        self._states = {}
+        self._condition = threading.Condition()
+
+    def run_plan(self, plan, seed=0, before_delivery=lambda: None, prepare_engine=None):
+        """Train until the job ends or `suspend` is called. Nodes with an engine keep its work."""
+        self._plan = plan
+        self._reports = defaultdict(dict)
+        self._lost_names = set()
+        self._is_suspended = False
+        with MemoryNetwork(len(plan.nodes), seed, before_delivery=before_delivery) as network:
+            self._network = network
+            for index, name in enumerate(plan.nodes):
+                previous = self.engines.get(name)
+                sums = previous and previous.release_memory(len(self.history) + 1)
+                create_mesh = network.factories[index]
+                self.engines[name] = Engine(self._job, plan, index, create_mesh, kept_sums=sums)
+                if prepare_engine:
+                    prepare_engine(name, self.engines[name])
+            with ThreadPoolExecutor(len(plan.nodes)) as threads:
+                train = partial(self._train, len(self.history))
+                futures = [threads.submit(train, name) for name in plan.nodes]
+                try:
+                    for future in futures:
+                        future.result(TIMEOUT_SECONDS)
+                finally:
+                    self.suspend()
+        for name in self._lost_names:
+            self.engines.pop(name).close()
+
+    def cut_off(self, name, is_lost=True):
+        """Stop the messages of node `name`. Unless it `is_lost`, it keeps its engine."""
+        self._network.disconnect_node(self._plan.nodes.index(name))
+        self._lost_names.update([name] * is_lost)
+
+    def suspend(self):
+        """End the generation, in which no further step is then committed."""
+        with self._condition:
+            self._is_suspended = True
+            self._condition.notify_all()
+        for name in self._plan.nodes:
+            self.engines[name].suspend()
+
+    def close(self):
+        for engine in self.engines.values():
+            engine.close()
+
+    def _train(self, start_step, name):
+        engine = self.engines[name]
+        states = engine.state.chunks
+        if start_step:
+            for number, state in states.items():
+                for target, source in zip(state, self._states[number], strict=True):
+                    target[:] = source
+        else:
+            weights = {number: state.weights for number, state in states.items()}
+            load_initial_weights(self._job, engine.graph, weights)
+        exponent = self.history[-1][0].next_gradient_exponent if start_step else 0
+        try:
+            engine.start(start_step, exponent)
+            for step in range(start_step + 1, self._job.last_step + 1):
+                wait = partial(self._wait_for_commit, step - 1)
+                metrics = engine.run_step(step, StepHooks(before_update=wait, before_clearing=wait))
+                self._report_step(name, metrics, engine.kept_unit_count * (step == start_step + 1))
+        except SuspendedError:
+            pass
+        except BaseException:
+            self.suspend()
+            raise
+
+    def _wait_for_commit(self, step):
+        with self._condition:
+            self._condition.wait_for(lambda: self._is_suspended or len(self.history) >= step)
+            if len(self.history) < step:
+                raise SuspendedError
+
+    def _report_step(self, name, metrics, kept_count):
+        chunks = self.engines[name].state.chunks
+        states = {number: ChunkState(*map(np.copy, state)) for number, state in chunks.items()}
+        with self._condition:
+            reports = self._reports[metrics.step]
+            reports[name] = (metrics, states)
+            if self._is_suspended or len(reports) < len(self._plan.nodes):
+                return
+            assert len({metrics for metrics, _ in reports.values()}) == 1
+            self._states = {n: state for _, part in reports.values() for n, state in part.items()}
+            hashes = (hash_chunk(n, metrics.step, state) for n, state in self._states.items())
+            self.history.append((metrics, format_digest(sum(hashes))))
+            self.kept_counts.append(kept_count)
+            self._condition.notify_all()
