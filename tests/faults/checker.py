@@ -165,12 +165,14 @@ def check_record(record, reference, recovery_limit_seconds=RECOVERY_LIMIT_SECOND
 def check_computed_samples(record, reference, computed_samples):
     """Yield a violation for each committed step whose workers computed other samples than its own.
 
-    `computed_samples` is a result of `read_computed_samples`.
+    `computed_samples` is a result of `read_computed_samples`. Each rank of each stage must have
+    summed each sample once, over all its replicas.
     """
     for key in sorted({(job_id, row.generation, row.metrics.step) for job_id, row in record.rows}):
         job_id, _, step = key
-        actual, expected = sorted(computed_samples.get(key, ())), sorted(reference[step].samples)
-        if actual != expected:
+        expected = sorted(reference[step].samples)
+        parts = computed_samples.get(key) or {None: ()}
+        for actual in sorted({tuple(sorted(part)) for part in parts.values()} - {tuple(expected)}):
             message = f"step {step} of {job_id} computed samples {actual}, expected {expected}"
             yield Violation("P3", message)
 

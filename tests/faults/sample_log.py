@@ -4,69 +4,72 @@ import contextlib
 from collections import defaultdict
 from pathlib import Path
 from types import SimpleNamespace
+from weakref import WeakKeyDictionary
 
 import msgspec
 
 from soapstone.runtime.engine import Engine
-from soapstone.runtime.executor import Executor
+from soapstone.runtime.step_ledger import StepLedger
 from soapstone.runtime.worker import _Worker
 from soapstone.spec.mode import Mode
 from tests.faults.patches import wrap_function
 
 
-class LoggedBatch(msgspec.Struct, array_like=True):
-    """The (epoch, index) of each sample of a micro-batch. An overflow causes a higher `attempt`."""
+class LoggedSums(msgspec.Struct, array_like=True):
+    """The (stage, rank, epoch, index) of each sample whose terms a node gives to a step.
+
+    An overflow causes a higher `attempt`. The node may have computed them in earlier generations.
+    """
 
     job_id: str
     generation: int
     step: int
     attempt: int
-    samples: tuple[tuple[int, int], ...]
+    samples: list[tuple[int, int, int, int]]
 
 
 def install_sample_log(node_directory: Path):
-    """Make the node's workers log each training micro-batch before its first pass."""
-    current = SimpleNamespace(start=None, step=None, attempt=0)
+    """Make the node's workers log what their accumulators hold after the passes of each step."""
+    current = SimpleNamespace(start=None, attempt=0)
+    samples_by_ledger = WeakKeyDictionary()
 
     def train_job(original, worker):
         current.start = worker._start
+        current.attempt = 0
         return original(worker)
 
-    def compute_gradients(original, engine, step, scale):
-        current.step, current.attempt = step, current.attempt + 1
-        return original(engine, step, scale)
-
-    def bind_micro_batch(original, executor, slot, batch, settings):
-        bound = original(executor, slot, batch, settings)
-        if settings.mode is Mode.TRAINING:
-            tokens, start = bound.source.tokens, current.start
-            rows = tokens.sample_boundaries[:-1]
-            samples = tuple((int(tokens.epochs[r]), int(tokens.sample_indices[r])) for r in rows)
-            entry = LoggedBatch(
-                start.job_id, start.generation, current.step, current.attempt, samples
+    def finish_unit(original, ledger, unit, context):
+        if not unit.is_repeated:
+            tokens = context.batch
+            samples_by_ledger.setdefault(ledger, []).extend(
+                (unit.unit[0], int(tokens.epochs[row]), int(tokens.sample_indices[row]))
+                for row in tokens.sample_boundaries[:-1]
             )
-            with node_directory.with_suffix(".samples").open("ab") as log:
-                log.write(b"\n" + msgspec.json.encode(entry))
-        return bound
+        return original(ledger, unit, context)
 
-    wrap_function(_Worker, "train_job", train_job)
-    wrap_function(Engine, "compute_gradients", compute_gradients)
-    wrap_function(Executor, "_bind_micro_batch", bind_micro_batch)
+    def finish_ledger(original, engine, ledger):
+        start = current.start
+        current.attempt += 1
+        roles = engine._lowerings[Mode.TRAINING].roles[start.node_index]
+        samples = [(s, roles[s][1], *sample) for s, *sample in samples_by_ledger.get(ledger, ())]
+        entry = LoggedSums(start.job_id, start.generation, ledger.step, current.attempt, samples)
+        with node_directory.with_suffix(".samples").open("ab") as log:
+            log.write(b"\n" + msgspec.json.encode(entry))
+        return original(engine, ledger)
+
+    wrap_function(_Worker, "_train_job", train_job)
+    wrap_function(StepLedger, "finish_unit", finish_unit)
+    wrap_function(Engine, "_finish_ledger", finish_ledger)
 
 
 def read_computed_samples(cluster_directory: Path):
-    """Return the samples of the last attempt at each (job id, generation, step).
-
-    A micro-batch counts once, also if several nodes compute parts of it.
-    """
-    batches = defaultdict(lambda: defaultdict(set))
+    """Return the last attempt at each (job id, generation, step): samples by (stage, rank)."""
+    attempts = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
     for path in cluster_directory.glob("*.samples"):
         for line in path.read_bytes().splitlines():
             with contextlib.suppress(msgspec.DecodeError):  # A kill can truncate a line.
-                entry = msgspec.json.decode(line, type=LoggedBatch)
-                key = entry.job_id, entry.generation, entry.step
-                batches[key][entry.attempt].add(entry.samples)
-    return {
-        key: [sample for samples in attempts[max(attempts)] for sample in samples]
-        for key, attempts in batches.items()
-    }
+                entry = msgspec.json.decode(line, type=LoggedSums)
+                parts = attempts[entry.job_id, entry.generation, entry.step][entry.attempt]
+                for stage, rank, epoch, index in entry.samples:
+                    parts[stage, rank].append((epoch, index))
+    return {key: dict(parts[max(parts)]) for key, parts in attempts.items()}
