@@ -8,10 +8,9 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
-from soapstone.runtime.engine import Engine
+from soapstone.runtime.kept_work import KeptWork
 from soapstone.runtime.step_ledger import StepLedger
 from soapstone.runtime.worker import _Worker
-from soapstone.spec.mode import Mode
 from tests.faults.patches import wrap_function
 
 
@@ -47,19 +46,19 @@ def install_sample_log(node_directory: Path):
             )
         return original(ledger, unit, context)
 
-    def finish_ledger(original, engine, ledger):
+    def finish_passes(original, kept_work, ledger):
         start = current.start
         current.attempt += 1
-        roles = engine._lowerings[Mode.TRAINING].roles[start.node_index]
+        roles = kept_work._lowering.roles[start.node_index]
         samples = [(s, roles[s][1], *sample) for s, *sample in samples_by_ledger.get(ledger, ())]
         entry = LoggedSums(start.job_id, start.generation, ledger.step, current.attempt, samples)
         with node_directory.with_suffix(".samples").open("ab") as log:
             log.write(b"\n" + msgspec.json.encode(entry))
-        return original(engine, ledger)
+        return original(kept_work, ledger)
 
     wrap_function(_Worker, "_train_job", train_job)
     wrap_function(StepLedger, "finish_unit", finish_unit)
-    wrap_function(Engine, "_finish_ledger", finish_ledger)
+    wrap_function(KeptWork, "finish_passes", finish_passes)
 
 
 def read_computed_samples(cluster_directory: Path):

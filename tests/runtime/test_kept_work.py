@@ -64,6 +64,11 @@ def run_with_losses(job, plan, seed):
         for index in itertools.count():
             counter = itertools.count()
             loss_index = generator.randrange(3 * step_message_count // 2)
+            owners = [
+                (count, generator.randrange(len(plan.nodes)) if generator.random() < 0.3 else node)
+                for count, node in plan.owners
+            ]
+            plan = replace(plan, owners=tuple(owners))
             generations.run_plan(plan, seed + index, inject_loss if index < LOSS_COUNT else bool)
             if len(generations.history) == job.last_step:
                 return generations

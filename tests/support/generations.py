@@ -31,7 +31,7 @@ class Generations:
         self._states = {}
         self._condition = threading.Condition()
 
-    def run_plan(self, plan, seed=0, before_delivery=lambda: None, prepare_engine=None):
+    def run_plan(self, plan, seed=0, before_delivery=lambda: None):
         """Train until the job ends or `suspend` is called. Nodes with an engine keep its work."""
         self._plan = plan
         self._reports = defaultdict(dict)
@@ -41,11 +41,9 @@ class Generations:
             self._network = network
             for index, name in enumerate(plan.nodes):
                 previous = self.engines.get(name)
-                sums = previous and previous.release_memory(len(self.history) + 1)
+                kept = previous and previous.build_carryover(len(self.history))
                 create_mesh = network.factories[index]
-                self.engines[name] = Engine(self._job, plan, index, create_mesh, kept_sums=sums)
-                if prepare_engine:
-                    prepare_engine(name, self.engines[name])
+                self.engines[name] = Engine(self._job, plan, index, create_mesh, carryover=kept)
             with ThreadPoolExecutor(len(plan.nodes)) as threads:
                 train = partial(self._train, len(self.history))
                 futures = [threads.submit(train, name) for name in plan.nodes]
@@ -90,7 +88,8 @@ class Generations:
             for step in range(start_step + 1, self._job.last_step + 1):
                 wait = partial(self._wait_for_commit, step - 1)
                 metrics = engine.run_step(step, StepHooks(before_update=wait, before_clearing=wait))
-                self._report_step(name, metrics, engine.kept_unit_count * (step == start_step + 1))
+                kept_count = engine.kept_work.unit_count * (step == start_step + 1)
+                self._report_step(name, metrics, kept_count)
         except SuspendedError:
             pass
         except BaseException:

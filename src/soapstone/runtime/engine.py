@@ -1,7 +1,6 @@
 """One node's share of training: its program, its exchanges and the optimizer step."""
 
 import dataclasses
-import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -23,7 +22,7 @@ from soapstone.optimizer.step import run_step
 from soapstone.optimizer.totals import StepTotals, build_totals
 from soapstone.program.arena_layout import ArenaLayout, StateLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
-from soapstone.program.lowering import lower_strategy
+from soapstone.program.lowering import Lowering, lower_strategy
 from soapstone.program.packing import get_attention_tokens
 from soapstone.program.slots import TaskLayout, count_lanes
 from soapstone.protocol.messages import StepWork
@@ -31,6 +30,7 @@ from soapstone.runtime.all_gather import AllGather
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.arena import Arena, touch_arenas
 from soapstone.runtime.batches import Batch, BatchLoader, PendingBatch
+from soapstone.runtime.carryover import Carryover, build_work_key
 from soapstone.runtime.executor import Executor, PassSettings
 from soapstone.runtime.holder_probe import HolderProbe
 from soapstone.runtime.import_exchange import ImportExchange
@@ -38,14 +38,14 @@ from soapstone.runtime.integrity.activations import ActivationCheck
 from soapstone.runtime.integrity.recomputation import RecomputationCheck
 from soapstone.runtime.integrity.rotary_tables import RotaryTableCheck
 from soapstone.runtime.integrity.weight_copies import WeightCopyCheck
-from soapstone.runtime.kept_work import agree_on_work
+from soapstone.runtime.kept_work import KeptWork
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.policy_host import PolicyHost
 from soapstone.runtime.reservation import Reservation
-from soapstone.runtime.resident_sums import ResidentSums, build_work_key
+from soapstone.runtime.resident_sums import ResidentSums
 from soapstone.runtime.step_ledger import StepLedger
 from soapstone.runtime.work_meter import WorkMeter
 from soapstone.spec.errors import CorruptionError
@@ -55,8 +55,6 @@ from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Plan
 from soapstone.spec.waits import WaitReason
 from soapstone.transport.mesh import Mesh, MeshHandler
-
-logger = logging.getLogger(__name__)
 
 RETAINING_STEP_COUNT = 50
 """After this many steps of one engine, losses are too rare for retained gradients to pay."""
@@ -83,9 +81,8 @@ class Engine:
     call `run_step` for each step, for which the engine is the `StepBackend`. `work` describes the
     last step, and `overflow_count` counts the computations of the current one that overflowed.
 
-    After `suspend`, `run_step` raises SuspendedError, and `release_memory` returns the node's
-    finished work. An engine that gets this as `kept_sums` builds on it, if its plan has the same
-    stages. `kept_unit_count` units of all nodes were thus not computed again.
+    After `suspend`, `run_step` raises SuspendedError. The next engine of the node gets the result
+    of `build_carryover`, and uses it if its plan has the same stages.
     """
 
     def __init__(
@@ -96,16 +93,18 @@ class Engine:
         create_mesh: Callable[[MeshHandler], Mesh],
         reservation: Reservation | None = None,
         state: OwnedState | None = None,
-        kept_sums: ResidentSums | None = None,
+        carryover: Carryover | None = None,
     ) -> None:
         self._job = job
         self._node_index = node_index
-        earlier = state or kept_sums
+        self._work_key = build_work_key(plan, node_index)
+        if carryover and carryover.work_key != self._work_key:
+            carryover.release_pages()
+            carryover = None
+        earlier = state or carryover
         self.graph = earlier.graph if earlier else build_graph(job)
-        slicings = plan.schedule.list_slicings()
         self._lowerings = {
-            mode: lower_strategy(job, self.graph, plan.strategy, mode, node_index, slicings)
-            for mode in job.list_modes()
+            mode: self._lower_plan(plan, mode, carryover) for mode in job.list_modes()
         }
         self._templates = {
             mode: lowering.get_templates(node_index) for mode, lowering in self._lowerings.items()
@@ -116,7 +115,9 @@ class Engine:
             list(self._lowerings.values()), plan.schedule, lane_counts, node_index
         )
         owners = plan.list_owners()
-        layout = self._allocate_memory(plan, task_layout.size_bytes, reservation, state, kept_sums)
+        layout = self._allocate_memory(plan, task_layout.size_bytes, state)
+        kept_sums = carryover and carryover.sums
+        self.sums = kept_sums or ResidentSums(layout)
         self._monitor = Monitor()
         self._peers = Peers(node_index, self._monitor)
         self._parameters = Parameters(
@@ -131,6 +132,12 @@ class Engine:
             self._monitor,
             plan.has_limited_uplinks,
         )
+        filled = []
+        if carryover:
+            filled = self._parameters.take_weights(carryover.step, carryover.weights)
+            dataclasses.replace(carryover, sums=None).release_pages()
+        new_arenas = [self.state.memory] * (not state) + [self.sums.memory] * (not kept_sums)
+        touch_arenas([*new_arenas, self.arena], reservation, filled)
         self._holder_probe = HolderProbe(self._peers, self._parameters.is_starting_step)
         self._all_reduce = AllReduce(self._peers, self._monitor, len(plan.nodes))
         self._create_checks(layout)
@@ -166,8 +173,14 @@ class Engine:
         self._hooks = StepHooks()
         self.overflow_count = 0
         self._expected_instruction_count = 1.0
-        self._has_agreed = False
-        self.kept_unit_count = 0
+        self.kept_work = KeptWork(
+            self._lowerings[Mode.TRAINING],
+            node_index,
+            self.sums,
+            self._parameters,
+            self._all_gather,
+            self._all_reduce,
+        )
         self._retaining_step_count = RETAINING_STEP_COUNT * plan.strategy.retains_gradients
         self._peers.connect(create_mesh)
 
@@ -229,9 +242,11 @@ class Engine:
         start_time = self._step_end_time or time.monotonic()
         batch = self._wait_for_batch(Mode.TRAINING, self._get_batch(step))
         self._prefetch_batch(step + 1)
-        ledger, batch, is_resumed = self._start_ledger(step, scale, batch)
+        ledger, batch = self.kept_work.start_ledger(step, scale, batch)
+        self._parameters.start_ledger(ledger, self.expects_losses, self._hooks.before_clearing)
         self._run_batch(ledger, batch, Mode.TRAINING)
-        changed_count = self._finish_ledger(ledger)
+        self.kept_work.finish_passes(ledger)
+        self._parameters.release_rows()
         self._monitor.wait_until(lambda: self._monitor.can_finish_step)  # Else flushes are missing.
         self._reach_failpoint("engine.after_passes", step)
         totals = build_totals(self.graph, ledger.results)
@@ -255,7 +270,7 @@ class Engine:
         totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
         totals = self._sum_over_nodes(totals)
         ledger.is_valid &= not totals.has_overflow
-        if is_resumed and not self._confirm_kept_work(ledger, changed_count):
+        if not self.kept_work.confirm_units(ledger):
             return self.compute_gradients(step, scale)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
@@ -312,25 +327,28 @@ class Engine:
             self._host.suspend()
             self._monitor.suspend()
 
-    def release_memory(self, step: int | None) -> ResidentSums | None:
-        """Close the idle engine and free its memory, but return sums with finished units of `step`.
+    def build_carryover(self, step: int) -> Carryover:
+        """Close the idle engine, and return what is of use to one that starts after `step`.
 
-        Those have passed the checks that end a step. The next engine verifies their weights.
+        Its sums have passed the checks that end a step, and the next engine verifies their weights.
         """
         has_failed = self._monitor.has_failed
         self.close()
-        self._parameters.join_threads()
-        ledger = self.sums.ledger
-        has_own_sums = not has_failed and self._parameters.collector.mixed_step != step
-        is_kept = ledger is not None and has_own_sums and ledger.can_resume(step)
-        if ledger is not None and is_kept:
-            self._verify_unfinished_step(ledger)
+        parameters = self._parameters
+        parameters.join_threads()
+        arenas = [self.arena, self.state.memory]
+        carryover = Carryover(self._work_key, self.graph, self._lowerings, step, arenas)
+        if not has_failed and self.kept_work.close_ledger(step + 1):
+            for check in (parameters.multipliers, parameters.prepared, self._rotary_check):
+                check.verify_batch()
+            if self.state.step is not None:
+                self.state.check.verify_weights()
+            carryover.sums = self.sums
         else:
             self.sums.release_pages()
-        self.arena.release_pages()
-        self.state.memory.release_pages()
-        self._parameters.release_pages()
-        return self.sums if is_kept else None
+        carryover.weights = parameters.list_resident_weights(step)
+        parameters.release_pages()
+        return carryover
 
     def close(self) -> None:
         """Close the mesh, and make blocked and later calls raise."""
@@ -339,15 +357,18 @@ class Engine:
         self._parameters.close()
         self._reader.shutdown(wait=False)
 
+    def _lower_plan(self, plan: Plan, mode: Mode, carryover: Carryover | None) -> Lowering:
+        if carryover:
+            return dataclasses.replace(carryover.lowerings[mode], strategy=plan.strategy)
+        slicings = plan.schedule.list_slicings()
+        return lower_strategy(
+            self._job, self.graph, plan.strategy, mode, self._node_index, slicings
+        )
+
     def _allocate_memory(
-        self,
-        plan: Plan,
-        task_bytes: int,
-        reservation: Reservation | None,
-        state: OwnedState | None,
-        kept_sums: ResidentSums | None,
+        self, plan: Plan, task_bytes: int, state: OwnedState | None
     ) -> ArenaLayout:
-        """Set `state`, `sums` and `arena`, which starts with `task_bytes` for slots and lanes."""
+        """Set `state` and `arena`, which starts with `task_bytes` for slots and lanes."""
         owners = plan.list_owners()
         templates = self._templates[Mode.TRAINING].values()
         owned = [chunk for chunk in self.graph.chunks if owners[chunk.number] == self._node_index]
@@ -363,16 +384,6 @@ class Engine:
             plan.strategy.retains_gradients,
         )
         self.arena = Arena(layout.size_bytes)
-        new_arenas = [self.arena] if state else [self.state.memory, self.arena]
-        key = build_work_key(plan, self._node_index)
-        if kept_sums and kept_sums.key == key:
-            self.sums = kept_sums
-        else:
-            if kept_sums:
-                kept_sums.release_pages()
-            self.sums = ResidentSums(self.graph, key, layout)
-            new_arenas.append(self.sums.memory)
-        touch_arenas(new_arenas, reservation)
         return layout
 
     def _create_checks(self, layout: ArenaLayout) -> None:
@@ -397,68 +408,6 @@ class Engine:
             parameters.prepared,
             self._rotary_check,
         )
-
-    def _start_ledger(
-        self, step: int, scale: StepScale, batch: Batch
-    ) -> tuple[StepLedger, Batch, bool]:
-        """Return the ledger, the part of `batch` that must run, and whether any node keeps work."""
-        ledger = StepLedger(step, scale)
-        is_resumed = False
-        if not self._has_agreed:
-            self._has_agreed = True
-            kept = self.sums.ledger
-            is_usable = kept is not None and (kept.step, kept.scale) == (step, scale)
-            if kept is not None and not is_usable:
-                self.sums.clear_matrices()
-            lowering = self._lowerings[Mode.TRAINING]
-            units = kept.finished_units if kept and is_usable else ()
-            agreement = agree_on_work(self._all_gather, lowering, self._node_index, units)
-            if self._node_index in agreement.dropping_nodes:
-                self.sums.clear_matrices()
-            if agreement.dropping_nodes:
-                self._all_reduce.sum_integers([])  # No gradient may arrive before that is done.
-            ledger = self.sums.ledger or ledger
-            ledger.repeated_units = agreement.list_repeated_units(lowering, self._node_index)
-            ledger.has_all_passes = False
-            filled = [n for n in batch.filled if n not in agreement.complete_micro_batches]
-            batch = dataclasses.replace(batch, filled=filled)
-            self.kept_unit_count = len(agreement.units)
-            is_resumed = bool(agreement.units)
-        self._parameters.start_ledger(ledger, self.expects_losses, self._hooks.before_clearing)
-        return ledger, batch, is_resumed
-
-    def _finish_ledger(self, ledger: StepLedger) -> int:
-        """End the passes of `ledger`. Return how many weights its kept units had used otherwise."""
-        changed_count = self._parameters.count_changed_weights(ledger.weight_checksums)
-        ledger.is_valid &= not changed_count
-        if ledger.is_valid:
-            ledger.weight_checksums = self._parameters.list_weight_checksums()
-        ledger.has_all_passes = True
-        self._parameters.release_rows()
-        return changed_count
-
-    def _confirm_kept_work(self, ledger: StepLedger, changed_count: int) -> bool:
-        """Return whether all kept units had the weights and inputs that they would have now.
-
-        A lost node may have sent wrong values, and ended before its own checks.
-        """
-        balance, changed_count = self._all_reduce.sum_integers(
-            [ledger.transfer_balance, changed_count]
-        )
-        if balance or changed_count:
-            logger.warning("step %d is repeated, because its kept work is unproven", ledger.step)
-            ledger.is_valid = False
-            self.kept_unit_count = 0
-        return not (balance or changed_count)
-
-    def _verify_unfinished_step(self, ledger: StepLedger) -> None:
-        """Run the checks that precede the barrier, apart from those of the exchanges."""
-        if not ledger.has_all_passes:
-            ledger.weight_checksums += self._parameters.list_weight_checksums()
-        for check in (self._parameters.multipliers, self._parameters.prepared, self._rotary_check):
-            check.verify_batch()
-        if self.state.step is not None:
-            self.state.check.verify_weights()
 
     def _verify_weights(self, totals: StepTotals) -> None:
         """Verify the owned weights behind `totals` that take effect before AdamW next does so."""

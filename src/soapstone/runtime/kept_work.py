@@ -1,14 +1,23 @@
 """The workers' agreement on the work of earlier generations that a step builds on."""
 
+import dataclasses
+import logging
 from collections import Counter
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import msgspec
 
+from soapstone.optimizer.scale import StepScale
 from soapstone.program.lowering import Lowering
 from soapstone.runtime.all_gather import AllGather
-from soapstone.runtime.step_ledger import Unit
+from soapstone.runtime.all_reduce import AllReduce
+from soapstone.runtime.batches import Batch
+from soapstone.runtime.parameters import Parameters
+from soapstone.runtime.resident_sums import ResidentSums
+from soapstone.runtime.step_ledger import StepLedger, Unit
+
+logger = logging.getLogger(__name__)
 
 _GATHER_KEY = ("offers", 0)
 
@@ -66,10 +75,89 @@ def select_offers(offers: Iterable[WorkOffer], lowering: Lowering) -> Agreement:
     )
 
 
-def agree_on_work(
-    all_gather: AllGather, lowering: Lowering, node: int, units: Collection[Unit]
-) -> Agreement:
-    """Offer the `units` of `node`, and return the agreement. Each node calls this once."""
-    all_gather.add_part(_GATHER_KEY, msgspec.msgpack.encode(WorkOffer(node, list(units))))
-    parts = all_gather.pop_parts(_GATHER_KEY)
-    return select_offers((msgspec.msgpack.decode(p, type=WorkOffer) for p in parts), lowering)
+class KeptWork:
+    """Lets the first computation of an engine on `node` build on all nodes' kept `sums`.
+
+    `unit_count` units of all nodes were not computed again.
+    """
+
+    def __init__(
+        self,
+        lowering: Lowering,
+        node: int,
+        sums: ResidentSums,
+        parameters: Parameters,
+        all_gather: AllGather,
+        all_reduce: AllReduce,
+    ) -> None:
+        self.unit_count = 0
+        self._lowering = lowering
+        self._node = node
+        self._sums = sums
+        self._parameters = parameters
+        self._all_gather = all_gather
+        self._all_reduce = all_reduce
+        self._has_agreed = False
+        self._is_unconfirmed = False
+        self._changed_count = 0
+
+    def start_ledger(self, step: int, scale: StepScale, batch: Batch) -> tuple[StepLedger, Batch]:
+        """Return the ledger of a computation, and the part of `batch` that it must run."""
+        if self._has_agreed:
+            return StepLedger(step, scale), batch
+        self._has_agreed = True
+        sums = self._sums
+        if sums.ledger and (sums.ledger.step, sums.ledger.scale) != (step, scale):
+            sums.clear_matrices()
+        agreement = self._exchange_offers(sums.ledger.finished_units if sums.ledger else ())
+        if self._node in agreement.dropping_nodes:
+            sums.clear_matrices()
+        if agreement.dropping_nodes:
+            self._all_reduce.sum_integers([])  # No gradient may arrive before that is done.
+        ledger = sums.ledger or StepLedger(step, scale)
+        ledger.repeated_units = agreement.list_repeated_units(self._lowering, self._node)
+        ledger.has_all_passes = False
+        self.unit_count = len(agreement.units)
+        self._is_unconfirmed = bool(agreement.units)
+        filled = [n for n in batch.filled if n not in agreement.complete_micro_batches]
+        return ledger, dataclasses.replace(batch, filled=filled)
+
+    def finish_passes(self, ledger: StepLedger) -> None:
+        """Compare the weights of the kept units with the present ones, and record those."""
+        self._changed_count = self._parameters.count_changed_weights(ledger.weight_checksums)
+        ledger.is_valid &= not self._changed_count
+        if ledger.is_valid:
+            ledger.weight_checksums = self._parameters.list_weight_checksums()
+        ledger.has_all_passes = True
+
+    def confirm_units(self, ledger: StepLedger) -> bool:
+        """Return whether all kept units had the weights and inputs that they would have now.
+
+        A lost node may have sent wrong values, and ended before its own checks.
+        """
+        if not self._is_unconfirmed:
+            return True
+        self._is_unconfirmed = False
+        if not any(self._all_reduce.sum_integers([ledger.transfer_balance, self._changed_count])):
+            return True
+        logger.warning("step %d is repeated, because its kept work is unproven", ledger.step)
+        ledger.is_valid = False
+        self.unit_count = 0
+        return False
+
+    def close_ledger(self, step: int) -> bool:
+        """Return whether the sums are exactly some units of `step`, and record their weights."""
+        ledger = self._sums.ledger
+        is_mixed = self._parameters.collector.mixed_step == step
+        if ledger is None or is_mixed or not ledger.can_resume(step):
+            return False
+        if not ledger.has_all_passes:
+            ledger.weight_checksums += self._parameters.list_weight_checksums()
+        return True
+
+    def _exchange_offers(self, units: Collection[Unit]) -> Agreement:
+        offer = WorkOffer(self._node, list(units))
+        self._all_gather.add_part(_GATHER_KEY, msgspec.msgpack.encode(offer))
+        parts = self._all_gather.pop_parts(_GATHER_KEY)
+        offers = (msgspec.msgpack.decode(part, type=WorkOffer) for part in parts)
+        return select_offers(offers, self._lowering)

@@ -10,13 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.batch import Indices, PassContext
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
 from soapstone.kernels.checksums import compute_checksum
 from soapstone.optimizer.state import ChunkState
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.instructions import Compute, ParameterUse, Template, find_whole_uses
-from soapstone.runtime.arena import Arena, SparseTable
+from soapstone.runtime.arena import Arena, SparseTable, move_array
 from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumulator
 from soapstone.runtime.gradient_sender import GradientSender
@@ -275,6 +276,20 @@ class Parameters:
         """Return the copied pieces of the weights of `use`, after `wait_for_weights`."""
         return (self._row_fetches.get(use) or self._fetches[use]).copies
 
+    def list_resident_weights(self, step: int) -> dict[ParameterShard, Matrix]:
+        """Return the resident weights that have all their values as of the update of `step`."""
+        fetches = self._resident_fetches if self._state.step == step else ()
+        return {f.shard: f.matrix for f in fetches if f.is_complete and f.step == step}
+
+    def take_weights(self, step: int, weights: Mapping[ParameterShard, Matrix]) -> list[Matrix]:
+        """Move another engine's resident `weights` of `step` here, and return their new memory."""
+        targets = []
+        for shard, source in weights.items():
+            targets.append(self.get_weights(ParameterUse(shard, None)))
+            move_array(source, targets[-1])
+            self._weights.keep_shard(step, shard)
+        return targets
+
     def list_weight_checksums(self) -> list[WeightChecksum]:
         """Return the checksums of the resident weights that have arrived, except owned rows."""
         parts: list[tuple[ParameterShard, Indices | None]] = [
@@ -390,9 +405,11 @@ class Parameters:
         sums.is_retained = self._retains_sums
 
     def _compute_weight_checksum(self, shard: ParameterShard, rows: Indices | None) -> int:
-        """The multipliers of a quantized parameter count as a part of its rows."""
+        """Return a checksum of weights and their multipliers, which is the same on their owner."""
         index = slice(None) if rows is None else rows
-        checksum = compute_checksum(self.get_weights(ParameterUse(shard, None))[index])
+        weights = self.get_weights(ParameterUse(shard, None))[index]
+        is_rounded = self._state.graph.get_sent_encoding(shard.parameter) is BFLOAT16
+        checksum = compute_checksum(weights, is_rounded=is_rounded)
         if shard.parameter.is_quantized:
             multipliers = self.multipliers.values[shard.parameter][shard.region.row_start :]
             checksum += compute_checksum(multipliers[: shard.region.row_count][index])

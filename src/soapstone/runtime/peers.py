@@ -52,7 +52,8 @@ class WeightRequest(_Message):
 
     `operator` is the number of the first operator that needs them. With `has_previous`, the sender
     has those of the step before, and a buffer for packed differences. Weights that may be packed or
-    rounded are requested one chunk at a time.
+    rounded are requested one chunk at a time. A sender that `has_values` from an earlier
+    generation gets only their checksums and multipliers.
     """
 
     request: int
@@ -61,6 +62,7 @@ class WeightRequest(_Message):
     region: tuple[int, int, int, int]
     operator: int = 0
     has_previous: bool = False
+    has_values: bool = False
 
 
 class WeightData(_Message):

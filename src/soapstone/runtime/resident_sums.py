@@ -1,38 +1,17 @@
 """A node's resident accumulators, which outlive an engine if they hold finished work."""
 
-from collections.abc import Hashable
-
-from msgspec.structs import replace
-
-from soapstone.graph.graph import Graph
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.runtime.arena import Arena, SparseTable
 from soapstone.runtime.step_ledger import StepLedger
-from soapstone.spec.plan import Plan
-
-
-def build_work_key(plan: Plan, node: int) -> Hashable:
-    """Return a value that is equal for two plans in which `node` computes the same units."""
-    stages = plan.strategy.stages
-    return (
-        tuple(replace(stage, replicas=()) for stage in stages),
-        tuple(tuple(r.index(node) for r in stage.replicas if node in r) for stage in stages),
-        plan.strategy.micro_batch_tokens,
-        plan.schedule.micro_batch_count,
-        plan.schedule.sliced_count,
-        plan.schedule.backward_sliced_count,
-    )
 
 
 class ResidentSums:
-    """The `matrices` of the resident accumulators in `layout`, for any plan with the same `key`.
+    """The `matrices` of the resident accumulators in `layout`.
 
     `ledger` describes what they hold. If they are `is_retained`, sending leaves them unchanged.
     """
 
-    def __init__(self, graph: Graph, key: Hashable, layout: ArenaLayout) -> None:
-        self.graph = graph
-        self.key = key
+    def __init__(self, layout: ArenaLayout) -> None:
         self.memory = Arena(layout.accumulator_bytes)
         self._tables = {
             shard: SparseTable(shard.region, shard.parameter.accumulator_encoding)

@@ -68,7 +68,7 @@ class StepLedger:
     is_valid: bool = True
     """False after an overflow, or once the accumulators have changed other than through passes."""
 
-    def can_resume(self, step: int | None) -> bool:
+    def can_resume(self, step: int) -> bool:
         """Return whether the accumulators hold exactly some finished units of `step`."""
         has_whole_units = bool(self.finished_units) and not self.partial_units
         return self.step == step and self.is_valid and has_whole_units

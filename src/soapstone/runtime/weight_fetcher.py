@@ -8,13 +8,14 @@ from itertools import count
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from soapstone.failpoints import has_failpoint, reach_failpoint
 from soapstone.graph.batch import Indices
 from soapstone.graph.encoding import BFLOAT16, FLOAT32
 from soapstone.graph.operator import ParameterShard
-from soapstone.kernels.checksums import copy_with_checksums
+from soapstone.kernels.checksums import compute_checksum, copy_with_checksums
 from soapstone.kernels.deltas import apply_deltas
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes
@@ -76,6 +77,7 @@ class _Target:
     """Where the answer to a request goes: into `buffer` if it is packed, else into `matrices`."""
 
     fetch: Fetch
+    request: WeightRequest
     pieces: list[Piece]
     matrices: list[NDArray[Any]]
     buffer: NDArray[np.uint8] | None = None
@@ -123,6 +125,10 @@ class WeightFetcher:
         self._turns: Counter[int] = Counter()  # The requests for each node in `_unsent` so far.
         peers.register(WeightData, self._handle_data, self._get_buffers)
 
+    def keep_shard(self, step: int, shard: ParameterShard) -> None:
+        """Declare that the resident matrix of `shard` probably has the weights of `step`."""
+        self._resident_steps[shard] = step
+
     def start_fetch(
         self,
         step: int,
@@ -135,12 +141,16 @@ class WeightFetcher:
         sources = self._list_sources(shard, is_resident)
         fetch = Fetch(step, shard, matrix, is_resident, len(sources))
         has_previous = is_resident and self._resident_steps.get(shard) == step - 1
+        has_values = is_resident and self._resident_steps.get(shard) == step
         for node, pieces, may_pack in sources:
             number = next(self._request_ids)
             chunks = [piece.chunk for piece in pieces]
             is_packed = may_pack and has_previous
-            request = WeightRequest(number, step, chunks, shard.region, operator, is_packed)
-            self._targets[number] = _Target(fetch, pieces, [matrix[p.shard_index] for p in pieces])
+            request = WeightRequest(
+                number, step, chunks, shard.region, operator, is_packed, has_values
+            )
+            matrices = [matrix[piece.shard_index] for piece in pieces]
+            self._targets[number] = _Target(fetch, request, pieces, matrices)
             if is_packed:
                 self._queue_request(node, request)
             else:
@@ -240,10 +250,24 @@ class WeightFetcher:
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
         target = self._targets.pop(message.request)
-        if message.is_packed or self._is_widened(target):
+        if target.request.has_values:
+            self._unpacker.submit(partial(self._confirm_values, peer, target, message))
+        elif message.is_packed or self._is_widened(target):
             self._unpacker.submit(partial(self._decode_payload, target, message))
         else:
             self._finish_request(target, message)
+
+    def _confirm_values(self, peer: int, target: _Target, message: WeightData) -> None:
+        """Ask `peer` for the values too, unless the kept ones have its checksums."""
+        is_confirmed = list(map(compute_checksum, target.matrices)) == message.checksums
+        with self._monitor.lock:
+            if is_confirmed:
+                self._finish_request(target, message)
+                return
+            number = next(self._request_ids)
+            target.request = replace(target.request, request=number, has_values=False)
+            self._targets[number] = target
+            self._peers.send(peer, target.request)
 
     def _finish_request(self, target: _Target, message: WeightData) -> None:
         fetch = target.fetch

@@ -188,13 +188,14 @@ class WeightServer:
         is_packed &= chunk in self.symbols
         arrived = self._arrived.get((chunk, request.region))
         dtype = arrived.matrix.dtype if arrived else FLOAT32.dtype
-        is_staged = is_packed or dtype != encoding.dtype
+        is_staged = (is_packed or dtype != encoding.dtype) and not request.has_values
         if is_staged and not self._free_staging:
             return False
         buffer = self._free_staging.pop() if is_staged else None
         spans = (self._ownership.get_shard_rows(item, request.region) for item in request.chunks)
         row_count = sum(rows.stop - rows.start for rows in spans)
         byte_count = encoding.get_size_bytes(row_count, request.region[3] - request.region[2])
+        byte_count *= not request.has_values
         self._unacknowledged_bytes[pending.peer, request.request] = byte_count
         self._window_bytes += byte_count
         self._packer.submit(partial(self._send_answer, pending.peer, request, buffer, is_packed))
@@ -209,7 +210,7 @@ class WeightServer:
             self._arrived.get(key) or self._get_owned_piece(request.step, key, encoding)
             for key in keys
         ]
-        arrays = [piece.matrix for piece in pieces]
+        arrays = [] if request.has_values else [piece.matrix for piece in pieces]
         on_sent: Callable[[], None] | None = None
         if buffer is not None:
             arrays = [self._stage_piece(buffer, keys[0], arrays[0], encoding, is_packed)]

@@ -23,7 +23,6 @@ from soapstone.runtime.engine import Engine, StepHooks
 from soapstone.runtime.monitor import SuspendedError
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.reservation import Reservation
-from soapstone.runtime.resident_sums import ResidentSums
 from soapstone.runtime.worker_link import AgentLink, GenerationLink, exit_on_disconnection
 from soapstone.spec.commit_streams import count_commit_streams
 from soapstone.spec.errors import CorruptionError
@@ -92,15 +91,15 @@ class _Resources:
         create_mesh: Callable[[MeshHandler], Mesh],
     ) -> Engine:
         """Return an engine that has the last one's work on the step after `start.step`, if any."""
-        kept_sums: ResidentSums | None = None
-        if self.engine is not None:
-            is_same_job = start.job == self._encoded_job
-            kept_sums = self.engine.release_memory(start.step + 1 if is_same_job else None)
-            self.engine = None
+        carryover = self.engine.build_carryover(start.step) if self.engine else None
+        self.engine = None
+        if carryover and start.job != self._encoded_job:
+            carryover.release_pages()
+            carryover = None
         reservation = self._reservation
         self._reservation = None
         self._encoded_job = start.job
-        self.engine = Engine(job, plan, start.node_index, create_mesh, reservation, None, kept_sums)
+        self.engine = Engine(job, plan, start.node_index, create_mesh, reservation, None, carryover)
         return self.engine
 
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import chain
 from statistics import harmonic_mean
 
 import numpy as np
@@ -40,7 +41,8 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
     while groups.move_replica():
         pass
     node_fraction = min(1.0, len(problem.hardware) / previous.node_count)
-    if groups.compute_rate() < _MIN_EFFICIENCY * node_fraction * groups.previous_rate:
+    speedup = groups.compute_step_rate() / groups.previous_rate
+    if speedup < _MIN_EFFICIENCY * node_fraction:
         return None
     new_stages = [
         replace(stage, replicas=tuple(g for g, role in groups.roles.items() if index in role))
@@ -54,7 +56,7 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
         with suppress(DoesNotFitError):
             retaining = replace(strategy, retains_gradients=retains_gradients)
             assembly = _assemble(problem, retaining, previous)
-            seconds = previous.predicted.step_seconds * groups.previous_rate / groups.compute_rate()
+            seconds = previous.predicted.step_seconds / speedup
             return Repair(assembly, seconds, previous.estimate_scale)
     return None
 
@@ -84,7 +86,7 @@ class _Groups:
         self._nodes: Sequence[int] = sorted(nodes, key=lambda node: -problem.node_speeds[node])
         self.roles = previous_roles = _list_roles(previous.strategy)
         self._known_roles = list(dict.fromkeys(previous_roles.values()))
-        self.previous_rate = self.compute_rate()
+        self.previous_rate = self.compute_step_rate()
         indices = map_nodes(problem, previous)
         computing = dict.fromkeys(node for group in previous_roles for node in group)
         used = {indices[node] for node in computing if node in indices}
@@ -135,3 +137,10 @@ class _Groups:
         for role in self.roles.values():
             rates[list(role)] += 1 / sum(self._stage_seconds[stage] for stage in role)
         return rates
+
+    def compute_step_rate(self) -> float:
+        """Return the rate of the slowest stage, whose replicas take whole micro-batches."""
+        count = self._schedule.micro_batch_count
+        replica_counts = np.bincount(list(chain(*self.roles.values())), minlength=len(self._widths))
+        shares = count / replica_counts.clip(1)
+        return float((self._compute_stage_rates() * shares / np.ceil(shares)).min())
