@@ -107,10 +107,10 @@ def test_a_worker_detects_a_flip_in_imported_weights_before_their_hash(tmp_path,
         return compute_digest(state, step)
 
     monkeypatch.setattr(OwnedState, "compute_digest", flip_and_hash)
-    link = SimpleNamespace(start=SimpleNamespace(step=0, source=None), settings=None)
+    link = SimpleNamespace(start=SimpleNamespace(step=0, source=None))
     with ExitStack() as stack, pytest.raises(CorruptionError, match="the initial state"):
         (engine,) = start_engines(stack, job, plan_job(job, build_cluster(1), "data"))
-        worker._Worker(link, None)._load_state(job, engine)
+        worker._Worker(link, None, None)._load_state(job, engine)
 
 
 def test_a_lost_peer_ends_the_wait_for_its_pieces(tmp_path):

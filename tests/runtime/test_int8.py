@@ -118,7 +118,7 @@ def test_a_resident_layer_parameter_takes_at_most_seven_bytes(tmp_path):
         strategy = plan_job(job, build_cluster(1), "data").strategy
         templates = lower_strategy(job, graph, strategy).templates[0]
         layout = ArenaLayout(graph, templates, 0, StateLayout([], templates), has_deltas=False)
-        return layout.size_bytes, graph.parameter_count
+        return layout.size_bytes + layout.accumulator_bytes, graph.parameter_count
 
     (first_bytes, first_count), (second_bytes, second_count) = map(measure_model, (1, 2))
     assert 6.5 < (second_bytes - first_bytes) / (second_count - first_count) <= 7

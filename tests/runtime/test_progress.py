@@ -32,8 +32,10 @@ def build_worker():
         secret="secret",
         peer_timeout_seconds=60,
     )
-    link = SimpleNamespace(start=start, settings=settings, send_report=lambda *_, **fields: None)
-    return _Worker(link, None)
+    link = SimpleNamespace(start=start, send_report=lambda *_, **fields: None)
+    worker = _Worker(link, settings, worker_module._Resources(None))
+    worker._set_up_start_seconds = 0
+    return worker
 
 
 @pytest.fixture
@@ -51,7 +53,7 @@ def worker(monkeypatch):
     worker = build_worker()
     with pool.use_calling_thread():
         with pytest.raises(InterruptedError):
-            worker.train_job()
+            worker._train_job()
         with closing(worker._listener):
             yield worker
 
