@@ -64,7 +64,9 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
 def _assemble(problem: Problem, strategy: Strategy, previous: Plan) -> Assembly:
     """The same micro-batches stay sliced, since kept work names the transfers that it had."""
     assembler = Assembler(problem, strategy, previous.schedule)
-    return assembler.assemble(list_remaining_owners(problem, previous))
+    return assembler.assemble(
+        list_remaining_owners(problem, previous), previous.schedule.lane_count
+    )
 
 
 def _list_roles(strategy: Strategy) -> dict[Group, Role]:
