@@ -1,0 +1,76 @@
+"""A repair for workers with kept work changes only the replicas."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.planner.planning import build_plan, plan_job, simulate_plan
+from soapstone.runtime.carryover import build_work_key
+from tests.planner.test_repair import build_two_groups, list_replica_names
+from tests.support.planning import describe_cluster, describe_job
+
+JOB = describe_job(batch_size=48)
+CLUSTER = describe_cluster(10)
+
+
+def resize_plan(previous, indices):
+    cluster = CLUSTER.select_nodes([CLUSTER.nodes[index] for index in indices])
+    return plan_job(JOB, cluster, previous=previous, keeps_stages=True)
+
+
+def list_keeping_nodes(previous, plan):
+    return [
+        name
+        for index, name in enumerate(plan.nodes)
+        if name in previous.nodes
+        and build_work_key(plan, index) == build_work_key(previous, previous.nodes.index(name))
+    ]
+
+
+@pytest.fixture(scope="module")
+def previous():
+    return build_two_groups(JOB, CLUSTER.select_nodes(CLUSTER.nodes[:8]), 4)
+
+
+def test_survivors_keep_their_stages_and_their_chunks(previous):
+    plan = resize_plan(previous, range(1, 8))
+    assert list_keeping_nodes(previous, plan) == list(plan.nodes)
+    for old, new in zip(previous.list_owners(), plan.list_owners(), strict=True):
+        assert previous.nodes[old] in ("node0", plan.nodes[new])
+    assert plan.predicted.step_seconds > previous.predicted.step_seconds
+
+
+def test_the_memory_of_retained_gradients_is_in_the_prediction(previous):
+    plan = resize_plan(previous, range(8))
+    assert plan.strategy.retains_gradients
+    plain = replace(plan, strategy=replace(plan.strategy, retains_gradients=False))
+    plain_bytes = simulate_plan(JOB, CLUSTER, plain).plan.predicted.peak_memory_bytes
+    assert plan.predicted.peak_memory_bytes > plain_bytes
+
+
+def test_a_returned_node_joins_the_stage_that_has_lost_one(previous):
+    plan = resize_plan(resize_plan(previous, [0, 1, 2, 3, 4, 6, 7]), range(8))
+    assert list(map(len, list_replica_names(plan))) == [4, 4]
+
+
+def test_a_spare_node_replaces_a_lost_rank():
+    strategy = plan_job(JOB, describe_cluster(2), "tensor").strategy
+    stages = (replace(strategy.stages[0], replicas=((0, 1), (2, 3))),)
+    strategy = replace(strategy, stages=stages)
+    previous = build_plan(JOB, CLUSTER.select_nodes(CLUSTER.nodes[:4]), strategy)
+    plan = resize_plan(previous, [0, 1, 3, 4])
+    assert list_keeping_nodes(previous, plan) == ["node0", "node1", "node3"]
+
+
+def test_a_stage_without_a_replica_gets_one_from_another_stage():
+    previous = build_two_groups(JOB, CLUSTER.select_nodes(CLUSTER.nodes[:8]), 1)
+    plan = resize_plan(previous, range(1, 8))
+    assert [len(stage.replicas) for stage in plan.strategy.stages] == [1, 6]
+    assert len(list_keeping_nodes(previous, plan)) == 6
+
+
+def test_a_plan_with_one_micro_batch_for_each_replica_is_repaired_instead():
+    strategy = plan_job(JOB, describe_cluster(8), "data").strategy
+    strategy = replace(strategy, micro_batch_tokens=6 * JOB.max_sample_tokens)
+    previous = build_plan(JOB, describe_cluster(8), strategy)
+    plan = resize_plan(previous, range(7))
+    assert plan.strategy.micro_batch_tokens < strategy.micro_batch_tokens
