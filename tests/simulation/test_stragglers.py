@@ -109,3 +109,43 @@ def test_a_job_stays_if_all_disks_are_equally_slow():
     slow_names.update(world.agents)
     world.queue.run_for(70)
     assert job.run is run
+
+
+def slow_down_steps(world, busy_seconds, slow_seconds):
+    """Lengthen the steps by `slow_seconds`. The nodes' equal tasks take `busy_seconds`."""
+    world.slow_seconds = slow_seconds
+    world.work = {
+        name: messages.StepWork(seconds, 100.0)
+        for name, seconds in zip(world.agents, busy_seconds, strict=True)
+    }
+
+
+def test_a_slow_cpu_that_delays_a_step_is_left_out_of_the_next_one_without_a_search():
+    world = World(seed=1)
+    slow_down_steps(world, [1, 1, 1, 1], 0)
+    job_id = start_job(world, last_step=100_000)
+    job = world.coordinator.jobs[job_id]
+    generation = job.run.generation
+    slow_down_steps(world, [1, 1, 10, 1], 25)
+    started_at = world.queue.now
+    world.run_until(lambda: job.run is None or job.run.generation > generation, 60)
+    assert world.queue.now - started_at < 2 * 25
+    world.slow_seconds = 0
+    world.run_until(lambda: job.run is not None and job.run.is_running, 10)
+    assert sorted(job.run.outline.nodes) == ["node0", "node1", "node3"]
+    assert job.run.generation == generation + 1
+
+
+@pytest.mark.parametrize(
+    ("busy_seconds", "slow_seconds", "min_nodes"),
+    [([1, 1, 10, 1], 25, 4), ([1, 1, 10, 1], 10, 1), ([1, 1, 2, 1], 25, 1), ([9] * 4, 25, 1)],
+    ids=["needed", "short delay", "half speed", "all slow"],
+)
+def test_other_slow_cpus_are_left_to_the_search(monkeypatch, busy_seconds, slow_seconds, min_nodes):
+    monkeypatch.setattr(adaptation, "MIN_SEARCH_INTERVAL_SECONDS", 1000)
+    world = World(seed=1)
+    job_id = start_job(world, last_step=100_000, resources=Resources(min_nodes=min_nodes))
+    run = world.coordinator.jobs[job_id].run
+    slow_down_steps(world, busy_seconds, slow_seconds)
+    world.wait_for_status(job_id, "running", world.get_status(job_id).step + 4, seconds=150)
+    assert world.coordinator.jobs[job_id].run is run

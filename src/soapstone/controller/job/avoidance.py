@@ -39,7 +39,7 @@ class Avoidance:
     def list_avoided(self) -> list[str]:
         """Return the avoided nodes, the most recently blamed one first.
 
-        Slow disks are used again while the copies need their hosts or racks, as after a drain.
+        Slow nodes are used again while the copies need their hosts or racks, as after a drain.
         """
         now = self._context.environment.get_time()
         suspects = self.probes.list_suspects()
@@ -96,7 +96,7 @@ class Avoidance:
             doubling_count = min(self._step_counts[name] - 1, MAX_EXCLUSION_DOUBLINGS)
             self._ends_at[name] = starts_at + context.timeouts.exclusion_seconds * 2**doubling_count
 
-    def add_slow_disks(self, names: Sequence[str]) -> None:
+    def add_slow_nodes(self, names: Sequence[str]) -> None:
         """Avoid the nodes `names`, unless the copies would then lose a host or a rack."""
         usable = self._context.membership.list_usable()
         avoided_names = self.list_avoided()

@@ -11,6 +11,7 @@ from soapstone.controller.job.step_profile import build_step_profile
 from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import schedule_backup
+from soapstone.controller.stragglers.slow_cpus import find_slow_cpus
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.record import StoredCheckpoint
@@ -27,9 +28,10 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
     planning = machine.specification.planning
     machine.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
     machine.policy.reset()
+    eviction = None
     if not step.metrics.is_skipped:
         machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
-        _avoid_slow_disks(machine, run, step)
+        eviction = _avoid_slow_nodes(machine, run, step)
     if machine.recomputer.is_repeating(run):
         step_count = machine.recomputer.current.last_step - step.metrics.step
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
@@ -55,15 +57,24 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
     machine.replicas.survey.add_step(key, run.holdings, run.placement)
     machine.show_state("running", None)
     run.record_peak_memory()
-    return _find_end(machine) or _find_move(machine, run, machine.job.last_step - key.step)
+    step_count = machine.job.last_step - key.step
+    return _find_end(machine) or eviction or _find_move(machine, run, step_count)
 
 
-def _avoid_slow_disks(machine: "JobMachine", run: Run, step: StoredStep) -> None:
-    """Avoid slow holders, except workers that the job needs or that contribute more."""
+def _avoid_slow_nodes(machine: "JobMachine", run: Run, step: StoredStep) -> Restart | None:
+    """Avoid nodes with slow disks or CPUs, except workers that are needed or contribute more.
+
+    Return a restart if a slow CPU is left out, because the next step would wait for it.
+    """
     avoidance = machine.policy.avoidance
     delays = avoidance.slow_disks.add_step(step.reports, step.seconds)
+    cpu_delays = {}
+    if machine.specification.planning.is_searching:
+        speeds = machine.context.membership.speeds.get_recent(run.outline.nodes)
+        cpu_delays = find_slow_cpus(speeds, step.seconds, run.outline.step_seconds)
+    delays |= cpu_delays
     if not delays:
-        return
+        return None
     workers = set(run.outline.nodes)
     idle_names = {
         member.node.name
@@ -76,13 +87,16 @@ def _avoid_slow_disks(machine: "JobMachine", run: Run, step: StoredStep) -> None
     min_nodes = max(machine.job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
     lost_fraction = 1 - remaining_count / len(workers)
     may_move = remaining_count >= min_nodes and machine.specification.planning.plan is None
-    avoidance.add_slow_disks(
+    avoided_before = avoidance.list_avoided()
+    avoidance.add_slow_nodes(
         [
             name
             for name, fraction in delays.items()
             if name not in workers or (may_move and fraction > lost_fraction)
         ]
     )
+    evicted = sorted(set(avoidance.list_avoided()).difference(avoided_before) & cpu_delays.keys())
+    return Restart("starting", f"leaving out the slow node {evicted[0]}") if evicted else None
 
 
 def _record_workers(machine: "JobMachine", run: Run, step: StoredStep, row: HistoryRow) -> None:
