@@ -74,4 +74,5 @@ On 37 machines, two nodes that had measured slow at their join stayed 80% idle. 
 plan gives such a node little compute, so traffic hides its rate, and a hidden rate could raise a speed only up to the node's own profile.
 A node that joined at a quarter of its speed stayed there. The limit is now the median profile of the job, and that node is
 corrected by one sample. Whether this was the cause on those machines is not known. A node that the plan leaves out has no
-work to measure, and still keeps the speed of its join.
+work to measure. It now repeats its probe while it is idle, after 120 s and then at doubling intervals. Letting its slow speed expire instead would
+need no message, but a machine that really is slow would cost the job two restarts each time.

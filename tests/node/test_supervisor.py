@@ -3,6 +3,7 @@
 import asyncio
 
 from soapstone.node.memory import MemoryMeter
+from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.node.supervisor import Supervisor
 from soapstone.protocol.messages import StartWorker, StopWorker
 from soapstone.protocol.worker_messages import WorkerSettings
@@ -37,3 +38,26 @@ def test_a_start_is_not_given_to_a_standby_that_is_being_reaped():
     supervisor = Supervisor(zygote, MemoryMeter([]), task_group)
     asyncio.run(restart_job())
     assert zygote.fork_count == 2
+
+
+def test_the_cores_are_measured_only_while_no_worker_exists():
+    class StubZygote:
+        async def fork_worker(self, worker_socket):
+            rates.append(await supervisor.measure_idle_gflops(2))
+
+        async def reap_worker(self):
+            return 1
+
+        async def measure_speed(self, thread_count):
+            return ComputeSpeed(50.0 * thread_count)
+
+    async def run_worker_and_measure():
+        async with task_group:
+            supervisor.start_worker(build_start(1), SETTINGS, print)
+        rates.append(await supervisor.measure_idle_gflops(2))
+
+    rates = []
+    task_group = asyncio.TaskGroup()
+    supervisor = Supervisor(StubZygote(), MemoryMeter([]), task_group)
+    asyncio.run(run_worker_and_measure())
+    assert rates == [0.0, 100.0]

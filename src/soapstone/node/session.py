@@ -202,6 +202,10 @@ class Session:
 
     def _measure_links(self, request: messages.MeasureLinks) -> None:
         if links := measure_links(request, self.worker_settings.secret):
+            if request.max_gflops_per_core:
+                probe = self.supervisor.measure_idle_gflops(self.node.cores)
+                gflops = asyncio.run_coroutine_threadsafe(probe, self._loop).result()
+                links = replace(links, gflops_per_core=min(gflops, request.max_gflops_per_core))
             self.node = links.update_node(self.node)
             self.send_from_thread(links)
 

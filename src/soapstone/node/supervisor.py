@@ -84,6 +84,13 @@ class Supervisor:
         """The process id of the current worker."""
         return self._worker.process_id if self._worker else None
 
+    async def measure_idle_gflops(self, thread_count: int) -> float:
+        """Return the rate of each of `thread_count` cores, or 0 if a worker may be using them."""
+        if self._zygote is None or self._zygote_lock.locked():
+            return 0.0
+        async with self._zygote_lock:
+            return (await self._zygote.measure_speed(thread_count)).gflops_per_core
+
     def start_worker(
         self,
         start: messages.StartWorker,

@@ -87,7 +87,7 @@ class Zygote:
         return ComputeSpeed(**await self._replies.get())
 
     async def measure_speed(self, thread_count: int) -> ComputeSpeed:
-        """Return the result of `measure_sustained`. Call this before the first worker starts."""
+        """Return the result of `measure_sustained`. Call this only while no worker exists."""
         with suppress(ConnectionError):
             self._socket.send(str(thread_count).encode())
         return ComputeSpeed(**await self._replies.get())

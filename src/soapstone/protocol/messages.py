@@ -214,6 +214,7 @@ class MeasureLinks(Message, frozen=True, kw_only=True):
 
     Then do the same with `cross_rack_addresses`, as `rack_host_count` hosts of this rack do, which
     have `rack_node_count` measuring nodes. A measurement that `is_repeated` may run beside a job.
+    With `max_gflops_per_core`, an idle node then measures its cores, and reports at most that rate.
     """
 
     addresses: tuple[Address, ...]
@@ -222,15 +223,18 @@ class MeasureLinks(Message, frozen=True, kw_only=True):
     rack_host_count: int = 1
     rack_node_count: int = 1
     is_repeated: bool = False
+    max_gflops_per_core: float = 0.0
 
 
 MIN_LINK_CORRECTION_FACTOR = 2
+MIN_SPEED_CORRECTION_FACTOR = 1.25
 
 
 class LinksMeasured(Message, frozen=True, kw_only=True):
     """Answers `MeasureLinks` with the figures of the node's host.
 
     `min_uplink_gbit_s` is the rate of the measurement's own downloads into the rack.
+    `gflops_per_core` is 0 unless the cores were measured.
     """
 
     network_gbit_s: float
@@ -239,6 +243,7 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
     cross_rack_round_trip_ms: float | None = None
     rack_uplink_gbit_s: float | None = None
     min_uplink_gbit_s: float = 0.0
+    gflops_per_core: float = 0.0
 
     def update_node(self, node: Node) -> Node:
         """Return `node` with these figures.
@@ -246,9 +251,11 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
         A repeated measurement competes with running jobs, so it only replaces far lower rates.
         """
         figures = msgspec.structs.asdict(self)
-        del figures["min_uplink_gbit_s"]
+        del figures["min_uplink_gbit_s"], figures["gflops_per_core"]
         if node.round_trip_ms is None:
             return msgspec.structs.replace(node, **figures)
+        if self.gflops_per_core > MIN_SPEED_CORRECTION_FACTOR * node.gflops_per_core:
+            node = msgspec.structs.replace(node, gflops_per_core=self.gflops_per_core)
         keys = []
         if self.network_gbit_s >= MIN_LINK_CORRECTION_FACTOR * node.network_gbit_s:
             keys += ["network_gbit_s", "round_trip_ms"]

@@ -10,6 +10,7 @@ from soapstone.controller.stragglers.links import (
     REMEASUREMENT_INTERVAL_SECONDS,
     request_link_measurements,
 )
+from soapstone.controller.stragglers.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.messages import Join, LinksMeasured
 from soapstone.protocol.versions import VERSIONS
@@ -190,3 +191,20 @@ def test_rates_expire_if_every_node_joined_during_a_congestion(first, second, ex
 def test_an_agent_keeps_its_figures_for_the_next_controller_after_a_lower_measurement():
     node = build_links(1.0, 0.5).update_node(build_cluster(1).nodes[0])
     assert replace(LINKS, network_gbit_s=0.1).update_node(node) == node
+
+
+@pytest.mark.parametrize(("gflops", "expected"), [(0.0, 40.0), (45.0, 40.0), (90.0, 90.0)])
+def test_an_idle_node_that_was_slow_at_its_join_measures_its_cores_again(gflops, expected):
+    nodes = [replace(node, gflops_per_core=100.0) for node in build_cluster(6).nodes]
+    nodes[0] = replace(nodes[0], gflops_per_core=40.0)
+    environment, membership = join_nodes(nodes)
+    for name in membership.members:
+        membership.record_links(name, LINKS)
+    environment.requests.clear()
+    environment.now += MIN_RETRY_SECONDS
+    request_link_measurements(environment, membership)
+    ((name, request),) = environment.requests
+    assert (name, request.max_gflops_per_core) == ("n0", 100.0)
+    membership.record_links(name, replace(LINKS, gflops_per_core=gflops))
+    assert membership.members[name].node.gflops_per_core == pytest.approx(expected)
+    assert bool(membership.link_version) == (expected > 40.0)

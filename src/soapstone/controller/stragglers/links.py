@@ -11,7 +11,7 @@ from soapstone.controller.environment import Environment
 from soapstone.controller.membership import Member, Membership
 from soapstone.controller.stragglers.calibration import MAX_JOIN_DEVIATION, shrink_join_speed
 from soapstone.controller.stragglers.speeds import MAX_RETRY_DOUBLINGS, MIN_RETRY_SECONDS
-from soapstone.protocol.messages import MeasureLinks
+from soapstone.protocol.messages import MIN_SPEED_CORRECTION_FACTOR, MeasureLinks
 
 PEER_COUNT = 3
 MEASUREMENT_SECONDS = 2.0
@@ -72,12 +72,22 @@ def _repeat_all_measurements(environment: Environment, membership: Membership) -
 
 
 def _repeat_measurements(environment: Environment, members: list[Member]) -> None:
-    """Measure idle members with unusually low rates again, because a congestion may have ended."""
+    """Measure idle members with unusually low rates again, because a disturbance may have ended.
+
+    A node that plans leave out for its speed at join has no steps that could correct it.
+    """
     now = environment.get_time()
     measured = [member for member in members if member.node.round_trip_ms is not None]
     min_gbit_s = median_high([m.node.network_gbit_s for m in measured] or [0]) / MAX_NOISE_FACTOR
+    typical_gflops = {
+        cores: median_high(member.node.gflops_per_core for member in group)
+        for cores, group in _group_by_cores(measured).items()
+    }
     for member in measured:
-        if member.node.network_gbit_s > min_gbit_s or member.heartbeat.worker is not None:
+        node = member.node
+        is_slow = MIN_SPEED_CORRECTION_FACTOR * node.gflops_per_core < typical_gflops[node.cores]
+        is_unusual = is_slow or node.network_gbit_s <= min_gbit_s
+        if not is_unusual or member.heartbeat.worker is not None:
             continue
         seconds = MIN_RETRY_SECONDS * 2 ** min(member.remeasurement_count, MAX_RETRY_DOUBLINGS)
         if now < (member.remeasured_at or member.joined_at) + seconds:
@@ -89,7 +99,10 @@ def _repeat_measurements(environment: Environment, members: list[Member]) -> Non
         if peers := _choose_peers(member, candidates[offset:] + candidates[:offset]):
             addresses = tuple(peer.join.store_address for peer in peers)
             request = MeasureLinks(
-                addresses=addresses, seconds=MEASUREMENT_SECONDS, is_repeated=True
+                addresses=addresses,
+                seconds=MEASUREMENT_SECONDS,
+                is_repeated=True,
+                max_gflops_per_core=typical_gflops[node.cores] * is_slow,
             )
             environment.send([member.node.name], request)
 
@@ -103,10 +116,7 @@ def _pool_measurements(membership: Membership) -> None:
     measured = [m for m in membership.members.values() if m.node.round_trip_ms is not None]
     if all(member.has_pooled_links for member in measured) or not membership.is_settled():
         return
-    groups: dict[int, list[Member]] = defaultdict(list)
-    for member in measured:
-        groups[member.node.cores].append(member)
-    for group in groups.values():
+    for group in _group_by_cores(measured).values():
         gbit_s = median(member.node.network_gbit_s for member in group)
         gflops = median(member.node.gflops_per_core for member in group)
         deviation = median(member.node.speed_deviation for member in group)
@@ -118,6 +128,13 @@ def _pool_measurements(membership: Membership) -> None:
                 figures["gflops_per_core"] = shrink_join_speed(own_gflops, gflops, deviation)
             membership.set_profile(replace(member.node, **figures))
             member.has_pooled_links = True
+
+
+def _group_by_cores(members: list[Member]) -> dict[int, list[Member]]:
+    groups: dict[int, list[Member]] = defaultdict(list)
+    for member in members:
+        groups[member.node.cores].append(member)
+    return groups
 
 
 def _choose_cross_rack_peers(members: list[Member]) -> list[list[Member]]:
