@@ -36,7 +36,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [owned-state](owned-state.md) | Owned chunks that outlive an engine, within the same memory |
 | [task-policy](task-policy.md) | The first interface between task policies, the executor and the simulator |
 | [routing](routing.md) | Slots, priorities, lanes and routing at run time, which replaced stored orders |
-| [token-slices](token-slices.md) | Forward tasks in slices of rows, to shorten a pipeline's fill |
+| [token-slices](token-slices.md) | Tasks in slices of rows, to shorten a pipeline's fill and drain |
+| [staggering](staggering.md) | Moving work between stages: overlapping groups, and what else was ranked |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | Dynamic programming, enumeration and a random walk, and what each adds |
 | [slots](slots.md) | Slots, lanes and the order between a node's stages; simulating a sample of the replicas |

@@ -105,6 +105,22 @@ That is one run each on an overloaded Zen 5, without a comparison of digests.
   The first micro-batch is no longer timed, a slowdown must show in two pieces, and times under 50 ms count as equal.
 - **Retrying an idle node by a decay of 3% a step** would have taken 200 steps after one long stall. It is now retried at intervals that rise fourfold, unless its probe explains the slowness.
 
+## Starved forward tasks
+
+On 32 machines, one step took 49 s instead of 40. A node of the first stage had two forward tasks ready from 12 s on, and ran them at 32 s: its stage did not defer weight gradients, so input gradients
+arrived as fast as it could run them. Those two micro-batches then crossed the pipeline alone. The planner's simulator showed the same on that plan.
+
+| Simulated step, s | That plan | Another of 8 stages | 3B on 128 nodes | 480 nodes |
+|---|---|---|---|---|
+| Input gradients first | 43.6 | 37.7 | 66.2 | 30.4 |
+| Forward tasks first once all are routed | 43.4 | 37.7 | 65.2 | 30.4 |
+| Forward tasks first from 70% of the batch on | 38.8 | 37.7 | 64.6 | 31.5 |
+| Forward tasks always first | 39.8 | 39.2 | 68.2 | 33.6 |
+| A forward task after two input gradients | 40.6 | 37.7 | 64.1 | 29.8 |
+| **A forward task after each** | 38.6 | 37.6 | 65.4 | 29.3 |
+
+Raising the priority of weight gradients that free a slot changed nothing. Replicas also report less now: only if their limit has changed, or their end time by a quarter of a micro-batch. That changed no simulated step by more than 1%.
+
 ## Several micro-batches in one weight gradient
 
 Experts' accumulators are large beside their tokens ([grouped-products](grouped-products.md)). A leader therefore runs such a piece on all ready micro-batches, up to 8. It never waits for more:

@@ -195,6 +195,24 @@ These are the shapes that were fitted. The sparse model is the worst in bfloat16
 Afterwards, without another run, the checksums' term was lowered by a quarter, and the part of attention that bfloat16 shortens to 0.9. The optimizer is now charged its counted traffic with the dry run, 64 bytes
 an element instead of 28; 32 threads had taken 3.5 times the old prediction. Simulated steps of the 30B model fell by about 10%, so figures from before the refit do not compare with later ones.
 
+## 34 s for a step of 43 s
+
+Steps of the task executor on 32 machines were simulated too fast, even at their measured speeds. Stage by stage, the simulated timeline had the measured shape, but its tasks were 1 to 3 s shorter.
+The links had been measured on idle cores, at 4.7 core-seconds a GB with all factors. A direct measurement beside matrix products had given 6.8.
+
+| Step, s | Measured | Simulated | With 1.5 times the cost of a byte |
+|---|---|---|---|
+| 7 stages | 42.8 | 34.3 | 37.9 |
+| 10 stages, three plans | 36.5; 37.4; 44.2 | 36.8; 34.9; 37.3 | 40.8; 37.5; 40.0 |
+| 11 stages | 40.6 | 35.1 | 38.3 |
+| int8 | 17.0 | 15.4 | 16.8 |
+
+The link measurement now has a further factor of 1.4. That matters more for the choice of a plan than for its prediction: cheap bytes had favoured 7 large stages, which measured 53% twice, against 58 to 63% for 9 or 10.
+Raising the existing factor instead would have made transfers between ranks cheaper on every described cluster. A simulated commit now also waits for its holders' weights, as the real one does.
+
+The rest of the first row is an average that hides a change: that plan's slowest stage was slower in this step than in those from which its speed was estimated, or lost more to its traffic; the records cannot tell which.
+The speeds also [change within a step](staggering.md#what-remains). In int8, the tasks ran 16% slower against the probe than in float32. The probe multiplies 1,020 rows, over which the quantization of the weights costs half as much as over 512; that is a guess.
+
 ## Open
 
 - A collective flow is slowed to its momentarily busiest node. One fetch of 3.7 s was simulated as 11 s

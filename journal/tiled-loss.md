@@ -46,3 +46,10 @@ Milliseconds for 512 tokens on 4 threads, two alternating runs:
 
 The fused pass moves 36 to 49 GB/s, about the rate of a copy. The gain is only 1 to 2% of the operator on 4
 threads, because the products dominate.
+
+## A micro-batch of one tile
+
+All three products in the forward phase made the head the one stage that could defer nothing. Its last forward task came late, and the
+input gradient then still had to cross the pipeline. A single tile has all its logits anyway, so its weight gradient is now an ordinary one, and a slot keeps the logits' gradient until then.
+That shortened simulated steps by 1.4 s of 67 and of 38 on 128 and 480 nodes, and by 4.7 s with [overlapping groups](staggering.md). Two searched plans for 32 machines gained nothing:
+they already gave the head spare nodes. A stage with few slots runs it early, as before.

@@ -35,7 +35,35 @@ The planner slices half as many micro-batches as there are nodes.
 **Measured** on 8 one-core nodes of a busy Zen 5, with a 140M model in 4 stages of 2 replicas at batch 32, in two alternating pairs: the mean node waited 0.21 and 0.22 s for its first input,
 against 0.55 and 0.67 s without slices, in steps of 15 to 20 s. The steps themselves varied by more than that.
 
+## Slices of input gradients
+
+With one micro-batch a node or fewer, deferred weight gradients cannot hide the drain. In simulated steps on 128 and 480 nodes, the last input gradient took 14 s to reach
+the first stage, of 67 and 38 s.
+
+Causal attention allows slices in reverse: the gradient of a row needs only later rows' gradients. Three things do not fit, and each runs outside the slices:
+
+| Obstacle | Chosen | Rejected |
+|---|---|---|
+| Norms and biases sum their weight gradient over a token block, in the same pass | Each slice runs the pass without sums. The weight-gradient task runs it again on all rows, and discards its output. | Summing into a discarded accumulator. A partial sum could overflow where the block's does not, which would make the gradient scale depend on the plan. |
+| Recomputed keys of earlier rows do not exist yet | Their recomputation runs whole before the first slice. | |
+| The embedding's gradient | It follows the last slice. | |
+
+Two random pipelines in 15 first failed their accumulator check: I had left the clearing of a temporary accumulator before the slices, which moved it out of the scratch. Then 90 gave the reference's digests.
+
+**Simulated** steps at 7 core-seconds a GB, with speeds that deviate by 12%, on one searched plan each:
+
+| Sliced input gradients | None | The last quarter or half | All |
+|---|---|---|---|
+| 1.1B, 32 nodes, 64 micro-batches | 37.8 s | 38.4 | |
+| 3B, 128 nodes, 128 micro-batches | 65.4 s | 64.7 | 61.2 |
+| 1.1B, 480 nodes, 256 micro-batches | 36.6 s | 35.4 | 29.8 |
+
+I had expected the last few to suffice, as the first few do in the fill. But micro-batches overtake each other, and any whole one then ends last. So a plan slices all or none,
+and all if it has at most 1.25 for each node. It then slices all forward tasks too, which gained nothing on this plan for 128 nodes, and was not compared on others. Three slices instead of four were as fast there, and 3% slower on 480 nodes; six gained nothing.
+
+A slot of one layer grows from 81 to 113 MiB, because the saved activations now live until the last slice, beside all gradients. Writing each slice's gradient over its activation would save
+23 MiB, but needs checksums by rows. With 9 GiB a node instead of 6.6, the step on 128 nodes was no shorter, so that was not built.
+
 ## Not built
 
-Slices of the last input gradients. They help only where too few weight gradients can be deferred to hide the drain: an earlier simulation gave them 1 point on 32 machines and 3 on 128.
-Attention's backward pass then needs 7 products instead of 5, and norms accumulate in that phase. Wide replicas are not sliced either.
+Slices of wide replicas, of experts and of the head. The sparse 3B model on 128 nodes spends 1.3 s of a simulated 17 s on the way of its first micro-batch, at four samples of 512 tokens a node.

@@ -180,3 +180,18 @@ def test_input_gradients_do_not_starve_a_ready_forward_task():
     last_forward = len(pieces) - pieces[::-1].index(0)
     assert pieces[:last_forward].count(1) > 10
     assert (1, 1) not in pairwise(pieces[:last_forward])
+
+
+def count_transfers(cluster):
+    """Return how often a micro-batch has changed nodes between two stages."""
+    nodes = {(stage, micro_batch): node for node, stage, micro_batch, _ in cluster.log}
+    return sum(node != nodes[s - 1, m] for (s, m), node in nodes.items() if s)
+
+
+def test_a_micro_batch_stays_on_its_node_unless_that_is_far_behind():
+    cluster = PolicyCluster([[(0,), (1,)], [(1,), (0,)]], ((20, 20), (20, 20)))
+    cluster.run_step(20)
+    assert count_transfers(cluster) == 0
+    cluster = PolicyCluster([[(0,)], [(0,), (1,)]], ((20,), (20, 20)))
+    assert cluster.run_step(20) < 1.15 * 20 * 3
+    assert count_transfers(cluster) >= 17

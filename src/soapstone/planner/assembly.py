@@ -15,6 +15,7 @@ from soapstone.planner.memory.fit import DoesNotFitError, check_activations, fin
 from soapstone.planner.memory.slots import (
     SlotCounts,
     SlotDemand,
+    balance_shares,
     choose_lane_count,
     count_backward_sliced,
     count_sliced,
@@ -66,6 +67,7 @@ class Assembler:
         phases = find_sliceable_phases(job, problem.graph, strategy)
         forward_count = count_sliced(self._count, self._replica_count, has_laps)
         backward_count = count_backward_sliced(self._count, self._replica_count)
+        forward_count = max(forward_count, backward_count * (Slicing.INPUT_GRADIENT in phases))
         self._slices = schedule or Schedule(
             self._count,
             sliced_count=forward_count * (Slicing.FORWARD in phases),
@@ -82,7 +84,10 @@ class Assembler:
             for stage, templates in enumerate(self._lowerings[0].templates)
         ]
         self._memory = MemoryBudget(problem, self._lowerings)
-        self._demands = [self._build_demand(stage) for stage in range(len(strategy.stages))]
+        self._demands = balance_shares(
+            [self._build_demand(stage) for stage in range(len(strategy.stages))],
+            len(problem.hardware),
+        )
         self._micro_batch_seconds = tuple(
             tuple(float(f"{seconds:.4g}") for seconds in demand.task_seconds)
             for demand in self._demands

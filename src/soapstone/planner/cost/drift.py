@@ -8,10 +8,14 @@ from numpy.typing import NDArray
 
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.cost.hardware import Hardware
+from soapstone.spec.plan import Stage
 
 _SCORES = np.linspace(-5.0, 5.0, 101)
 _NORMAL_PROBABILITIES = np.array([(1 + erf(score / sqrt(2))) / 2 for score in _SCORES])
 _POINT_COUNT = 64
+
+_POOLED_STAGE_COUNT = 6
+"""Work moves along about this many stages that have nodes in common (journal/staggering.md)."""
 
 
 def get_drift_seconds(
@@ -24,12 +28,7 @@ def get_drift_seconds(
     """
     deviation, schedule = hardware.speed_deviation, assembly.schedule
     core_seconds = np.array([busy_seconds[node.cores] for node in hardware.node_resources])
-    pools = {
-        stage.replicas: min(seconds)
-        for stage, seconds in zip(
-            assembly.strategy.stages, schedule.micro_batch_seconds, strict=True
-        )
-    }
+    pools = _list_pools(assembly.strategy.stages)
     # A wide replica is as slow as its slowest rank.
     seconds = [
         core_seconds[np.array(replicas)].max() * _get_expected_maximum(len(replicas[0]), deviation)
@@ -37,9 +36,24 @@ def get_drift_seconds(
     ]
     pool_deviation = deviation / sqrt(min(len(nodes) * len(nodes[0]) for nodes in pools))
     routed_seconds = max(seconds) + compute_expected_rise(np.array(seconds), pool_deviation)
-    routed_seconds += max(pools.values()) / 4
+    routed_seconds += max(map(min, schedule.micro_batch_seconds)) / 4
     unrouted_rise = compute_expected_rise(core_seconds, deviation)
     return min(unrouted_rise, max(0.0, float(routed_seconds - core_seconds.max())))
+
+
+def _list_pools(stages: Sequence[Stage]) -> set[tuple[tuple[int, ...], ...]]:
+    """Return the sets of replicas among which routing evens out the work."""
+    pools: list[set[tuple[int, ...]]] = []
+    stage_count = 0
+    for stage in stages:
+        replicas = set(stage.replicas)
+        if pools and stage_count < _POOLED_STAGE_COUNT and not replicas.isdisjoint(pools[-1]):
+            pools[-1] |= replicas
+            stage_count += 1
+        else:
+            pools.append(replicas)
+            stage_count = 1
+    return {tuple(sorted(pool)) for pool in pools}
 
 
 def _get_expected_maximum(count: int, deviation: float) -> float:

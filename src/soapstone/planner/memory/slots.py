@@ -13,6 +13,8 @@ RESERVED_FRACTION = 0.03
 _SLICED_PER_NODE = 0.5
 """So many micro-batches enter a pipeline before all its nodes have a backlog."""
 
+_BALANCING_ROUND_COUNT = 50
+
 _SHARE_MARGIN = 1.25
 """A replica gets the slots for this multiple of its share, which grows when another slows down."""
 
@@ -29,6 +31,25 @@ class SlotDemand(NamedTuple):
     shares: NDArray[np.float64]
     task_seconds: NDArray[np.float64]
     path_seconds: float
+
+
+def balance_shares(demands: list[SlotDemand], node_count: int) -> list[SlotDemand]:
+    """Return `demands` with the shares for which nodes in several stages need slots.
+
+    Those lie halfway to the shares at which all replicas of a stage are equally busy, so that a
+    replica can also take over work that it was not expected to get.
+    """
+    shares = [demand.shares for demand in demands]
+    groups = {demand.replicas.tobytes(): demand.replicas.size for demand in demands}
+    is_overlapping = sum(groups.values()) > len({n for d in demands for n in d.replicas.flat})
+    for _ in range(_BALANCING_ROUND_COUNT * is_overlapping):
+        seconds = np.zeros(node_count)
+        for demand, row in zip(demands, shares, strict=True):
+            seconds[demand.replicas] += (row * demand.task_seconds)[:, None]
+        for index, demand in enumerate(demands):
+            weights = shares[index] / seconds[demand.replicas].max(axis=1)
+            shares[index] = weights * (demand.shares.sum() / weights.sum())
+    return [d._replace(shares=(d.shares + row) / 2) for d, row in zip(demands, shares, strict=True)]
 
 
 def choose_lane_count(micro_batch_count: int, replica_count: int) -> int:

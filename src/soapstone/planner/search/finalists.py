@@ -15,6 +15,7 @@ from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Candidate, Explorer
 from soapstone.planner.search.space import BASELINE_NAMES, SearchName
+from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.planner.search.styles import StyleSearch
 from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.spec.errors import InputError
@@ -26,6 +27,7 @@ _BASELINE_SEARCH_SECONDS = 2.0
 _HOPELESS_RATIO = 1.3
 _MAX_FAILURE_COUNT = 6
 _NEIGHBOR_COUNT = 20
+_MAX_REGULAR_TASK_COUNT = 30_000
 
 
 class Finalist(NamedTuple):
@@ -139,6 +141,8 @@ class _Search:
         if not explorer.builder.is_baseline:
             self._simulate_unequal_shards(candidate)
         seconds = default_seconds if seconds is None else seconds
+        if not (explorer.builder.is_baseline or self._simulate_regular(candidate, seconds)):
+            return
         while explorer.effort + self._effort + (effort := get_effort(problem, candidate)) < seconds:
             best = self._choose_candidate()
             is_due = best is None or self._effort > 2 * explorer.effort
@@ -182,6 +186,22 @@ class _Search:
             self.best = Finalist(assembly, simulation, scale)
             self._best_candidate = candidate
             self._best_cost = seconds * candidate.penalty
+        return True
+
+    def _simulate_regular(self, candidate: Candidate, seconds: float) -> bool:
+        """Try the regular pipelines for `candidate`. Return False if `seconds` end before them."""
+        problem = self._problem
+        if problem.job.plan != PlanConstraints():
+            return True
+        strategy = candidate.layout.build_strategy(problem.hardware)
+        for pipeline in iterate_regular_pipelines(problem, strategy):
+            task_count = candidate.task_count * len(pipeline.stages) // len(strategy.stages)
+            resized = candidate._replace(task_count=task_count)
+            if task_count > _MAX_REGULAR_TASK_COUNT:
+                continue
+            if self._explorer.effort + self._effort + get_effort(problem, resized) > seconds:
+                return False
+            self._simulate_candidate(resized, pipeline)
         return True
 
     def _simulate_unequal_shards(self, candidate: Candidate) -> None:

@@ -72,11 +72,10 @@ class NodePolicy:
                     max(MIN_MICRO_BATCH_SECONDS, s) for s in schedule.micro_batch_seconds[stage]
                 ]
                 seconds = speeds.micro_batch_seconds.setdefault(stage, planned)
-                leaders = [nodes[0] for nodes in shapes[stage].replicas]
                 count = len(micro_batches)
                 self._routers[stage] = Router(
                     stage,
-                    leaders,
+                    shapes,
                     count,
                     seconds,
                     _LATENCY_FRACTION * (len(shapes) > 1),
@@ -164,7 +163,7 @@ class _Group:
             seconds = [max(MIN_MICRO_BATCH_SECONDS, slowdown * r.planned_seconds) for r in replicas]
             backlog_seconds = sum(r.backlog * s for r, s in zip(replicas, seconds, strict=True))
             for replica, micro_batch_seconds in zip(replicas, seconds, strict=True):
-                replica.report_load(backlog_seconds, micro_batch_seconds)
+                replica.report_load(now, backlog_seconds, micro_batch_seconds)
 
     def _start_piece(self, replica: Replica, now: float) -> None:
         self._share_seconds(now)

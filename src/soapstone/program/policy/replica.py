@@ -22,6 +22,9 @@ from soapstone.spec.plan import Phase, Schedule
 PHASE_PRIORITIES = {Phase.INPUT_GRADIENT: 0, Phase.FORWARD: 1, Phase.WEIGHT_GRADIENT: 2}
 """Lower numbers run first. Other stages wait for the first two, and input gradients free slots."""
 
+_REPORTED_CHANGE = 0.25
+"""The router learns of changes in a replica's end time from this part of a micro-batch on."""
+
 _DUE_PRIORITY = -1
 """That of a forward task after an input gradient. Otherwise a stream of input gradients can delay
 it until its micro-batch has to cross the whole pipeline alone (journal/routing.md).
@@ -65,6 +68,9 @@ class Replica:
         self.first_unit: Unit | None = None
         self._started_count = 0
         self._shapes = shapes
+        self._first_stage = stage  # Of the consecutive stages that the same nodes run.
+        while self._first_stage and self.nodes in shapes[self._first_stage - 1].replicas:
+            self._first_stage -= 1
         self._index = index
         self._schedule = schedule
         self._send_message = send_message
@@ -76,6 +82,8 @@ class Replica:
         self._ready: dict[Phase, list[tuple[int, int]]] = {phase: [] for phase in PHASE_PRIORITIES}
         self._is_forward_due = False
         self._assigned_count = 0
+        self._reported_state: tuple[int, int, bool] | None = None
+        self._reported_end_time = 0.0
         self._is_closed = False
         self._is_suspended = False
         self._has_gradient = stage == len(shapes) - 1
@@ -117,18 +125,20 @@ class Replica:
         for ready in self._ready.values():
             ready[:] = sorted(key for key in ready if self._may_run(self._units[key[-1]]))
 
-    def get_priority(self) -> tuple[int, int, int] | None:
+    def get_priority(self) -> tuple[int, ...] | None:
         """Return the rank of the best ready piece among those of the nodes' other stages.
 
         The stage that micro-batches pass first goes first, so that none falls behind and then runs
-        alone (journal/slots.md). So do weight gradients that free a needed slot.
+        alone (journal/slots.md). So do weight gradients that free a needed slot. Consecutive stages
+        count as one, which a micro-batch passes before the next one enters.
         """
         if (phase := self._choose_phase()) is None:
             return None
         is_forward = phase == Phase.FORWARD
         priority = _DUE_PRIORITY if is_forward and self._is_forward_due else PHASE_PRIORITIES[phase]
         has_free_slot = phase == Phase.WEIGHT_GRADIENT and not self._waiting
-        return priority, has_free_slot, self.stage if is_forward else -self.stage
+        direction = 1 if is_forward else -1
+        return priority, has_free_slot, direction * self._first_stage, -direction * self.stage
 
     def start_piece(self) -> list[Unit]:
         """Return the micro-batch of the best ready piece, and those that run it jointly."""
@@ -168,17 +178,30 @@ class Replica:
         if unit.piece < len(unit.pieces):
             self._queue_if_ready(unit)
 
-    def report_load(self, backlog_seconds: float, micro_batch_seconds: float) -> None:
-        """Tell the router, if it has a choice to make, the nodes' backlog in all their stages."""
+    def report_load(self, now: float, backlog_seconds: float, micro_batch_seconds: float) -> None:
+        """Tell the router the nodes' backlog in all their stages, if that could change its choice.
+
+        After its last choice, it needs only the final speed, for the next batch.
+        """
         shape = self._shapes[self.stage]
-        if len(shape.replicas) > 1:
-            slot_limit = self._assigned_count - len(self._waiting) + len(self._free_slots)
-            # Before the first gradient, a micro-batch would wait a whole round trip for a slot.
-            slot_limit += self._has_gradient
-            limit = min(self._started_count + MAX_UNSTARTED_COUNT, slot_limit)
-            seconds = (backlog_seconds, micro_batch_seconds)
-            report = LoadReport(self.stage, self._index, self._assigned_count, limit, *seconds)
-            self._send_message(shape.router_node, report)
+        if len(shape.replicas) == 1 or (self._is_closed and self._units):
+            return
+        slot_limit = self._assigned_count - len(self._waiting) + len(self._free_slots)
+        # Before the first gradient, a micro-batch would wait a whole round trip for a slot.
+        slot_limit += self._has_gradient
+        # Those from the node's own previous stage would otherwise cost a transfer.
+        unstarted_count = MAX_UNSTARTED_COUNT * (1 + (self._first_stage < self.stage))
+        limit = min(self._started_count + unstarted_count, slot_limit)
+        state = (self._assigned_count, limit, self._is_closed)
+        change_seconds = abs(now + backlog_seconds - self._reported_end_time)
+        is_similar = self._is_closed or change_seconds < _REPORTED_CHANGE * micro_batch_seconds
+        if state == self._reported_state and is_similar:
+            return
+        self._reported_state = state
+        self._reported_end_time = now + backlog_seconds
+        seconds = (backlog_seconds, micro_batch_seconds)
+        report = LoadReport(self.stage, self._index, self._assigned_count, limit, *seconds)
+        self._send_message(shape.router_node, report)
 
     def _open_slot(self, opening: OpenSlot) -> None:
         shape = self._shapes[self.stage]

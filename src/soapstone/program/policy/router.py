@@ -11,9 +11,16 @@ from soapstone.program.policy.messages import (
     RouteRequest,
     RoutingEnd,
 )
+from soapstone.program.policy.shapes import StageShape
 
 MAX_UNSTARTED_COUNT = 2
 """A replica has one micro-batch ready and one in transit. The others are routed later."""
+
+_HOP_MICRO_BATCHES = 2.0
+"""A micro-batch leaves its nodes only for a replica this far ahead (journal/staggering.md)."""
+
+_NEXT_HOP_FRACTION = 0.5
+"""The part of that cost for a replica that lacks the next stage, and thus forces a transfer."""
 
 
 class Router:
@@ -21,20 +28,28 @@ class Router:
 
     It waits if the other replicas would finish all remaining micro-batches even sooner. In a
     pipeline, `latency_fraction` of a micro-batch's time counts twice, since other stages wait for
-    it. `micro_batch_seconds` has each replica's last report, and outlives the router.
+    it. A transfer that another replica would avoid counts too.
+
+    `micro_batch_seconds` has each replica's last report, and outlives the router.
     """
 
     def __init__(
         self,
         stage: int,
-        leaders: Sequence[int],
+        shapes: Sequence[StageShape],
         micro_batch_count: int,
         micro_batch_seconds: list[float],
         latency_fraction: float,
         send_message: Callable[[int, PolicyMessage], None],
     ) -> None:
         self._stage = stage
-        self._leaders = leaders
+        replicas = shapes[stage].replicas
+        self._leaders = leaders = [nodes[0] for nodes in replicas]
+        indices = {nodes: index for index, nodes in enumerate(replicas)}
+        earlier = shapes[stage - 1].replicas if stage else ()
+        later = set(shapes[stage + 1].replicas if stage + 1 < len(shapes) else ())
+        self._same_replicas = [indices.get(nodes) for nodes in earlier]
+        self._next_hops = [_NEXT_HOP_FRACTION * (nodes not in later) for nodes in replicas]
         self._unrouted_count = micro_batch_count
         self._seconds = micro_batch_seconds
         self._weight = 1 + latency_fraction
@@ -86,9 +101,19 @@ class Router:
         seconds = self._seconds
         weight = self._weight
         counts = self._assigned_counts
-        cost, _, replica = min(
-            (max(ends[r], now) + weight * seconds[r], counts[r], r) for r in self._accepting
+        route = self._waiting[0][1]
+        same = self._same_replicas[route[-1]] if route else None
+        hops = self._next_hops
+        hop_seconds = _HOP_MICRO_BATCHES * self._min_seconds
+        *_, replica = min(
+            (
+                max(ends[r], now) + weight * seconds[r] + hop_seconds * (hops[r] + (r != same)),
+                counts[r],
+                r,
+            )
+            for r in self._accepting
         )
+        cost = max(ends[replica], now) + weight * seconds[replica]
         # Early in a step, even the fastest replicas could not finish all the rest by then.
         if len(seconds) * (cost - now) < self._unrouted_count * self._min_seconds:
             return replica

@@ -1,0 +1,71 @@
+"""Pipelines of equal stages, on separate or on overlapping groups of nodes."""
+
+import copy
+from collections import defaultdict
+
+import pytest
+
+from soapstone.planner.assembly import Assembler
+from soapstone.planner.cost.hardware import Hardware
+from soapstone.planner.problem import Problem
+from soapstone.planner.search.staggering import iterate_regular_pipelines
+from soapstone.planner.simulator.step import simulate_step
+from soapstone.program.checker import check_strategy
+from soapstone.spec.plan import Split, Stage, Strategy
+from tests.support.planning import describe_cluster, describe_job
+
+
+def build_groups(problem, group_count):
+    """Return a pipeline with equally many operators on each of `group_count` separate groups."""
+    operator_count = len(problem.graph.operators)
+    size = len(problem.hardware) // group_count
+    stages = [
+        Stage(
+            (Split(),) * len(range(index, operator_count, group_count)),
+            tuple((node,) for node in range(index * size, (index + 1) * size)),
+            defer_weight_gradients=True,
+        )
+        for index in range(group_count)
+    ]
+    return Strategy(tuple(stages), problem.job.data.max_sample_tokens)
+
+
+def list_stages_by_node(strategy):
+    stages = defaultdict(list)
+    for index, stage in enumerate(strategy.stages):
+        for (node,) in stage.replicas:
+            stages[node].append(index)
+    return stages
+
+
+@pytest.mark.parametrize(("node_count", "windows"), [(4, []), (12, [2]), (24, [1, 2]), (60, [1])])
+def test_each_node_takes_consecutive_stages(node_count, windows):
+    problem = Problem(describe_job(layer_count=10), describe_cluster(node_count))
+    strategies = list(iterate_regular_pipelines(problem, build_groups(problem, 2)))
+    assert len(strategies) == len(windows)
+    for strategy, window in zip(strategies, windows, strict=True):
+        check_strategy(problem.job, problem.graph, strategy, node_count)
+        stages = list_stages_by_node(strategy)
+        assert len(stages) == node_count
+        assert max(row[-1] - row[0] + 1 for row in stages.values()) == window
+
+
+def test_a_fast_node_takes_more_stages_and_a_slow_one_fewer():
+    cores = [2] * 5 + [6, 2, 1] + [2] * 6
+    problem = Problem(describe_job(layer_count=10), describe_cluster(14, cores=cores))
+    (strategy,) = iterate_regular_pipelines(problem, build_groups(problem, 2))
+    stages = list_stages_by_node(strategy)
+    assert len(stages[5]) > len(stages[6]) > len(stages[7]) == 1
+
+
+def test_overlapping_groups_pass_the_work_of_a_slow_node_on_to_other_stages():
+    problem = Problem(describe_job(layer_count=8, batch_size=96), describe_cluster(12))
+    (strategy,) = iterate_regular_pipelines(problem, build_groups(problem, 4))
+    assembly = Assembler(problem, strategy).assemble({})
+    slowed = copy.copy(problem)
+    speeds = [100.0] * 12
+    speeds[5] = 50.0
+    slowed.hardware = Hardware(describe_cluster(12, gflops_per_core=speeds))
+    seconds = simulate_step(problem, assembly).step_seconds
+    # A separate group of three nodes, with as many copies of a weight, has 2.5 / 3 of its speed.
+    assert simulate_step(slowed, assembly).step_seconds < seconds * 3 / 2.5
