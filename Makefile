@@ -28,12 +28,7 @@ $(VENV)/test.stamp: $(VENV)/runtime.stamp
 
 demo: $(VENV)/runtime.stamp
 	rm -rf $(DEMO)
-	mkdir -p $(DEMO)
-	cp examples/demo/job.toml examples/demo/config.json $(DEMO)
-	$(BIN)/python examples/demo/write_text.py $(DEMO)/text.jsonl
-	$(BIN)/soapstone tokenize $(DEMO)/text.jsonl --tokenizer bytes --output $(DEMO)/tokens.bin
-	$(BIN)/soapstone train $(DEMO)/job.toml --output $(DEMO)/output --nodes 4
-	@cat $(DEMO)/output/summary.json
+	$(BIN)/python examples/demo/run.py $(DEMO)
 
 lint: $(VENV)/test.stamp
 	$(BIN)/ruff format --check .
