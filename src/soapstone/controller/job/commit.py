@@ -125,7 +125,7 @@ def _find_move(machine: "JobMachine", run: Run, step_count: int) -> Restart | No
     if (preemption := find_preemption(run, view, machine.context.membership)) is not None:
         return preemption
     is_searching = machine.specification.planning.is_searching
-    cost_seconds = 2 * run.start_seconds
+    cost_seconds = run.restart_seconds
     if machine.plans.switch_to_candidate(view.cluster, step_count, cost_seconds, is_searching):
         return Restart("starting", "switching to a faster plan", keeps_workers=True)
     avoided_nodes = machine.policy.avoidance.list_avoided()

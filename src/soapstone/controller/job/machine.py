@@ -327,7 +327,7 @@ class JobMachine:
         if find_preemption(self.run, self.queue_view, self.context.membership) is None:
             cluster = self.queue_view.cluster
             planning = self.specification.planning
-            self.plans.search_in_background(cluster, planning.is_searching)
+            self.plans.search_in_background(self.run, cluster, planning.is_searching)
 
     def _step_backing_off(self) -> None:
         if self.context.environment.get_time() >= self._retry_at:

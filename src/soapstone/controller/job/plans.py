@@ -9,6 +9,7 @@ import msgspec
 
 from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.growth import GrowthSelector
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.store_memory import add_store_memory, estimate_unplanned_bytes
 from soapstone.controller.job.unfit_sets import UnfitSets
@@ -35,6 +36,8 @@ Offer = frozenset[tuple[str, int, int]]
 MAX_PLANNER_FAILURES = 3
 LONG_STEP_STARTS = 2
 RECENT_STEP_COUNT = 3
+# Nodes join the running stages if they add this part of their share of the speed.
+MIN_ADDED_NODE_EFFICIENCY = 0.25
 
 
 class StoredPlan(msgspec.Struct, frozen=True):
@@ -86,6 +89,8 @@ class PlanSelector:
         self._given_plan_hashes: dict[str, str] = {}
         self.declined_node_count = 0
         self.has_kept_workers = False
+        self._growth = GrowthSelector()
+        self._resized_offer: Offer | None = None
         self._searched_offer: Offer | None = None
         self._link_version = context.membership.link_version
         self._search_trigger = SearchTrigger(context.environment.get_time())
@@ -161,16 +166,27 @@ class PlanSelector:
             return frozenset()
         return frozenset(plan.outline.nodes)
 
-    def search_in_background(self, cluster: Cluster, is_searching: bool) -> None:
-        """Plan for new nodes, and if the strategy `is_searching`, improve on a quick plan."""
+    def search_in_background(self, run: Run, cluster: Cluster, is_searching: bool) -> None:
+        """Plan for new nodes, and if the strategy `is_searching`, improve on a quick plan.
+
+        New nodes first get the running stages, because that plan is ready within the step.
+        """
+        cluster = self._select_lasting_nodes(run, cluster)
         offer, current = build_offer(cluster), self.current
+        has_new_nodes = current is not None and not offer <= current.offer
+        if is_searching and has_new_nodes and offer != self._resized_offer:
+            self._resized_offer = offer
+            self._awaited.pop(True, None)
+            self._request_plan(cluster, run.outline.plan, True)
+        if self.candidate is not None and self.candidate.is_repair:
+            return
         link_version = self._context.membership.link_version
         if is_searching and link_version != self._link_version and True not in self._awaited:
             self._request_plan(cluster, None, True)
         if current is None or offer == self._searched_offer:
             return
         is_quick = current.is_repair or current.outline.may_improve
-        if not offer <= current.offer or (is_quick and is_searching):
+        if has_new_nodes or (is_quick and is_searching):
             self._request_plan(cluster, None, True)
 
     def observe_step(
@@ -215,13 +231,14 @@ class PlanSelector:
         self._is_repair_due &= request.is_background
         specification_id = hash_bytes(request.specification)
         offer = build_offer(request.cluster)
-        if request.is_background:
+        if request.is_background and request.previous is None:
             self._searched_offer, self._searched_speeds = offer, request.speeds
         if isinstance(result, PlanOutline):
             if self.current is None or request.running != self.current.outline.plan:
                 result = msgspec.structs.replace(result, running_step_seconds=None)
             is_repair = request.previous is not None
-            known_id = self.current.given_plan_hash if self.current and request.running else None
+            running = self.current if request.is_background else None
+            known_id = running.given_plan_hash if running else None
             given_plan_hash = self._given_plan_hashes.get(specification_id, known_id)
             plan = StoredPlan(
                 result, specification_id, offer, is_repair, request.speeds, given_plan_hash
@@ -259,7 +276,7 @@ class PlanSelector:
         if candidate.specification_id != current.specification_id:
             return False
         if not _can_run(candidate, build_offer(cluster)):
-            self._searched_offer = None
+            self._searched_offer = self._resized_offer = None
             return False
         running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
         gain_seconds = running_seconds - candidate.outline.step_seconds
@@ -274,7 +291,7 @@ class PlanSelector:
             is_better = len(candidate.outline.nodes) > len(current.outline.nodes)
         if is_better:
             self._set_current(candidate)
-        elif len(candidate.offer) > len(current.offer):
+        elif len(candidate.offer) > len(current.offer) and not candidate.is_repair:
             self.declined_node_count = len(candidate.offer)
         return is_better
 
@@ -301,6 +318,7 @@ class PlanSelector:
 
     def cancel_requests(self) -> None:
         """Ignore the planner's pending answers, and ask again when a plan is needed."""
+        self._resized_offer = None
         self._awaited.clear()
 
     def forget_failure(self) -> None:
@@ -329,12 +347,23 @@ class PlanSelector:
     def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
         """The part of a gain that added nodes explain needs no margin for prediction errors."""
         outline, tracker = candidate.outline, self._context.membership.speeds
+        added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
+        if candidate.is_repair:
+            return MIN_ADDED_NODE_EFFICIENCY * added_fraction or MIN_RELATIVE_GAIN
         predicted = outline.running_step_seconds or current.outline.step_seconds
         jitter = median_low(map(tracker.get_jitter, current.outline.nodes))
         measured_seconds = median_low(self._step_seconds or [predicted])
         min_gain = compute_min_gain(predicted, measured_seconds, jitter)
-        added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
         return max(MIN_RELATIVE_GAIN, min_gain - added_fraction)
+
+    def _select_lasting_nodes(self, run: Run, cluster: Cluster) -> Cluster:
+        """Return `cluster` without new nodes that may be withdrawn before they repay a restart."""
+        context = self._context
+        now = context.environment.get_time()
+        self._growth.record_offer(cluster, run.step, now)
+        planned = {name for name, _, _ in self.current.offer} if self.current else set()
+        cost_node_seconds = run.restart_seconds * run.outline.node_count
+        return self._growth.select_nodes(planned, cost_node_seconds, now)
 
     def _get_speeds(self, names: Sequence[str]) -> Speeds:
         """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
@@ -352,6 +381,7 @@ class PlanSelector:
         self.current, self.candidate, self._searched_offer = plan, None, None
         self.declined_node_count = 0
         self._searched_speeds = plan.speeds
+        self._resized_offer = None
         self._failure, self._planner_failure_count = None, 0
         if self.unfit_sets.failure is not None and self._get_valid_plan() is not None:
             known = self._context.membership.known
@@ -372,6 +402,7 @@ class PlanSelector:
             return
         writer = self._context.writer
         specification_id = writer.desired.specification_id
+        is_search = is_background and previous is None
         request = PlanRequest(
             job_id=self._context.job_id,
             specification=writer.blobs[specification_id],
@@ -379,8 +410,8 @@ class PlanSelector:
             previous=previous,
             is_background=is_background,
             speeds=self._get_speeds([node.name for node in cluster.nodes]),
-            running=self.current.outline.plan if is_background and self.current else None,
-            keeps_stages=previous is not None and self.has_kept_workers,
+            running=self.current.outline.plan if is_search and self.current else None,
+            keeps_stages=previous is not None and (is_background or self.has_kept_workers),
         )
         self._awaited[is_background] = request
         self._link_version = self._context.membership.link_version

@@ -99,6 +99,11 @@ class Run:
         self._fault_step: int | None = None
         self._failed_at = 0.0
 
+    @property
+    def restart_seconds(self) -> float:
+        """The expected cost of a restart at a commit: a start, and a slower first step."""
+        return 2 * self.start_seconds
+
     def start(self, job: bytes, start: Start) -> None:
         """Start a worker on every node of the plan."""
         self.step = self.start_step = start.step

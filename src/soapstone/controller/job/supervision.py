@@ -24,7 +24,7 @@ def find_preemption(run: Run, view: QueueView, membership: Membership) -> Restar
     if view.grant.nodes.issuperset(run.outline.nodes) and drained.isdisjoint(run.nodes):
         return None
     if view.has_assigned_nodes:
-        return Restart("starting", "its nodes were reassigned")
+        return Restart("starting", "its nodes were reassigned", keeps_workers=True)
     return Restart("queued", view.grant.reason)
 
 

@@ -102,7 +102,7 @@ class PlannerPool:
 
 
 class Planners:
-    """One pool for the plans that jobs wait for, and one process for background searches."""
+    """One pool for first plans and repairs, and one process for background searches."""
 
     def __init__(self) -> None:
         self._foreground = PlannerPool(COMMAND, MAX_FOREGROUND_PROCESSES)
@@ -116,7 +116,7 @@ class Planners:
 
     async def plan(self, request: PlanRequest) -> PlanOutline | PlanFailure:
         """Return the answer to `request`."""
-        if request.is_background:
+        if request.is_background and request.previous is None:
             return await self._background.plan(request)
         async with self._search_slots if request.previous is None else nullcontext():
             return await self._foreground.plan(request)

@@ -1,0 +1,34 @@
+"""Which free nodes a running job takes."""
+
+from soapstone.controller.job.growth import GrowthSelector
+from soapstone.spec.cluster import Cluster
+from tests.simulation.world import build_node
+
+COST_NODE_SECONDS = 20.0
+
+
+def select_new_nodes(offers, now):
+    """`offers` has the offered names by time. Node a is planned, and a step takes 5 s."""
+    selector = GrowthSelector()
+    for time, names in offers.items():
+        selector.record_offer(Cluster(tuple(map(build_node, names))), time // 5, time)
+    cluster = selector.select_nodes({"a"}, COST_NODE_SECONDS, now)
+    return "".join(node.name for node in cluster.nodes).removeprefix("a")
+
+
+def test_a_node_that_returns_after_one_loss_is_taken_at_once():
+    assert select_new_nodes({0: "ab", 5: "a", 6: "ab"}, now=6) == "b"
+    assert select_new_nodes({0: "abc", 5: "ab", 6: "a", 7: "ab"}, now=7) == "b"
+
+
+def test_between_frequent_withdrawals_only_nodes_that_stay_free_are_taken():
+    offers = {time: "abc" if time % 10 else "ab" for time in range(0, 30, 5)}
+    assert select_new_nodes({0: "abc", 5: "ab", 9: "abc", 10: "ab"}, now=19) == ""
+    assert select_new_nodes({0: "abc", 5: "ab", 9: "abc", 10: "ab", 19: "abc"}, now=20) == "bc"
+    assert select_new_nodes(offers | {29: "ab", 30: "abcd", 31: "abc", 32: "abcd"}, now=32) == "b"
+
+
+def test_many_nodes_repay_a_restart_sooner():
+    offers = {0: "abc", 5: "ab", 10: "a"}
+    assert select_new_nodes(offers | {11: "abcd"}, now=11) == ""
+    assert select_new_nodes(offers | {11: "abcde"}, now=11) == "bcde"
