@@ -40,6 +40,7 @@ class RedundancyMonitor:
         # Dictionaries serve as sets whose order does not depend on the hash seed.
         self._unexamined_ids: dict[str, None] = {}
         self._unrepaired_ids: dict[str, None] = {}
+        self._surplus_ids: set[str] = set()  # Their extra copies were needed while degraded.
         self._retry_at = 0.0
 
     @property
@@ -62,8 +63,12 @@ class RedundancyMonitor:
             job_id, _ = self._unexamined_ids.popitem()
             if (entry := self._index.entries.get(job_id)) is not None:
                 group_count += len(entry.groups) or 1
+                may_have_surplus = job_id in self.degraded_ids or job_id in self._surplus_ids
                 if self.examine_entry(entry):
                     self._unrepaired_ids[job_id] = None
+                elif may_have_surplus and self._has_surplus(entry):
+                    self._unrepaired_ids[job_id] = None
+                    self._surplus_ids.add(job_id)
 
     def add_stored_entry(self, entry: ArchiveEntry) -> None:
         """Examine `entry` later if an earlier controller archived it with too few copies."""
@@ -89,15 +94,16 @@ class RedundancyMonitor:
         self.degraded_ids.discard(job_id)
         self.underreplicated_ids.discard(job_id)
         self.lost_ids.discard(job_id)
+        self._surplus_ids.discard(job_id)
         self._unrepaired_ids.pop(job_id, None)
 
     def pop_repairable_jobs(self, limit: int) -> Iterator[str]:
-        """Take `limit` jobs that await a repair, and yield those that can get another copy."""
+        """Take `limit` jobs that await a repair, and yield those that can gain or lose a copy."""
         if self._membership.is_awaiting_return():
             return
         for _ in range(min(limit, len(self._unrepaired_ids))):
             job_id, _ = self._unrepaired_ids.popitem()
-            if self.can_repair(self._index.entries[job_id]):
+            if job_id in self._surplus_ids or self.can_repair(self._index.entries[job_id]):
                 yield job_id
 
     def can_repair(self, entry: ArchiveEntry) -> bool:
@@ -124,6 +130,9 @@ class RedundancyMonitor:
         """Return the connected holders of `group` that still have the job."""
         members = filter(None, map(self._membership.members.get, group.holders))
         return [member for member in members if entry.job_id in member.job_ids]
+
+    def _has_surplus(self, entry: ArchiveEntry) -> bool:
+        return any(len(self.list_holders(entry, group)) > COPY_COUNT for group in entry.groups)
 
     def _find_affected_jobs(self) -> None:
         members = self._membership.members
