@@ -293,7 +293,9 @@ class VerifyingSchedule(Schedule):
     def inject_verification(self):
         self._send_command(verify_job, VerifyRequest(self.random.choice([None, 4, 7])))
 
-    inject_another_verification = inject_verification
+    inject_second_verification = inject_verification
+    inject_third_verification = inject_verification
+    inject_fourth_verification = inject_verification
 
 
 @pytest.mark.parametrize("snapshot_interval", [1, 4])
