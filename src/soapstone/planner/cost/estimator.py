@@ -5,7 +5,7 @@ It only ranks candidates: predictions and memory checks come from the lowered pr
 
 from collections import Counter
 from math import ceil, log2, sqrt
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 
@@ -27,9 +27,7 @@ from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.slicing import list_slices
 
-Time = TypeVar("Time", float, Array)
-
-_BOUND_WEIGHT = 0.9
+_BOUND_WEIGHT = 0.98
 
 _QUEUE_NORM = 3
 """Two limits on a pace combine in this norm, since queues form before either binds."""
@@ -45,13 +43,14 @@ class Estimate(NamedTuple):
     """`memory_ratio` is the least possible arena over the limit, on the tightest node.
 
     If the layout `is_memory_bound`, it could use more slots. Each group waits for its
-    `idle_fractions` of the time until it could end.
+    `idle_fractions` of the time until it could end. Each stage runs `slice_count` slices.
     """
 
     step_seconds: float
     memory_ratio: float
     is_memory_bound: bool
     idle_fractions: tuple[float, ...]
+    slice_count: int
 
 
 def blend_bound(executor_seconds: float, bound_seconds: float) -> float:
@@ -62,8 +61,8 @@ def blend_bound(executor_seconds: float, bound_seconds: float) -> float:
     return executor_seconds + _BOUND_WEIGHT * max(0.0, bound_seconds - executor_seconds)
 
 
-def _combine_limits(first_seconds: Time, second_seconds: float) -> Time:
-    return (first_seconds**_QUEUE_NORM + second_seconds**_QUEUE_NORM) ** (1 / _QUEUE_NORM)
+def _combine_limits(first_seconds: float, second_seconds: float) -> float:
+    return float((first_seconds**_QUEUE_NORM + second_seconds**_QUEUE_NORM) ** (1 / _QUEUE_NORM))
 
 
 def estimate_layout(problem: Problem, layout: Layout) -> Estimate:
@@ -131,7 +130,13 @@ class _Estimator:
             node_counts @ least_bytes / len(problem.hardware) / problem.mean_arena_bytes,
         )
         idle_fractions = tuple((1 - busy_seconds / ends).clip(0).tolist())
-        return Estimate(float(seconds), float(memory_ratio), is_memory_bound, idle_fractions)
+        return Estimate(
+            float(seconds),
+            float(memory_ratio),
+            is_memory_bound,
+            idle_fractions,
+            sum(self._slicing[0]) * self._slicing[1],
+        )
 
     def _measure_stores(self, owned: Array) -> tuple[Array, Array, float, Array]:
         """Return each group's state and disk bytes, the longest store, and each uplink's seconds.
@@ -189,7 +194,7 @@ class _Estimator:
         total_slots = (slot_counts * loads.groups.replica_count).clip(0, count)
         wave_fraction = total_slots[0] / count
         latencies = self._measure_latencies()
-        stages = self._list_wave_stages(wave_fraction, latencies.copy())
+        stages = self._list_wave_stages(wave_fraction, latencies)
         head = stages.pop() if shares_head else None
         speeds = self._groups.mean_speed * self._groups.replica_count
         ends, path_time, spread_seconds = run_wave(stages, head, start_times, store_seconds, speeds)
@@ -200,14 +205,17 @@ class _Estimator:
         # A micro-batch holds a slot until it has returned, and its weight gradient has run.
         way_seconds = latencies[:2].sum(axis=0) + 2 * loads.transfer_seconds
         held_seconds = way_seconds[::-1].cumsum()[::-1] + latencies[2]
-        wave_counts = np.ceil(count / total_slots)
-        slot_seconds = (wave_counts - 1) * held_seconds
-        slot_seconds -= (total_slots[0] - total_slots).clip(0) / count * step_seconds.max()
-        slot_seconds = _combine_limits(slot_seconds.clip(0), rest_seconds)
+        wave_counts = count / total_slots
+        # A later stage with fewer slots is slow during about half of the first wave too.
+        counted_seconds = (total_slots[0] - total_slots).clip(0) / count * step_seconds.max() / 2
+        slot_seconds = ((wave_counts - 1) * held_seconds - counted_seconds).clip(0)
         # The last wave starts when as many micro-batches of the previous have returned as it has.
-        slot_seconds -= (wave_counts - count / total_slots) * spread_seconds
+        last_seconds = (np.ceil(wave_counts) - wave_counts) * (held_seconds - spread_seconds)
+        later_seconds = max(
+            _combine_limits(slot_seconds.max(), rest_seconds), (slot_seconds + last_seconds).max()
+        )
         wave_seconds = max(ends.max() - rest_seconds, path_time)
-        return float(wave_seconds + max(rest_seconds, slot_seconds.max())), ends
+        return float(wave_seconds + later_seconds), ends
 
     def _measure_latencies(self) -> Array:
         """Return the time of each task, with the wait for a running one that cannot yield."""

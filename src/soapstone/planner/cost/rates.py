@@ -58,6 +58,9 @@ CONVERT_BYTES_PER_ELEMENT = 20
 UPDATE_BYTES_PER_ELEMENT = 44
 """The memory traffic of converting a gradient, and of AdamW with the dry run that checks it."""
 
+PREPARE_BYTES_PER_ELEMENT = 18
+"""The memory traffic that takes as long as quantizing a resident weight, once a step in int8."""
+
 STATE_BYTES_PER_ELEMENT = 12
 GRADIENT_BYTES_PER_ELEMENT = 4
 

@@ -13,6 +13,7 @@ from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
 from soapstone.spec.plan import ExchangeName, Phase
+from soapstone.spec.precision import Precision
 
 _SLOT_FRAGMENTATION = 1.15
 """The size of a slot over that of its buffers."""
@@ -124,7 +125,11 @@ class StageLoads:
             times += added_seconds
             times[1] += times[2] * ~self.is_deferred
             times[2] *= self.is_deferred
-        self.fetch = Traffic(*(values * has_weights for values in fetch))
+        prepared = costs[Column.EXCHANGED_ELEMENTS] * (
+            self._problem.job.precision == Precision.INT8
+        )
+        core_seconds = prepared * rates.PREPARE_BYTES_PER_ELEMENT * byte_seconds * groups.core_share
+        self.fetch = Traffic(fetch[0] * has_weights, (fetch[1] + core_seconds) * has_weights)
         self.flush = Traffic(*(values * has_sums for values in flush))
 
     def _get_exchange(

@@ -3,14 +3,14 @@
 from bisect import insort
 from collections import Counter, defaultdict
 from itertools import pairwise
-from math import exp, log
+from math import exp, log, sqrt
 from random import Random
 from typing import NamedTuple
 
 import numpy as np
 
 from soapstone.planner.cost.estimator import Estimate, estimate_layout
-from soapstone.planner.layout import Layout, Residency
+from soapstone.planner.layout import Layout, Recomputation, Residency
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
@@ -24,21 +24,26 @@ _TIE_MARGIN = 0.004
 _ESTIMATE_ERROR = 0.04
 """A layout that is unlike all simulated ones may be this much faster than they suggest."""
 
-_REBALANCED_RATIO = 1.15
-_DOUBLING_COUNT = 400
-"""A kind of shapes counts as twice as slow once the descent has tried this many of them."""
+_WIDTH_WEIGHT = 0.1
+"""The weight of a simulation for all layouts that have its width and its kind of head."""
 
+_REBALANCED_RATIO = 1.15
+_FIRST_TURN_COUNT = 10
 _MAX_FUTILE_DRAW_COUNT = 50
 _QUICK_SECONDS_PER_NODE = 1.5e-3
 
+Kind = tuple[int, bool, bool]
+"""A width, and whether shapes have several groups and recompute products. Few moves link two."""
+
 Family = tuple[float, ...]
-"""Features of a layout. Estimates have similar errors if those differ by less than 1/2 in all."""
+"""Features of a layout. Estimates have similar errors if those differ by less than 1/4 in all."""
 
 
 class Candidate(NamedTuple):
     """A layout, the `shape` that it came from, and its estimate. `penalty` is a factor on that.
 
     Its simulation runs `task_count` tasks. Layouts whose differences have no effect share a `key`.
+    `regular_seconds` is the estimate before the walk, half of whose gain is usually an error.
     """
 
     layout: Layout
@@ -48,6 +53,7 @@ class Candidate(NamedTuple):
     task_count: int
     family: Family
     key: tuple[float, float]
+    regular_seconds: float
 
 
 class Explorer:
@@ -70,8 +76,8 @@ class Explorer:
         self._proposer = Proposer(self.builder, self._random)
         self._seeds = self._space.list_seeds()
         self._tried_shapes: set[Shape] = set()
-        self._parents: dict[tuple[int, bool], list[Candidate]] = defaultdict(list)
-        self._try_counts: Counter[tuple[int, bool]] = Counter()
+        self._parents: dict[Kind, list[Candidate]] = defaultdict(list)
+        self._try_counts: Counter[Kind] = Counter()
         self._neighbors: dict[Shape, list[Shape]] = {}
         self._leaders: dict[Family, Candidate] = {}
         self._ranked_leaders: list[Candidate] = []
@@ -108,7 +114,9 @@ class Explorer:
                 candidate.family
             )
         excess = max(0.0, candidate.estimate.memory_ratio / self.memory_limit - 1)
-        return candidate.estimate.step_seconds * candidate.penalty * correction * (1 + 200 * excess)
+        seconds = candidate.estimate.step_seconds
+        seconds = max(seconds, (seconds + candidate.regular_seconds) / 2)
+        return seconds * candidate.penalty * correction * (1 + 200 * excess)
 
     def record_simulation(self, candidate: Candidate, seconds: float) -> None:
         """Take the simulated step of `candidate`."""
@@ -131,9 +139,11 @@ class Explorer:
         self._proposer.saves_memory = estimate.is_memory_bound
         self._estimate_effort += 5e-5
         other = self._proposer.propose_layout(layout, shape, estimate.idle_fractions)
-        return self.add_layout(other, shape) if other else None
+        return self.add_layout(other, shape, 1.0, parent.regular_seconds) if other else None
 
-    def add_layout(self, layout: Layout, shape: Shape, penalty: float = 1.0) -> Candidate | None:
+    def add_layout(
+        self, layout: Layout, shape: Shape, penalty: float = 1.0, regular_seconds: float = 0.0
+    ) -> Candidate | None:
         """Return the candidate of `layout`, or None if it violates a constraint or is too long."""
         if (candidate := self.candidates.get(layout)) is not None:
             return candidate
@@ -167,12 +177,27 @@ class Explorer:
             + (residency < Residency.BOTH)
             + is_recomputing / 2
         )
-        is_deferred = stages[len(stages) // 2].is_deferred
+        middle = stages[len(stages) // 2]
         sizes = (width**2, len(groups), round(len(stages) / len(groups)), layout.tokens)
-        flags = (residency, layout.shares_head, layout.lane_count, estimate.is_memory_bound)
-        family = (*map(log, sizes), *flags, is_recomputing / 8, is_deferred / 4)
+        flags = (residency, layout.lane_count, estimate.is_memory_bound)
+        family = (
+            layout.shares_head,
+            *map(log, sizes),
+            *flags,
+            middle.style.recomputation / 4,
+            middle.is_deferred / 4,
+        )
         key = (round(log(estimate.step_seconds), 4), round(estimate.memory_ratio, 2))
-        candidate = Candidate(layout, shape, estimate, penalty, simulated_count, family, key)
+        candidate = Candidate(
+            layout,
+            shape,
+            estimate,
+            penalty,
+            simulated_count,
+            family,
+            key,
+            regular_seconds or estimate.step_seconds,
+        )
         self.candidates[layout] = candidate
         leader = self._leaders.get(family)
         if leader is None or self.get_cost(candidate) < self.get_cost(leader):
@@ -189,10 +214,13 @@ class Explorer:
         if not self._errors:
             return 1.0
         errors = np.array(self._errors)
-        weights = np.exp(-2 * abs(errors[:, 1:] - family).sum(axis=1))
+        distances = abs(errors[:, 1:] - family)
+        weights = np.exp(-4 * distances.sum(axis=1))
+        visit_count = weights.sum()
+        weights += _WIDTH_WEIGHT * ~distances[:, :2].any(axis=1)
         prior = np.median(errors[:, 0]).clip(None, _ESTIMATE_ERROR) - _ESTIMATE_ERROR
         mean = (weights @ errors[:, 0] + prior) / (weights.sum() + 1)
-        return exp(mean + _TIE_MARGIN * weights.sum())
+        return exp(mean + _ESTIMATE_ERROR * sqrt(visit_count))
 
     def _sort_parents(self) -> None:
         for candidates in (self._ranked_leaders, *self._parents.values()):
@@ -202,26 +230,27 @@ class Explorer:
         """Add the layout of `shape`, and if that is promising, one whose idle groups work less."""
         self._tried_shapes.add(shape)
         layout = self.builder.build_layout(shape)
-        if not layout or layout in self.candidates or not (first := self.add_layout(layout, shape)):
+        if not layout or layout in self.candidates or not (best := self.add_layout(layout, shape)):
             return
-        versions = [first]
-        is_promising = self.get_cost(first) < _REBALANCED_RATIO * self.get_cost(
-            self._ranked_leaders[0]
-        )
-        if is_promising and shape.group_count > 1 and not self.builder.is_baseline:
-            layout = self.builder.build_layout(shape, first.estimate.idle_fractions)
-            versions += filter(None, [layout and self.add_layout(layout, shape)])
-        parents = self._parents[shape.width, shape.group_count > 1]
-        insort(parents, min(versions, key=self.get_cost), key=self.get_cost)
+        max_cost = _REBALANCED_RATIO * self.get_cost(self._ranked_leaders[0])
+        if (
+            self.get_cost(best) < max_cost
+            and shape.group_count > 1
+            and not self.builder.is_baseline
+        ):
+            layout = self.builder.build_layout(shape, best.estimate.idle_fractions)
+            best = min(best, (layout and self.add_layout(layout, shape)) or best, key=self.get_cost)
+        kind = (shape.width, shape.group_count > 1, shape.recomputation > Recomputation.ROWWISE)
+        insort(self._parents[kind], best, key=self.get_cost)
 
     def _extend_descent(self) -> bool:
-        """Add a neighbor of the best shape that has untried ones. Each width gets its turns."""
-        while costs := {
-            kind: self.get_cost(parents[0]) * 2 ** (self._try_counts[kind] / _DOUBLING_COUNT)
-            for kind, parents in self._parents.items()
-            if parents
-        }:
-            kind = min(costs, key=costs.__getitem__)
+        """Add a neighbor of the best shape of a kind. The kind of rank r gets 1 / r^2 turns."""
+        while kinds := [kind for kind, parents in self._parents.items() if parents]:
+            kinds.sort(key=lambda kind: self.get_cost(self._parents[kind][0]))
+            turns = [
+                (self._try_counts[k] + _FIRST_TURN_COUNT) * n**2 for n, k in enumerate(kinds, 1)
+            ]
+            kind = kinds[turns.index(min(turns))]
             _, shape, estimate, *_ = self._parents[kind][0]
             if (neighbors := self._neighbors.get(shape)) is None:
                 saves_memory = estimate.is_memory_bound or estimate.memory_ratio > self.memory_limit

@@ -57,7 +57,8 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
     stages, operator_count = candidate.layout.stages, len(problem.graph.operators)
     width = max(stage.group.width for stage in stages)
     lowering = operator_count * (5e-4 * (len(stages) > 1) + width * (4 + width) * 4e-5)
-    tasks = candidate.task_count * 5e-5 + min(candidate.task_count, 20_000) * 5e-5
+    task_count = candidate.task_count + candidate.estimate.slice_count * len(stages)
+    tasks = task_count * 7e-5 + min(task_count, 20_000) * 4e-5
     chunks = len(problem.chunk_sizes) * (6e-5 + len(problem.hardware) * 6e-7)
     return 0.003 + lowering + tasks + chunks
 

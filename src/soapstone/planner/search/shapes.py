@@ -106,12 +106,12 @@ class LayoutBuilder:
         return tuple(tuple(chosen[start : start + width]) for start in range(0, count, width))
 
     def build_layout(self, shape: Shape, idle_fractions: tuple[float, ...] = ()) -> Layout | None:
-        """Return the layout of `shape` for groups with `idle_fractions`, if its style exists."""
+        """Return the layout of `shape` for groups with `idle_fractions`, if any style exists."""
         width, group_count = shape.width, shape.group_count
         frontier = self.get_styles(width, shape.tokens).get_frontier(shape.recomputation)
-        if shape.style >= len(frontier):
+        if not frontier:
             return None
-        style = frontier[shape.style]
+        style = frontier[min(shape.style, len(frontier) - 1)]
         shape = shape._replace(balance=shape.balance._replace(idle_fractions=idle_fractions))
         micro_batch_count = get_micro_batch_count(self.problem.job, shape.tokens)
         count = min(shape.node_count // width, group_count * micro_batch_count)

@@ -8,6 +8,7 @@ from typing import Any, Literal, get_args
 from soapstone.planner.layout import Recomputation, Residency, list_exchange_names
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.shapes import Shape, Sizing
+from soapstone.planner.search.styles import MAX_STYLE_COUNT
 from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
 from soapstone.spec.job import PlanConstraints
 from soapstone.spec.node_orders import list_node_counts
@@ -108,8 +109,8 @@ class Space:
         for other in {_get_neighbor(self._widths, width, step), doubled} - {width}:
             count = max(1, round(groups * width / other))
             tokens = min(self._budgets, key=lambda n: abs(n - shape.tokens * other / width))
-            yield {"width": other, "group_count": count, "stage_count": count * laps, "style": 0}
-            yield {"width": other, "style": 0}
+            yield {"width": other, "group_count": count, "stage_count": count * laps}
+            yield {"width": other}
             yield {"width": other, "tokens": tokens, "style": 0}
         if self._name == "search":
             yield from ({"stage_count": stages + step * n} for n in (1, groups, 2 * groups))
@@ -126,7 +127,7 @@ class Space:
         yield from ({"balance": shape.balance._replace(link_weight=n)} for n in (0.0, 0.1, 1.0))
         if shape.width > 1:
             yield {"lane_count": 3 - shape.lane_count}
-            yield from ({"style": shape.style + step} for step in (-1, 1, 2, 3))
+            yield from ({"style": index} for index in range(MAX_STYLE_COUNT))
 
     def _select_valid(self, shape: Shape, changes: list[dict[str, Any]]) -> list[Shape]:
         shapes = (self._normalize_shape(shape._replace(**change)) for change in changes)
@@ -138,7 +139,7 @@ class Space:
             shape = shape._replace(stage_count=1, shares_head=False)
         if self._constraints.stages:
             shape = shape._replace(stage_count=self._constraints.stages - shape.shares_head)
-        return shape._replace(lane_count=1) if shape.width == 1 else shape
+        return shape._replace(lane_count=1, style=0) if shape.width == 1 else shape
 
     def _is_valid(self, shape: Shape) -> bool:
         job, operator_count = self._problem.job, len(self._problem.graph.operators)
@@ -149,7 +150,6 @@ class Space:
             and groups <= stages <= (self._constraints.stages or max_stage_count)
             and stages + 2 * shape.shares_head <= operator_count
             and shape.node_count <= self._node_count
-            and shape.style >= 0
         ):
             return False
         if self._name == "search":

@@ -27,6 +27,8 @@ from soapstone.spec.plan import Split
 _BISECTION_COUNT = 2
 """The frontier has its two ends, and up to 3 points between them."""
 
+MAX_STYLE_COUNT = 2**_BISECTION_COUNT + 2
+
 
 class StyleSearch:
     """Finds styles for micro-batches of `tokens` on `width` ranks like those of `group`.

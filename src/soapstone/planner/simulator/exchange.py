@@ -54,6 +54,8 @@ class ExchangeModel:
                     self._add_fetch(usage, senders, totals, is_packed)
                 else:
                     self._add_flush(usage, senders, totals)
+            if kind == UseKind.FETCH:
+                self._add_preparation(usage, nodes, shards)
             if kind in (UseKind.GATHER, UseKind.FLUSH):
                 blocking_counts[rank] += sum(
                     any(owner != nodes[0] for _, owner, _ in self._list_pieces(shard))
@@ -160,6 +162,16 @@ class ExchangeModel:
         if is_packed:
             seconds = {peer: total[4] * element_seconds for peer, total in totals.items()}
             self._add_thread_times(usage, nodes, seconds, "adder", "packer")
+
+    def _add_preparation(
+        self, usage: Usage, nodes: Sequence[int], shards: Iterable[ParameterShard]
+    ) -> None:
+        """Charge each of `nodes` for quantizing its copy of `shards`."""
+        hardware = self._hardware
+        if count := sum(s.region.element_count for s in shards if s.parameter.is_quantized):
+            work = rates.get_memory_work(count * rates.PREPARE_BYTES_PER_ELEMENT)
+            for node in nodes:
+                usage[hardware.node_resources[node].cores] += hardware.get_seconds(node, work)
 
     def _add_flush(self, usage: Usage, nodes: Sequence[int], totals: _Totals) -> None:
         """Charge the packing, sending and adding of the same pieces from each of `nodes`."""
