@@ -88,7 +88,7 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
     return Job(
         name="step",
         seed=1,
-        last_step=options.steps + 1,
+        last_step=2 * options.steps + 1,
         model=Model(config),
         data=freeze_dataset(
             [str(token_path)], "uint32", length, "concatenate", None, vocabulary_size
@@ -121,14 +121,20 @@ def create_engine(job: Job, options: argparse.Namespace) -> Engine:
     return engine
 
 
+def time_steps(engine: Engine, steps: range) -> tuple[float, float | None]:
+    """Return the seconds that `steps` take, and the last one's loss."""
+    start_time = time.perf_counter()
+    losses = [engine.run_step(step).loss for step in steps]
+    return time.perf_counter() - start_time, losses[-1]
+
+
 def report_steps(engine: Engine, options: argparse.Namespace, node: Node) -> None:
-    """Run one step to warm up, then print the mean time of the others and its parts."""
+    """Print the parts of some steps, and the mean time of as many steps without the profile."""
     engine.run_step(1)
-    profile, start = Profile(engine.graph), time.perf_counter()
-    for step in range(2, options.steps + 2):
-        metrics = engine.run_step(step)
-    seconds = time.perf_counter() - start
-    profile.seconds["Optimizer and interpreter"] = seconds - sum(profile.seconds.values())
+    seconds, _ = time_steps(engine, range(2, options.steps + 2))
+    profile = Profile(engine.graph)
+    profiled_seconds, loss = time_steps(engine, range(options.steps + 2, 2 * options.steps + 2))
+    profile.seconds["Optimizer and interpreter"] = profiled_seconds - sum(profile.seconds.values())
     peak_flops = 1e9 * peak.measure_fma_peak(0.5)
     for kind in sorted(profile.seconds, key=lambda kind: -profile.seconds[kind])[: options.lines]:
         share = profile.flops[kind] / profile.seconds[kind] / peak_flops
@@ -139,10 +145,11 @@ def report_steps(engine: Engine, options: argparse.Namespace, node: Node) -> Non
         print(f"{milliseconds:7.1f} ms ({prediction}) {kind}{suffix}")
     token_count = options.steps * options.micro_batches * options.tokens
     print(
-        f"{pool.get_thread_count()} threads: {1e3 * seconds / options.steps:.0f} ms,",
+        f"{pool.get_thread_count()} threads: {1e3 * seconds / options.steps:.0f} ms",
+        f"({1e3 * profiled_seconds / options.steps:.0f} with the profile),",
         f"{token_count / seconds:.0f} tokens/s,",
         f"{sum(profile.flops.values()) / seconds / peak_flops:.1%} of the float32 peak of",
-        f"{peak_flops / 1e9:.0f} GFLOP/s, loss {metrics.loss}",
+        f"{peak_flops / 1e9:.0f} GFLOP/s, loss {loss}",
     )
 
 
