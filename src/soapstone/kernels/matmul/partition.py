@@ -139,9 +139,8 @@ def build_partition(
     row_count, column_count, sum_length = shape
     group_count, group_words, stack_depth = sum_layout
     row_tiles, panel_count = -(-row_count // TILE_ROWS), -(-column_count // TILE_COLUMNS)
-    queue_count = min(
-        thread_count, 1 + row_count * column_count * sum_length // _MIN_QUEUE_PRODUCTS
-    )
+    product_count = max(row_count, _RIGHT_COST_ROWS) * column_count * sum_length
+    queue_count = min(thread_count, 1 + product_count // _MIN_QUEUE_PRODUCTS)
     part_count = 1
     if accumulate and not stack_depth:
         part_count = _choose_part_count(row_count * column_count, group_count, queue_count)
