@@ -48,6 +48,7 @@ The machine was busy after those first runs. So most gains are CPU time from `pe
 | A checksum's terms stay in one register. With AVX2, AdamW's seven sums had needed 28. | The update takes 0.8 ns a parameter with AVX2, instead of 2.7. None with AVX-512. |
 | Threads share a busy expert's weight gradient by chains, under tile locks, before they cut its columns. Each part of the columns had quantized the left operand again. | With the items of 32 threads and collapsed routing: 89 and 93 core-us a token before, 74 and 75 after. In bfloat16 138 and 134 against 128 and 111. |
 | int8 products sum their output from the registers | The separate sum had taken 6% of the time of the experts' forward and input-gradient products, and the products did not get slower: 1.8% of a sparse step. |
+| A weight gradient's tile is tested once and rounded from its registers, in a copy of the strip's loop of its own | Launches alternating on one core: 0.97 to 0.99 of the time with blocks of 512 tokens, and 0.955 with 128. Products over heads take 0.95 to 1.0, and took 1.03 without the copy. |
 | A thread whose yields run no other thread yields less often, down to every 600 us | A yield takes 1.3 us in a loop and about 3 us between work items, which was 2% at every 150 us. The gain is computed from that. |
 | int8 attention differentiates the four vectors of a row together, and prefetches the next queries | 1 to 7% of its backward pass, which is near the noise |
 | A narrow strip of heads prefetches 1,024 elements ahead instead of one row, and a product of few rows gets more threads | Not resolved on 6 threads, where strips are wide. Both are for 32. |
@@ -66,7 +67,7 @@ where no expert is divided.
 - `benchmarks/step.py` ended each launch before it recorded the next, which overstates the passes by 12% on 32 threads. It now also times steps without its profile.
 - I read a dropout hash in a hot block of attention's disassembly as speculated. It was a branch that is never taken. The loop was bound by latency.
 - A bare tile's epilogue takes 38 to 55 cycles in any order of its instructions, so reordering cannot help the leaves of one head, which pay 110. Prefetching the next
-  step's right block took leaves of 64 terms from 65 to 68% of the peak, and those of 128 from 78 to 74%. It was dropped.
+  step's right block took leaves of 64 terms from 65 to 68% of the peak in separate runs, and gained nothing in alternating launches.
 - Right operands of 256 or 384 KiB instead of 512 changed products by -1 to +3 points, and would read the left operand more often.
 - A replayer that keeps the previous state would read 3 GB a step instead of 12. It needs 12 bytes a parameter, and would no longer find a corrupt earlier link.
   Reading through the page cache has the second fault too.

@@ -31,6 +31,7 @@ from soapstone.kernels.int8 import blocks
 from soapstone.kernels.int8.kernel import load_row_scales
 from soapstone.kernels.int8.layout import HEADER_BYTES, ROTATION_SIZE, GradientRounding
 from soapstone.kernels.int8.rounding import (
+    TOTALS_BYTES,
     Rounding,
     add_tile,
     clear_totals,
@@ -50,7 +51,6 @@ from soapstone.kernels.jit.compiler import (
 from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Region
 from soapstone.kernels.matmul.tile import get_tile_lock
 from soapstone.kernels.simd import int8, system
-from soapstone.kernels.simd import tile as tiles
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 from soapstone.kernels.threadpool.pool import kernel
 
@@ -75,8 +75,7 @@ _CHAIN_BYTES = _COLUMN_BITS + 4 * _BLOCK_COLUMNS
 
 # Byte offsets in a thread's scratch memory.
 _TOTALS = 0
-_TILE = _TOTALS + 256
-_BUFFER = _TILE + TILE_BYTES
+_BUFFER = _TOTALS + TOTALS_BYTES + TILE_BYTES
 _CHAINS = _BUFFER + blocks.COLUMN_BUFFER_BYTES
 _GATHERED = _CHAINS + _MAX_CHAIN_COUNT * _CHAIN_BYTES
 _RIGHT = _GATHERED + EXPERT_BLOCK_ROWS * _GATHERED_STRIDE
@@ -229,7 +228,6 @@ def _add_group(
     """Add all chains to `sums`, which starts in the accumulator's `first_row`."""
     system.prevent_inlining()
     stride = _get_left_stride(group)
-    tile = group.scratch + _TILE
     panel_count = -(-sums.shape[1] // TILE_COLUMNS)
     left_step = -(-4 * int8.ITERATION_WORDS * TILE_ROWS // panel_count)
     for row in range(0, len(sums), TILE_ROWS):
@@ -254,7 +252,7 @@ def _add_group(
                 rows = list_tile_rows(left + offset, stride)
                 products = int8.multiply_block(rows, block, (length + 3) >> 2, prefetches)
                 scales = load_row_scales(fields + _SCALES + 4 * row)
-                tiles.store_tile(tile, PANEL_ROW_BYTES, int8.scale_tile(products, scales))
+                tile = int8.scale_tile(products, scales)
                 bits = fields + _ROW_BITS + 4 * row, fields + _COLUMN_BITS + 4 * column
                 while tile_locks and system.atomic_exchange(lock, 1):
                     system.pause_cpu()

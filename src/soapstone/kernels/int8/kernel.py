@@ -15,6 +15,7 @@ from soapstone.kernels.int8 import layout
 from soapstone.kernels.int8.output import add_terms, write_row
 from soapstone.kernels.int8.quantize import locate_block, locate_panel, locate_scale
 from soapstone.kernels.int8.rounding import (
+    TOTALS_BYTES,
     Rounding,
     add_tile,
     clear_totals,
@@ -60,9 +61,9 @@ ADDEND_STEP, ADDEND_ROW = range(2)
 
 # Byte offsets in a thread's scratch memory, in the buffers that the other precisions pack into.
 _TOTALS = partition.PACKED_RIGHT
-_OUTPUT_TERMS = _TOTALS + 256
-_SPARE_TILE = _OUTPUT_TERMS + 128
-_UNIT_STEPS = _SPARE_TILE + TILE_BYTES
+_SPARE_TILE = _TOTALS + TOTALS_BYTES
+_OUTPUT_TERMS = _SPARE_TILE + TILE_BYTES
+_UNIT_STEPS = _OUTPUT_TERMS + 128
 
 _ITERATION_BYTES = 4 * int8.ITERATION_WORDS * TILE_ROWS
 """The bytes of the left operand that one iteration of the inner loop reads."""
@@ -258,8 +259,9 @@ def _multiply_strip(
     stacks: Stacks,
     has_output: bool,
     tile_locks: int,
+    accumulate: bool,
 ) -> None:
-    """Run one group's steps for each tile of the unit."""
+    """Run one group's steps for each tile of the unit. `accumulate` is a literal."""
     system.prevent_inlining()
     local_stack, block_stack = scratch + partition.LOCAL_STACK, stacks.address
     tile_index = 0
@@ -275,7 +277,7 @@ def _multiply_strip(
                 min(TILE_ROWS, unit.left.index_count - row),
                 column_count * product.value_bytes,
             )
-            lock = get_tile_lock(tile_locks, output)
+            lock = get_tile_lock(tile_locks, output) if accumulate else 0
             prefetch_tile(output, has_output, stacks, block_stack)
             for step in range(len(steps)):
                 fields = scratch + _UNIT_STEPS + step * field_stride
@@ -292,23 +294,23 @@ def _multiply_strip(
                 else:
                     tile = int8.scale_tile(tile, scales)
                 index = unit.left.first_step + step
-                if _has_addends(product, index, output_row):
+                if not accumulate and _has_addends(product, index, output_row):
                     tiles.store_tile(scratch + _SPARE_TILE, PANEL_ROW_BYTES, tile)
                     _add_addends(product, index, output_row, output_column, scratch + _SPARE_TILE)
                     tile = tiles.load_tile(scratch + _SPARE_TILE)
                 tile, result = merge_tile(tile, steps, step, local_stack, block_stack)
-                tiles.store_tile(result, PANEL_ROW_BYTES, tile)
-                if steps[step, schedule.DESTINATION] != schedule.TO_OUTPUT:
-                    continue
-                if not product.accumulate:
-                    word = output_row * product.row_words
-                    word += output_column * product.value_bytes >> 2
-                    _write_tile(product, output, result, word, scratch + _OUTPUT_TERMS)
+                is_output = steps[step, schedule.DESTINATION] == schedule.TO_OUTPUT
+                if not (is_output and accumulate):
+                    tiles.store_tile(result, PANEL_ROW_BYTES, tile)
+                    if is_output:
+                        word = output_row * product.row_words
+                        word += output_column * product.value_bytes >> 2
+                        _write_tile(product, output, result, word, scratch + _OUTPUT_TERMS)
                     continue
                 while tile_locks and system.atomic_exchange(lock, 1):
                     system.pause_cpu()
                 bits = fields + _ROW_BITS + 4 * row, fields + _COLUMN_BITS + panel * PANEL_ROW_BYTES
-                add_tile(output, result, product.rounding, output_row, bits, scratch + _TOTALS)
+                add_tile(output, tile, product.rounding, output_row, bits, scratch + _TOTALS)
                 if tile_locks:
                     system.atomic_store(lock, 0)
             block_stack += stacks.stride
@@ -330,12 +332,15 @@ def _run_unit(
     clear_totals(scratch + _TOTALS)
     simd.store(scratch + _OUTPUT_TERMS, simd.broadcast(np.int64, 0))
     stride = _describe_steps(product, steps, unit, lookahead, scratch)
-    _multiply_strip(product, steps, unit, stride, scratch, stacks, has_output, work.tile_locks)
     if not product.accumulate:
+        _multiply_strip(product, steps, unit, stride, scratch, stacks, has_output, 0, False)
         if has_output:
             terms = simd.load(np.int64, scratch + _OUTPUT_TERMS)
             add_output_terms(product.output_checksums, scratch, terms)
         return 0, state
+    _multiply_strip(
+        product, steps, unit, stride, scratch, stacks, has_output, work.tile_locks, True
+    )
     limit = product.rounding.block_limit
     return flush_totals(scratch + _TOTALS, product.checksum_address, limit), state
 

@@ -11,15 +11,18 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
-from soapstone.kernels.jit.compiler import inline_function
+from soapstone.kernels.jit.compiler import inline_function, unspecialized_function
 from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Region
 from soapstone.kernels.random import generate_bits
 from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.simd import system
-from soapstone.kernels.simd.tile import TILE_COLUMNS
+from soapstone.kernels.simd.tile import TILE_ROWS, TILE_VECTORS, store_tile
 
 MAX_TERM = 2**24
 """The largest limit that has an effect. It is exact in float32, and a tile's sum fits int32."""
+
+TOTALS_BYTES = 192
+"""The peaks and the sums of added values. For `add_tile`, space for a tile follows them."""
 
 _ONE_BITS = 0x3F800000
 _INFINITY_BITS = 0x7F800000
@@ -76,7 +79,7 @@ def add_vector(
 
 @inline_function
 def clear_totals(totals: int) -> None:
-    """Initialize the 192 bytes at `totals`, which hold the peaks and the sums of added values."""
+    """Initialize the `TOTALS_BYTES` at `totals`."""
     simd.store(totals, simd.broadcast(np.int32, 0))
     simd.store(totals + 64, simd.broadcast(np.int64, 0))
 
@@ -96,58 +99,76 @@ def flush_totals(totals: int, checksum_address: int, block_limit: float) -> int:
 
 
 @inline_function
-def _add_row(
-    address: int, count: int, source: int, multiplier: Any, bits: tuple[Any, int], limit: Any
-) -> tuple[Any, Any]:
-    """Add a row of a stored tile; return its peaks and the sums of its integers in each lane.
+def _load_multiplier(rounding: Rounding, row: int) -> Any:
+    return simd.load_scalar(np.float32, rounding.multipliers + 4 * row) * rounding.factor
 
-    `bits` holds the row's bits and the address of the columns'.
-    """
+
+@inline_function
+def _load_bits(bits: tuple[int, int], row: int, column: int) -> Any:
+    return simd.load(np.uint32, bits[1] + 4 * column) ^ simd.load_scalar(
+        np.uint32, bits[0] + 4 * row
+    )
+
+
+@unspecialized_function
+def _add_stored_tile(
+    output: Region, tile: int, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
+) -> None:
+    system.prevent_inlining()
     peaks = lane_sums = simd.broadcast(np.int32, 0)
-    if count == TILE_COLUMNS:
-        for offset in range(0, PANEL_ROW_BYTES, 64):
-            peaks = update_peaks(peaks, simd.load(np.float32, source + offset))
-        # Nearly every row is finite and within the limit, which saves a third of the instructions.
-        if not simd.any_lane(
-            ~(simd.bitcast(np.float32, peaks) * multiplier < limit - np.float32(1))
-        ):
-            for offset in range(0, PANEL_ROW_BYTES, 64):
-                values = simd.load(np.float32, source + offset)
-                element_bits = simd.load(np.uint32, bits[1] + offset) ^ bits[0]
-                integers = simd.convert(np.int32, _add_dither(values, multiplier, element_bits))
-                simd.store(address + offset, simd.load(np.int32, address + offset) + integers)
-                lane_sums += integers
-            return peaks, lane_sums
-    for offset in range(0, 4 * count, 64):
-        lane_count = count - (offset >> 2)
-        values = load_columns(source + offset, 0, lane_count)
-        element_bits = simd.load(np.uint32, bits[1] + offset) ^ bits[0]
-        lane_sums += add_vector(
-            address + offset, lane_count, values, multiplier, element_bits, limit
-        )
-        peaks = update_peaks(peaks, values)
-    return peaks, lane_sums
+    for index in range(output.row_count):
+        multiplier = _load_multiplier(rounding, row + index)
+        for column in range(0, output.row_bytes >> 2, LANE_COUNT):
+            values = load_columns(tile + index * PANEL_ROW_BYTES, column, output.row_bytes >> 2)
+            address = output.address + index * output.stride + 4 * column
+            count = (output.row_bytes >> 2) - column
+            element_bits = _load_bits(bits, index, column)
+            lane_sums += add_vector(
+                address, count, values, multiplier, element_bits, rounding.limit
+            )
+            peaks = update_peaks(peaks, values)
+    update_totals(totals, peaks, lane_sums)
+
+
+@inline_function
+def _find_peaks(tile: Any, rounding: Rounding, row: int) -> tuple[Any, Any]:
+    """Return the peaks of `tile`, and those of its values times their rows' multipliers."""
+    peaks = scaled_peaks = simd.broadcast(np.int32, 0)
+    for index in range(TILE_ROWS):
+        row_peaks = simd.broadcast(np.int32, 0)
+        for vector in range(TILE_VECTORS):
+            row_peaks = update_peaks(row_peaks, tile[index * TILE_VECTORS + vector])
+        peaks = simd.maximum(peaks, row_peaks)
+        scaled = simd.bitcast(np.float32, row_peaks) * _load_multiplier(rounding, row + index)
+        scaled_peaks = update_peaks(scaled_peaks, scaled)
+    return peaks, scaled_peaks
 
 
 @inline_function
 def add_tile(
-    output: Region, tile: int, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
+    output: Region, tile: Any, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
 ) -> None:
-    """Round the stored `tile` and add it to `output`, which starts in the accumulator's `row`.
+    """Round `tile` and add it to `output`, which starts in the accumulator's `row`.
 
     `bits` holds the addresses of the `get_row_bits` and the `get_column_bits` of the tile.
     """
-    peaks = lane_sums = simd.broadcast(np.int32, 0)
-    for index in range(output.row_count):
-        multiplier = simd.load_scalar(np.float32, rounding.multipliers + 4 * (row + index))
-        row_peaks, row_sums = _add_row(
-            output.address + index * output.stride,
-            output.row_bytes >> 2,
-            tile + index * PANEL_ROW_BYTES,
-            multiplier * rounding.factor,
-            (simd.load_scalar(np.uint32, bits[0] + 4 * index), bits[1]),
-            rounding.limit,
-        )
-        peaks = simd.maximum(peaks, row_peaks)
-        lane_sums += row_sums
-    update_totals(totals, peaks, lane_sums)
+    if output.row_count == TILE_ROWS and output.row_bytes == PANEL_ROW_BYTES:
+        peaks, scaled_peaks = _find_peaks(tile, rounding, row)
+        # Nearly every tile is finite and within the limit, so it needs no clamp.
+        if not simd.any_lane(
+            ~(simd.bitcast(np.float32, scaled_peaks) < rounding.limit - np.float32(1))
+        ):
+            lane_sums = simd.broadcast(np.int32, 0)
+            for index in range(TILE_ROWS):
+                multiplier = _load_multiplier(rounding, row + index)
+                for vector in range(TILE_VECTORS):
+                    values = tile[index * TILE_VECTORS + vector]
+                    element_bits = _load_bits(bits, index, vector * LANE_COUNT)
+                    integers = simd.convert(np.int32, _add_dither(values, multiplier, element_bits))
+                    address = output.address + index * output.stride + 64 * vector
+                    simd.store(address, simd.load(np.int32, address) + integers)
+                    lane_sums += integers
+            update_totals(totals, peaks, lane_sums)
+            return
+    store_tile(totals + TOTALS_BYTES, PANEL_ROW_BYTES, tile)
+    _add_stored_tile(output, totals + TOTALS_BYTES, rounding, row, bits, totals)
