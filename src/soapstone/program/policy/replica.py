@@ -16,7 +16,7 @@ from soapstone.program.policy.messages import (
     SlotRelease,
 )
 from soapstone.program.policy.router import MAX_UNSTARTED_COUNT
-from soapstone.program.policy.shapes import PieceShape, StageShape
+from soapstone.program.policy.shapes import PieceShape, StageShape, prefers_same_nodes
 from soapstone.spec.plan import Phase, Schedule
 
 PHASE_PRIORITIES = {Phase.INPUT_GRADIENT: 0, Phase.FORWARD: 1, Phase.WEIGHT_GRADIENT: 2}
@@ -69,7 +69,10 @@ class Replica:
         self._started_count = 0
         self._shapes = shapes
         self._first_stage = stage  # Of the consecutive stages that the same nodes run.
-        while self._first_stage and self.nodes in shapes[self._first_stage - 1].replicas:
+        while (
+            prefers_same_nodes(shapes, self._first_stage)
+            and self.nodes in shapes[self._first_stage - 1].replicas
+        ):
             self._first_stage -= 1
         self._index = index
         self._schedule = schedule

@@ -11,7 +11,7 @@ from soapstone.program.policy.messages import (
     RouteRequest,
     RoutingEnd,
 )
-from soapstone.program.policy.shapes import StageShape
+from soapstone.program.policy.shapes import StageShape, prefers_same_nodes
 
 MAX_UNSTARTED_COUNT = 2
 """A replica has one micro-batch ready and one in transit. The others are routed later."""
@@ -45,7 +45,8 @@ class Router:
         self._stage = stage
         replicas = shapes[stage].replicas
         self._leaders = leaders = [nodes[0] for nodes in replicas]
-        indices = {nodes: index for index, nodes in enumerate(replicas)}
+        preferred = replicas if prefers_same_nodes(shapes, stage) else ()
+        indices = {nodes: index for index, nodes in enumerate(preferred)}
         earlier = shapes[stage - 1].replicas if stage else ()
         later = set(shapes[stage + 1].replicas if stage + 1 < len(shapes) else ())
         self._same_replicas = [indices.get(nodes) for nodes in earlier]

@@ -39,6 +39,16 @@ class StageShape(NamedTuple):
         return self.replicas[0][0]
 
 
+def prefers_same_nodes(shapes: Sequence[StageShape], stage: int) -> bool:
+    """Return whether micro-batches should stay on their nodes when they enter `stage`.
+
+    They should not if it is a head that the nodes of all stages share.
+    """
+    replicas = shapes[stage].replicas
+    is_shared = stage == len(shapes) - 1 and len(replicas) > len(shapes[stage - 1].replicas)
+    return stage > 0 and not (is_shared and shapes[0].replicas[0] in replicas)
+
+
 def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
     """Return the shape of each stage of `lowering`."""
     shapes = []
