@@ -44,6 +44,7 @@ The machine was busy after those first runs. So most gains are CPU time from `pe
 | Change | Gain |
 |---|---|
 | Concurrent commit streams | One stream wrote for 10 s and then replayed for 15 s, at 0.9 GB/s in either phase. [Performance](../docs/performance.md#int8) has the runs with 4 streams a node. |
+| The replayer gets 16 chains a request, and reads into 4 MiB of huge pages instead of 1 MiB of small ones | `benchmarks.durable_formats --packed` on 60M parameters, two runs: 1.33 and 1.36 CPU seconds of the stores before, 1.06 and 1.18 after |
 | The optimizer's kernels take a table of chunks. Each of 5,000 chunks had ten launches of 10 to 40 us. | A layer of Qwen3-30B-A3B on 32 idle Zen 3 cores, three alternating runs: the time outside passes fell from 825 to 885 ms to 718 to 762, and the experts' forward passes, which copy the weights, from 514 to 545 ms to 465 to 503. |
 | A checksum's terms stay in one register. With AVX2, AdamW's seven sums had needed 28. | The update takes 0.8 ns a parameter with AVX2, instead of 2.7. None with AVX-512. |
 | Threads share a busy expert's weight gradient by chains, under tile locks, before they cut its columns. Each part of the columns had quantized the left operand again. | With the items of 32 threads and collapsed routing: 89 and 93 core-us a token before, 74 and 75 after. In bfloat16 138 and 134 against 128 and 111. |
@@ -71,6 +72,7 @@ where no expert is divided.
 - Right operands of 256 or 384 KiB instead of 512 changed products by -1 to +3 points, and would read the left operand more often.
 - A replayer that keeps the previous state would read 3 GB a step instead of 12. It needs 12 bytes a parameter, and would no longer find a corrupt earlier link.
   Reading through the page cache has the second fault too.
-- A commit takes about 24 core seconds for 1.1B parameters: 11 in the replayer, 6 in the writer and 7 in the agents. About a third of that is Python, spread over many small calls.
+- A commit took about 24 core seconds for 1.1B parameters, from a profile of a fifth of the sparse model: 11 in the replayer, 6 in the writer and 7 in the agents. About a third of that is Python, spread over many small calls.
+  That explains most of the 1.16 s that [committing added](int8-kernels.md#where-the-time-goes) on 4 cores. Step 2 commits late because it is the first with a replay.
 - Sharing one quantized input among query, key and value would save 1.2% on 32 threads. But it would lie unguarded in the workspace between passes, which a recomputed slice also uses.
 - Non-temporal stores might save the quantizers a quarter of their traffic. Only an idle machine with VNNI can show that, so they were not tried.

@@ -113,7 +113,9 @@ def test_progress_rises_within_a_loaded_chunk(worker, tmp_path):
 def test_progress_rises_while_a_holder_replays_the_log(worker, tmp_path, monkeypatch):
     monkeypatch.setattr("soapstone.storage.keepalive.KEEPALIVE_SECONDS", 0.0)
     states, key = stores.generate_states(dict.fromkeys(range(8), 1)), StateKey(1, 1)
-    monkeypatch.setattr(replayer.Replayer, "_replay_chain", lambda *_: "")
+    monkeypatch.setattr(
+        replayer.Replayer, "_replay_chains", lambda _, chains, __: [""] * len(chains)
+    )
     monkeypatch.setattr(replayer, "_get_digest", lambda _: "")
     with closing(stores.ServedStore(tmp_path / "a")) as store:
         store.apply_fence(1)

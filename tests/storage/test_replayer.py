@@ -83,6 +83,18 @@ def test_correct_logs_stay_chains_and_the_child_ends_with_its_writer(stores, sta
     wait_until(lambda: not thread.is_alive())
 
 
+def test_a_wrong_log_is_found_after_a_broken_chain_in_a_later_batch(stores):
+    use_replayer(stores[1], serve_replays)
+    states = generate_states(dict.fromkeys(range(40), 10))
+    write_states(stores, StateKey(1, 1), states, groups=[[17], [n for n in states if n != 17]])
+    flip_bit(stores[1].list_files()[0], 3)
+    unchanged = AppliedGradient(np.zeros(10, np.float32), (1, 1, 0, 1, 0, 1, 0, 0, 1))
+    gradients = dict.fromkeys(states, unchanged)
+    gradients[35] = AppliedGradient(np.ones(10, np.float32), (0.5,) * 9)
+    with pytest.raises(CorruptionError, match="chunk 35 at step 2 replays to another state"):
+        write_states(stores, StateKey(2, 1), states, gradients=gradients, replaying_holder="b")
+
+
 def test_a_corrupt_earlier_link_is_replaced_by_a_snapshot(stores, states):
     use_replayer(stores[1], serve_replays)
     training = LoggedTraining(states)

@@ -124,7 +124,7 @@ def _run_child(connection: Connection) -> None:
     """The first message says that the child is ready."""
     load_replay_kernel()
     with suppress(OSError):
-        connection.send(None)
+        connection.send([])
     _serve_store(connection)
 
 

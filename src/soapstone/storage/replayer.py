@@ -20,7 +20,7 @@ from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.storage import messages
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream
-from soapstone.storage.disk import Disk, allocate_buffer
+from soapstone.storage.disk import BUFFER_BYTES, Disk, allocate_buffer
 from soapstone.storage.errors import StoreError
 from soapstone.storage.keepalive import KEEPALIVE_SECONDS, Keepalive
 from soapstone.storage.replay import load_replay_kernel, replay_chain
@@ -31,7 +31,9 @@ from soapstone.transport.connection import Connection
 from soapstone.transport.frames import cast_to_bytes
 
 MAX_START_SECONDS = 120.0
-READ_BUFFER_BYTES = 1 << 20
+
+_BATCH_CHAIN_COUNT = 16
+"""The chains of one request to the child. A round trip costs as much as a small chain's replay."""
 
 ChildFactory = Callable[[], AbstractContextManager[Connection]]
 """Starts a process that calls `serve_replays`."""
@@ -65,16 +67,14 @@ class Replayer:
         send_keepalive = Keepalive(writer, messages.ChainChecked()).send_if_due
         broken: list[int] = []
         wrong: list[int] = []
-        for index, number in enumerate(request.numbers):
-            self._store.check_generation(request.job_id, request.key.generation)
-            chain = self._store.find_chain(request.job_id, request.key, number)
-            send_keepalive()
-            if chain and self._replay_chain(chain, send_keepalive) == _get_digest(chain):
+        replays = self._iterate_replays(request, send_keepalive)
+        for index, (number, chain, digest) in enumerate(replays):
+            if chain and digest == _get_digest(chain):
                 continue
             verify_chunk = partial(self._store.reader.verify_chunk, use_piece=send_keepalive)
             if not (chain and all(map(verify_chunk, chain))):
                 broken.append(number)
-            elif (digest := self._replay_chain(chain, send_keepalive)) is None:
+            elif (digest := self._replay_chains([chain], send_keepalive)[0]) is None:
                 broken += request.numbers[index:]  # Snapshots need no child process.
                 break
             elif digest != _get_digest(chain):
@@ -90,17 +90,33 @@ class Replayer:
                 if not self._writers:
                     self._close_child()
 
-    def _replay_chain(
-        self, chain: Sequence[StoredChunk], on_wait: Callable[[], None]
-    ) -> str | None:
-        """Return the digest that `chain` replays to, or None if a read or the child fails."""
+    def _iterate_replays(
+        self, request: messages.ReplayChains, on_wait: Callable[[], None]
+    ) -> Iterator[tuple[int, list[StoredChunk], str | None]]:
+        """Yield the number of each chunk of `request`, its chain and the digest of its replay."""
+        for start in range(0, len(request.numbers), _BATCH_CHAIN_COUNT):
+            self._store.check_generation(request.job_id, request.key.generation)
+            numbers = request.numbers[start : start + _BATCH_CHAIN_COUNT]
+            chains = [self._store.find_chain(request.job_id, request.key, n) for n in numbers]
+            digests = iter(self._replay_chains(list(filter(None, chains)), on_wait))
+            for number, chain in zip(numbers, chains, strict=True):
+                on_wait()
+                yield number, chain, next(digests) if chain else None
+
+    def _replay_chains(
+        self, chains: Sequence[Sequence[StoredChunk]], on_wait: Callable[[], None]
+    ) -> list[str | None]:
+        """Return the digest of each replay of `chains`, or None if a read or the child fails."""
         store = self._store
-        request = _StoredChain(
-            chain[-1].entry.number,
-            chain[-1].segment_id.key.step,
-            [link for chunk in chain for link in chunk.entry.links],
-            [(str(store.get_path(c)), c.entry.offset, c.entry.byte_count) for c in chain],
-        )
+        request = [
+            _StoredChain(
+                chain[-1].entry.number,
+                chain[-1].segment_id.key.step,
+                [link for chunk in chain for link in chunk.entry.links],
+                [(str(store.get_path(c)), c.entry.offset, c.entry.byte_count) for c in chain],
+            )
+            for chain in chains
+        ]
         while not self._lock.acquire(timeout=KEEPALIVE_SECONDS):
             on_wait()
         try:
@@ -115,7 +131,7 @@ class Replayer:
             self._close_child()
             if isinstance(error, TimeoutError):
                 raise StoreError(f"the process that replays redo logs hangs: {error}") from error
-            return None
+            return [None] * len(chains)
         finally:
             self._lock.release()
 
@@ -130,7 +146,7 @@ def _get_digest(chain: Sequence[StoredChunk]) -> str:
 
 def receive_reply(
     child: Connection, timeout_seconds: float, on_wait: Callable[[], None]
-) -> str | None:
+) -> list[str | None]:
     """The timeout is for silence: the child sends True while its reads make progress.
 
     Intervals are counted, so that a node that was frozen does not blame its child.
@@ -138,7 +154,7 @@ def receive_reply(
     silent_count = 0
     while True:
         if wait([child.socket], KEEPALIVE_SECONDS):
-            reply: str | bool | None = child.receive(str | bool | None)
+            reply: list[str | None] | bool = child.receive(list[str | None] | bool)
             if not isinstance(reply, bool):
                 return reply
             silent_count = 0
@@ -153,22 +169,23 @@ def serve_replays(connection: Connection) -> None:
     """Answer a `Replayer` until it closes `connection`. The first reply says that it is ready."""
     load_replay_kernel()
     disk = Disk(Path("/"), math.inf)  # Only the agent tracks the health of the store's disk.
-    read_buffer = allocate_buffer(READ_BUFFER_BYTES)
+    read_buffer = allocate_buffer(BUFFER_BYTES)
     values = np.empty(0, np.float32)
     with suppress(OSError):
-        connection.send(None)
+        connection.send([])
         while True:
-            chain = connection.receive(_StoredChain)
-            value_count = chain.links[0].byte_count // values.itemsize
-            if value_count > len(values):
-                values = np.empty(value_count, np.float32)
-            state = ChunkState(*values[:value_count].reshape(len(ChunkState._fields), -1))
-            digest = None
+            chains = connection.receive(list[_StoredChain])
             on_read = Keepalive(connection, True).send_if_due
-            with suppress(StoreError), _open_extents(disk, chain, read_buffer, on_read) as fill:
-                replay_chain(state, chain.links, fill)
-                digest = format_digest(hash_chunk(chain.number, chain.step, state))
-            connection.send(digest)
+            digests: list[str | None] = [None] * len(chains)
+            for index, chain in enumerate(chains):
+                value_count = chain.links[0].byte_count // values.itemsize
+                if value_count > len(values):
+                    values = np.empty(value_count, np.float32)
+                state = ChunkState(*values[:value_count].reshape(len(ChunkState._fields), -1))
+                with suppress(StoreError), _open_extents(disk, chain, read_buffer, on_read) as fill:
+                    replay_chain(state, chain.links, fill)
+                    digests[index] = format_digest(hash_chunk(chain.number, chain.step, state))
+            connection.send(digests)
 
 
 @contextmanager

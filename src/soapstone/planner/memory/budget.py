@@ -26,7 +26,7 @@ _PEER_BYTES = 32 << 10
 
 _OWNED_CHUNK_BYTES = 4096
 
-_REPLAYER_BYTES = 12 << 20
+_REPLAYER_BYTES = 15 << 20
 """The private memory of a store's replayer, besides the state of one chunk."""
 
 _STREAM_BYTES = 14 << 20
