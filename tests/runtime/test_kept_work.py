@@ -58,7 +58,7 @@ def run_with_losses(job, plan, seed):
     def inject_loss():
         if next(counter) == loss_index:
             generations.cut_off(generator.choice(plan.nodes), is_lost=generator.random() < 0.8)
-            generations.suspend()
+            generator.choice([generations.suspend, generations.continue_step])()
 
     with closing(generations):
         for index in itertools.count():

@@ -32,8 +32,8 @@ def build_worker():
         secret="secret",
         peer_timeout_seconds=60,
     )
-    link = SimpleNamespace(start=start, send_report=lambda *_, **fields: None)
-    worker = _Worker(link, settings, worker_module._Resources(None))
+    link = SimpleNamespace(start=start, is_listening=False, send_report=lambda *_, **fields: None)
+    worker = _Worker(link, settings, worker_module._Resources(settings, None))
     worker._set_up_start_seconds = 0
     return worker
 
@@ -54,7 +54,7 @@ def worker(monkeypatch):
     with pool.use_calling_thread():
         with pytest.raises(InterruptedError):
             worker._train_job()
-        with closing(worker._listener):
+        with closing(worker._resources.listener):
             yield worker
 
 
@@ -86,7 +86,7 @@ def test_progress_rises_before_a_large_message_is_complete(worker):
 
     handler = SimpleNamespace(get_buffers=get_buffers, handle_message=handle_message)
     listener = open_listener("127.0.0.1")
-    addresses = [get_listener_address(item) for item in (worker._listener, listener)]
+    addresses = [get_listener_address(item) for item in (worker._resources.listener, listener)]
     worker._link.wait_for_addresses = lambda: addresses
     handler.handle_error = lambda *_: None
     with (

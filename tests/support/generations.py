@@ -37,6 +37,7 @@ class Generations:
         self._reports = defaultdict(dict)
         self._lost_names = set()
         self._is_suspended = False
+        self._idle_events = {name: threading.Event() for name in plan.nodes}
         with MemoryNetwork(len(plan.nodes), seed, before_delivery=before_delivery) as network:
             self._network = network
             for index, name in enumerate(plan.nodes):
@@ -48,10 +49,11 @@ class Generations:
                 train = partial(self._train, len(self.history))
                 futures = [threads.submit(train, name) for name in plan.nodes]
                 try:
-                    for future in futures:
-                        future.result(TIMEOUT_SECONDS)
+                    assert all(event.wait(TIMEOUT_SECONDS) for event in self._idle_events.values())
                 finally:
                     self.suspend()
+                for future in futures:
+                    future.result(TIMEOUT_SECONDS)
         for name in self._lost_names:
             self.engines.pop(name).close()
 
@@ -61,12 +63,20 @@ class Generations:
         self._lost_names.update([name] * is_lost)
 
     def suspend(self):
-        """End the generation, in which no further step is then committed."""
+        """End the generation now. It commits no further step."""
         with self._condition:
             self._is_suspended = True
             self._condition.notify_all()
         for name in self._plan.nodes:
             self.engines[name].suspend()
+
+    def continue_step(self):
+        """Commit no further step, and end the generation once each node has been idle."""
+        with self._condition:
+            self._is_suspended = True
+            self._condition.notify_all()
+        for name in self._plan.nodes:
+            self.engines[name].continue_step(self._idle_events[name].set)
 
     def close(self):
         for engine in self.engines.values():
@@ -95,6 +105,8 @@ class Generations:
         except BaseException:
             self.suspend()
             raise
+        finally:
+            self._idle_events[name].set()
 
     def _wait_for_commit(self, step):
         with self._condition:

@@ -456,6 +456,9 @@ class StartWorker(JobMessage, frozen=True, kw_only=True):
     or initializes them if `source` is None. It writes each later step N under
     `StateKey(N, generation)` to the two stores in `holders`, of which the first is its own node's.
     `holders` is empty if the worker owns no chunk. The first step starts at `gradient_exponent`.
+
+    A kept process that `continues_step` may compute on in its old mesh. It then sends
+    `WorkerListening` once it is idle, and stops at `ConnectMesh`.
     """
 
     job: bytes
@@ -465,6 +468,7 @@ class StartWorker(JobMessage, frozen=True, kw_only=True):
     source: StateLocation | None
     holders: dict[str, Address]
     gradient_exponent: int = 0
+    continues_step: bool = False
 
 
 class WorkerListening(JobMessage, frozen=True, kw_only=True):

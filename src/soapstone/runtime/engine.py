@@ -59,6 +59,9 @@ from soapstone.transport.mesh import Mesh, MeshHandler
 RETAINING_STEP_COUNT = 50
 """After this many steps of one engine, losses are too rare for retained gradients to pay."""
 
+_MIN_CONTINUING_REPLICAS = 4
+"""With fewer in a stage, the micro-batches that wait for a lost one hold too many slots."""
+
 
 class StepHooks(NamedTuple):
     """Callbacks of `Engine.run_step`, which may block.
@@ -320,6 +323,23 @@ class Engine:
         """Go on computing, but send no further resident accumulator. Any thread may call this."""
         with self._monitor.lock:
             self._monitor.can_finish_step = False
+
+    def can_continue(self, plan: Plan, node_index: int, step: int) -> bool:
+        """Return whether further work pays if the node gets `node_index` in `plan` after `step`."""
+        stages = self._lowerings[Mode.TRAINING].strategy.stages
+        return (
+            self.state.step == step
+            and build_work_key(plan, node_index) == self._work_key
+            and all(len(stage.replicas) >= _MIN_CONTINUING_REPLICAS for stage in stages)
+            and all(stage.resident_weights and stage.resident_accumulators for stage in stages)
+        )
+
+    def continue_step(self, on_idle: Callable[[], None]) -> None:
+        """Compute until `suspend`, and call `on_idle` once nothing seems left. For any thread.
+
+        A pipeline then drains once, not twice (journal/kept-work.md).
+        """
+        self._monitor.report_idleness(on_idle)
 
     def suspend(self) -> None:
         """End the started micro-batches as far as possible. Any thread may call this."""

@@ -30,6 +30,7 @@ class Monitor:
         self.is_waiting = False
         self.can_finish_step = True
         self._is_suspended = False
+        self._on_idle: Callable[[], None] | None = None
         self._error: BaseException | None = None
 
     @property
@@ -48,6 +49,13 @@ class Monitor:
         self._error = self._error or error
         self.notify()
 
+    def report_idleness(self, on_idle: Callable[[], None]) -> None:
+        """Make the executor call `on_idle` once, when a wait outlasts its `idle_seconds`."""
+        with self.lock:
+            self.can_finish_step = False
+            self._on_idle = on_idle
+            self.notify()
+
     def suspend(self) -> None:
         """Make this and every later wait raise SuspendedError instead of blocking."""
         with self.lock:
@@ -60,6 +68,7 @@ class Monitor:
         predicate: Callable[[], object],
         reason: WaitReason = WaitReason.OTHER,
         grace_seconds: float = 0.0,
+        idle_seconds: float = 0.0,
     ) -> None:
         """Block the executor until `predicate` is true, and record a wait for `reason`.
 
@@ -74,7 +83,7 @@ class Monitor:
             if not is_met:
                 start_time, self.is_waiting = time.perf_counter(), True
                 with self.waits.record_wait(reason):
-                    self.lock.wait_for(lambda: self._is_suspended or has_ended())
+                    self._block_until(lambda: self._is_suspended or has_ended(), idle_seconds)
                     is_met = not self._is_suspended or self.lock.wait_for(has_ended, grace_seconds)
                 self.wait_seconds += time.perf_counter() - start_time
                 self.is_waiting = False
@@ -82,6 +91,15 @@ class Monitor:
                 raise self._error
             if not is_met:
                 raise SuspendedError
+
+    def _block_until(self, predicate: Callable[[], object], idle_seconds: float) -> None:
+        while True:
+            self.lock.wait_for(lambda: self._on_idle or predicate())
+            if self._on_idle is None or self.lock.wait_for(predicate, idle_seconds):
+                return
+            on_idle = self._on_idle
+            self._on_idle = None
+            on_idle()
 
 
 class BackgroundQueue:

@@ -25,7 +25,8 @@ class PolicyHost:
     All nodes start the same batches in the same order, so a count identifies a batch. A message
     for a later batch waits for it, and one for an earlier batch is dropped.
 
-    `wide_micro_batch_seconds` is the planned time of a micro-batch in the node's wide replicas.
+    `wide_micro_batch_seconds` is the planned time of a micro-batch in the node's wide replicas,
+    and `max_micro_batch_seconds` that in its slowest replica.
     """
 
     def __init__(
@@ -50,11 +51,10 @@ class PolicyHost:
         self._queues: dict[int, deque[PolicyMessage | Command]] = defaultdict(deque)
         self._is_delivering = False
         self._is_suspended = False
-        self.wide_micro_batch_seconds = sum(
-            schedule.micro_batch_seconds[stage][replica]
-            for stage, (replica, _) in lowerings[Mode.TRAINING].roles[peers.node].items()
-            if len(layout.groups[stage]) > 1
-        )
+        roles = lowerings[Mode.TRAINING].roles[peers.node]
+        seconds = {s: schedule.micro_batch_seconds[s][replica] for s, (replica, _) in roles.items()}
+        self.wide_micro_batch_seconds = sum(seconds[s] for s in roles if len(layout.groups[s]) > 1)
+        self.max_micro_batch_seconds = max(seconds.values(), default=0.0)
         peers.register(PolicyData, self._handle_data)
 
     def start_batch(self, mode: Mode, micro_batches: Sequence[int]) -> SlotTable:

@@ -54,8 +54,8 @@ def run_worker(agent_socket: socket.socket) -> None:
         reservation = Reservation(settings.reserved_bytes, settings.thread_count, settings.niceness)
     agent = AgentLink(connection, settings)
     restrict_process(settings.data_roots)
-    resources = _Resources(reservation)
-    agent.on_suspension = resources.suspend_engine
+    resources = _Resources(settings, reservation)
+    agent.on_message = functools.partial(resources.end_earlier_step, agent)
     worker = _Worker(agent.latest, settings, resources)
 
     def report_progress() -> None:
@@ -71,17 +71,44 @@ def run_worker(agent_socket: socket.socket) -> None:
 
 
 class _Resources:
-    """What each generation leaves to the next one: the last `engine`, and the kernels' `pools`."""
+    """What each generation leaves to the next one: the last `engine`, and the kernels' `pools`.
 
-    def __init__(self, reservation: Reservation | None) -> None:
+    No mesh has taken the `listener` yet.
+    """
+
+    def __init__(self, settings: WorkerSettings, reservation: Reservation | None) -> None:
+        self.listener: socket.socket | None = None
         self.engine: Engine | None = None
         self.pools: list[pool.Pool] = []
         self._reservation = reservation
-        self._encoded_job = b""
+        self._settings = settings
+        self._engine_start: messages.StartWorker | None = None
 
-    def suspend_engine(self) -> None:
-        if self.engine is not None:
-            self.engine.suspend()
+    def start_listening(self, link: GenerationLink) -> None:
+        """Tell the controller, once, that the process is ready for the generation of `link`."""
+        if not link.is_listening:
+            link.is_listening = True
+            self.listener = self.listener or open_listener(self._settings.bind_host)
+            address = self._settings.advertise_host, get_listener_address(self.listener)[1]
+            link.send_report(messages.WorkerListening, address=address)
+
+    def end_earlier_step(self, agent: AgentLink, message: messages.JobMessage) -> None:
+        """Stop an engine of an earlier generation: now, or once all workers are out of work."""
+        engine = self.engine
+        earlier = self._engine_start  # The main thread sets this first.
+        if engine is None or earlier is None or earlier.generation >= message.generation:
+            return
+        if (
+            isinstance(message, messages.StartWorker)
+            and message.continues_step
+            and message.job == earlier.job
+            and engine.can_continue(
+                decompress_broadcast(message.plan, Plan), message.node_index, message.step
+            )
+        ):
+            engine.continue_step(lambda: self.start_listening(agent.latest))
+        else:
+            engine.suspend()
 
     def replace_engine(
         self,
@@ -93,12 +120,12 @@ class _Resources:
         """Return an engine that has the last one's work on the step after `start.step`, if any."""
         carryover = self.engine.build_carryover(start.step) if self.engine else None
         self.engine = None
-        if carryover and start.job != self._encoded_job:
+        if carryover and self._engine_start and start.job != self._engine_start.job:
             carryover.release_pages()
             carryover = None
         reservation = self._reservation
         self._reservation = None
-        self._encoded_job = start.job
+        self._engine_start = start
         self.engine = Engine(job, plan, start.node_index, create_mesh, reservation, None, carryover)
         return self.engine
 
@@ -135,7 +162,6 @@ class _Worker:
         self._settings = settings
         self._resources = resources
         self._step = link.start.step
-        self._listener: socket.socket | None = None
         self._engine: Engine | None = None
         self._reader: StateReader | None = None
         self._writer: ConcurrentWriter | None = None
@@ -161,8 +187,6 @@ class _Worker:
         if self._writer is not None:
             self._storer.submit(self._writer.close)
         self._storer.shutdown(wait=False)
-        if self._listener is not None and self._mesh is None:
-            self._listener.close()
 
     def build_progress_report(self) -> ProgressReport:
         engine = self._engine
@@ -181,9 +205,7 @@ class _Worker:
 
     def _train_job(self) -> None:
         start, settings, resources = self._start, self._settings, self._resources
-        self._listener = open_listener(settings.bind_host)
-        address = settings.advertise_host, get_listener_address(self._listener)[1]
-        self._link.send_report(messages.WorkerListening, address=address)
+        resources.start_listening(self._link)
         job = decompress_value(start.job, Job)
         self._plan = decompress_broadcast(start.plan, Plan)
         if not resources.pools:
@@ -276,9 +298,11 @@ class _Worker:
         start, settings = self._start, self._settings
         addresses = self._link.wait_for_addresses()
         self._recorder = _PeerRecorder(handler, self._handle_lost_peer)
-        assert self._listener is not None
+        listener = self._resources.listener
+        assert listener is not None
+        self._resources.listener = None
         self._mesh = Mesh(
-            self._listener,
+            listener,
             addresses,
             start.node_index,
             settings.secret,
@@ -337,7 +361,7 @@ class _Worker:
         hooks = StepHooks(
             before_update=wait_for_commit,
             after_update=start_storing,
-            before_clearing=wait_for_commit,
+            before_clearing=functools.partial(self._link.wait_for_any_commit, self._step - 1),
         )
         if self._plan.snapshot_interval > 1:
             # Until its commit, the previous step's gradients may be on their way to the stores.

@@ -39,14 +39,14 @@ def exit_on_disconnection() -> Iterator[None]:
 class AgentLink:
     """Sends from any thread, and passes the controller's messages to the `latest` generation.
 
-    `on_suspension` is called when a generation gets a successor. `own_failure` is the first failure
-    of any generation after which the process must not compute again.
+    `on_message` gets each message after the first. `own_failure` is the first failure of any
+    generation after which the process must not compute again.
     """
 
     def __init__(self, connection: Connection, settings: WorkerSettings) -> None:
         self.settings = settings
         self.condition = threading.Condition()
-        self.on_suspension: Callable[[], None] = lambda: None
+        self.on_message: Callable[[messages.JobMessage], None] = lambda message: None
         self.own_failure: Exception | None = None
         self._connection = connection
         self._send_lock = threading.Lock()
@@ -69,8 +69,7 @@ class AgentLink:
                     else:
                         self.latest.handle_message(message)
                     self.condition.notify()
-                if isinstance(message, messages.StartWorker):
-                    self.on_suspension()
+                self.on_message(message)
         finally:
             os._exit(1)  # The agent has ended.
 
@@ -84,6 +83,7 @@ class GenerationLink:
     def __init__(self, agent: AgentLink, start: messages.StartWorker) -> None:
         self.start = start
         self.is_waiting = False
+        self.is_listening = False
         self._agent = agent
         self._has_failed = False
         self._has_own_failure = False
@@ -155,6 +155,10 @@ class GenerationLink:
     def wait_for_commit(self, step: int) -> None:
         """Return once `step` is committed."""
         self._wait_until(lambda: self._committed_step >= step)
+
+    def wait_for_any_commit(self, step: int) -> None:
+        """Return once `step` is committed, or a later generation starts from it."""
+        self._wait_until(lambda: max(self._committed_step, self._agent.latest.start.step) >= step)
 
     def wait_for_suspension(self) -> None:
         """Block, while other threads serve peers and report progress."""

@@ -188,6 +188,7 @@ class JobMachine:
             return
         self._stored_step = None
         self.plans.has_kept_workers = bool(kept_nodes)
+        self.startup.kept_seconds = None
         if self.run is not None:
             self.run.stop(state == "starting", kept_nodes)
             self.run = None
@@ -353,7 +354,10 @@ class JobMachine:
         now = self.context.environment.get_time()
         self.writer.update(pins=self.pin_timers.remove_expired_pins(self.record.pins, now))
         is_overdue = self.adoption is None and not self.context.membership.is_awaiting_return()
-        self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
+        if self.run is None or self.run.is_running:
+            self.replicas.advance(may_repair=self.run is not None or is_overdue)
+        else:  # Kept workers may compute for most of a step before they load.
+            self.replicas.advance(self.startup.kept_seconds is not None, is_loading=True)
         if self.replicas.is_surveyed and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
 
@@ -462,7 +466,9 @@ class JobMachine:
             self._count_recovery(fault.reason)
             assert self.run is not None
             kept_nodes = self.policy.select_kept_workers(fault, self.run.outline.nodes)
+            kept_seconds = self.run.step_seconds if kept_nodes else None
             self.restart("starting", self.record.reason, kept_nodes=kept_nodes)
+            self.startup.kept_seconds = kept_seconds
         batch_seconds = FAULT_BATCH_SECONDS_PER_NODE * len(self.queue_view.cluster.nodes)
         delay_seconds = max(reaction.delay_seconds, FAULT_BATCH_SECONDS, batch_seconds)
         self._retry_at = self.context.environment.get_time() + delay_seconds

@@ -90,6 +90,7 @@ class Run:
         self.placement = build_placement(self.holdings, outline.chunk_count)
         self.encoded_placement = compress_value(self.placement)
         self._start = Start(0)
+        self._kept_seconds: float | None = None
         self._addresses: dict[str, Address] = {}
         self._loaded: dict[str, str] = {}
         self._reports: dict[str, messages.StepStored] = {}
@@ -104,8 +105,18 @@ class Run:
         """The expected cost of a restart at a commit: a start, and a slower first step."""
         return 2 * self.start_seconds
 
-    def start(self, job: bytes, start: Start) -> None:
-        """Start a worker on every node of the plan."""
+    @property
+    def step_seconds(self) -> float:
+        """The time that workers have spent on the current step, also in earlier generations."""
+        seconds = self._context.environment.get_time() - self._phase_started_at
+        return (self._kept_seconds or 0.0) + seconds * self.is_running
+
+    def start(self, job: bytes, start: Start, kept_seconds: float | None = None) -> None:
+        """Start a worker on every node of the plan.
+
+        With `kept_seconds`, kept workers continue a step on which they have spent that time.
+        """
+        self._kept_seconds = kept_seconds
         self.step = self.start_step = start.step
         self._start = start
         self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
@@ -118,6 +129,7 @@ class Run:
                 node_index=index,
                 step=start.step,
                 gradient_exponent=start.gradient_exponent,
+                continues_step=kept_seconds is not None,
                 source=start.sources[index] if start.sources else None,
                 holders=self._context.membership.get_addresses(self._holders[name]),
             )
@@ -254,6 +266,8 @@ class Run:
         if name not in self._addresses:
             self._addresses[name] = address
             if len(self._addresses) == len(self._holders):
+                if self._kept_seconds is not None:  # The workers have computed until now.
+                    self._kept_seconds += self._end_phase()
                 addresses = tuple(self._addresses[node] for node in self.outline.nodes)
                 self._broadcast(messages.ConnectMesh, addresses=addresses)
 
@@ -291,7 +305,9 @@ class Run:
             self.report_fault(Fault("corruption", reason, suspects))
             return None
         digest = sum_digests(item.partial_digest for item in self._reports.values())
-        return StoredStep(report.metrics, digest, self._end_phase(), self._reports)
+        seconds = self._end_phase() + (self._kept_seconds or 0.0)
+        self._kept_seconds = None
+        return StoredStep(report.metrics, digest, seconds, self._reports)
 
     def _find_deviating_workers(self) -> tuple[str, ...]:
         """Encoded metrics are compared, so that a NaN validation loss equals itself."""

@@ -22,7 +22,10 @@ if TYPE_CHECKING:
 
 
 class Startup:
-    """Remembers what one run passes on to the next. `get_job` finds the job's parent."""
+    """Remembers what one run passes on to the next. `get_job` finds the job's parent.
+
+    After a fault that leaves workers, `kept_seconds` is the time that they have spent on the step.
+    """
 
     def __init__(
         self, machine: "JobMachine", get_job: Callable[[str], "JobMachine | None"]
@@ -30,6 +33,7 @@ class Startup:
         self._machine = machine
         self._get_job = get_job
         self.partners = PartnerSelector(machine.context)
+        self.kept_seconds: float | None = None
         self._is_urgent = False
 
     def find_source(self) -> Source | BlockedReason | None:
@@ -130,7 +134,7 @@ class Startup:
         if not isinstance(outcome, tuple):
             return outcome
         run, start = outcome
-        run.start(compress_value(job), start)
+        run.start(compress_value(job), start, self.kept_seconds)
         self.continue_run(run)
         return run
 

@@ -80,8 +80,11 @@ class Replicas:
         self._informed: set[str] = set()
         self._min_current_copy_id = 0  # Copies with lower ids began under an earlier `Retain`.
 
-    def advance(self, may_repair: bool) -> None:
-        """Fence the stores, tell them what to keep, and if `may_repair`, restore lost copies."""
+    def advance(self, may_repair: bool, is_loading: bool = False) -> None:
+        """Fence the stores, tell them what to keep, and if `may_repair`, restore lost copies.
+
+        While a run `is_loading`, its workers may need surplus copies.
+        """
         if not self.is_generation_confirmed:
             return
         self.survey.advance()
@@ -91,7 +94,7 @@ class Replicas:
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
             is_adopted = self.survey.generation == self._adopted_generation
-            if not (self._context.is_sealed or self.conflict or is_adopted):
+            if not (self._context.is_sealed or self.conflict or is_adopted or is_loading):
                 self.trimming.advance()
 
     def handle_report(
