@@ -45,7 +45,7 @@ def _find_violations(recorder, limit_seconds, cluster=None):
 
 @contextlib.contextmanager
 def start_scenario(
-    launcher, directory, snapshot_interval, job=None, strategy="fsdp", **cluster_options
+    launcher, directory, snapshot_interval, job=None, strategy="fsdp", plan=None, **cluster_options
 ):
     """Yield a scenario whose job has committed steps. The default job is tiny and endless."""
     job = job or build_tiny_job(directory, last_step=ENDLESS_STEP_COUNT)
@@ -53,7 +53,7 @@ def start_scenario(
     with (
         Cluster(launcher, directory / "cluster", **cluster_options) as cluster,
         Recorder(
-            directory / "record.jsonl", cluster.address, TOKEN, job, strategy=strategy
+            directory / "record.jsonl", cluster.address, TOKEN, job, strategy=strategy, plan=plan
         ) as recorder,
     ):
         wait_until(lambda: recorder.commit_count)

@@ -9,14 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
-from soapstone.models.build import build_graph
-from soapstone.planner.planning import build_plan, plan_job
+from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
-from soapstone.spec.plan import Split, Stage, Strategy
 from tests.support.bit_flips import flip_random_bit
 from tests.support.engines import build_cluster, run_reference, use_one_cpu
-from tests.support.generations import TIMEOUT_SECONDS, Generations
-from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
+from tests.support.generations import TIMEOUT_SECONDS, Generations, build_pipeline
+from tests.support.jobs import SPARSE_FAMILIES
 from tests.support.random_cases import draw_case
 
 CASE_COUNT = 24
@@ -82,22 +80,6 @@ def test_random_losses_in_random_plans_change_no_bit(tmp_path, group, caplog):
             generations = run_with_losses(job, plan, seed)
         assert generations.history == run_reference(job), f"seed {seed}"
         assert "unproven" not in caplog.text, f"seed {seed}"
-
-
-def build_pipeline(directory, stage_count, replica_count, retains_gradients=True, **settings):
-    """Return a job of two steps, and a plan with a node for each replica of each stage."""
-    job = build_tiny_job(directory, last_step=2, global_batch_size=8, **settings)
-    operator_count = len(build_graph(job).operators)
-    stages = tuple(
-        Stage(
-            (Split(),) * len(range(index, operator_count, stage_count)),
-            tuple((index * replica_count + replica,) for replica in range(replica_count)),
-            defer_weight_gradients=stage_count > 1,
-        )
-        for index in range(stage_count)
-    )
-    strategy = Strategy(stages, job.max_sample_tokens, retains_gradients=retains_gradients)
-    return job, build_plan(job, build_cluster(stage_count * replica_count), strategy)
 
 
 def resize_to_nodes(job, plan, indices):

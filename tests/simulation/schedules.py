@@ -139,8 +139,8 @@ class Schedule(ProcessFaults):
         world.network.anomaly_rate = self.random.choice([0.0, 0.0, 0.002, 0.02])
         world.store.timeout_rate = self.random.choice([0.0, 0.05, 0.3])
         world.plan_seconds = self.random.choice([0.0, 0.0, 0.0, 1.5])
-        mean_gap = self.random.choice([0.5, 1.5, 4.0])
-        faults = [getattr(self, name) for name in dir(self) if name.startswith("inject_")]
+        mean_gap = self._draw_mean_gap()
+        faults = self._list_faults()
         deadline = self.queue.now + FAULT_SECONDS
         while self.queue.now < deadline:
             self.queue.run_for(self.queue.draw_delay(mean_gap))
@@ -215,6 +215,12 @@ class Schedule(ProcessFaults):
             self._job_ids.append(self.world.submit_job(job, f"key{index}"))
         self.world.run_until(lambda: len(self.world.checker.records) == job_count)
 
+    def _draw_mean_gap(self):
+        return self.random.choice([0.5, 1.5, 4.0])
+
+    def _list_faults(self):
+        return [getattr(self, name) for name in dir(self) if name.startswith("inject_")]
+
     def _choose_expendable_agent(self):
         agent = self._choose_agent()
         is_allowed = self.may_lose_chunks or self.world.checker.is_disk_redundant(agent.name)
@@ -263,3 +269,21 @@ class Schedule(ProcessFaults):
             return all(count >= 2 or (count == 0 and self.may_lose_chunks) for count in counts)
 
         world.run_until(is_replicated, FINISH_SECONDS, "two copies were not restored")
+
+
+class ChurnSchedule(Schedule):
+    """Faults of nodes about once a step, so that most of them strike a recovery."""
+
+    FAULT_KINDS = ("node_crash", "node_freeze", "worker_crash", "worker_freeze", "partition")
+
+    def _list_faults(self):
+        faults = [getattr(self, f"inject_{kind}") for kind in self.FAULT_KINDS]
+        return [*faults, self.break_connection, self.break_connection]
+
+    def _draw_mean_gap(self):
+        return self.random.choice([0.2, 0.5, 1.0])
+
+    def break_connection(self):
+        first, second = self.random.sample(list(self.world.agents.values())[:3], 2)
+        if first.worker is not None:
+            first.worker.fail("peer", peer=second.name)

@@ -7,13 +7,34 @@ from functools import partial
 
 import numpy as np
 
+from soapstone.models.build import build_graph
 from soapstone.models.weights import load_initial_weights
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.planner.planning import build_plan
 from soapstone.runtime.engine import Engine, StepHooks
 from soapstone.runtime.monitor import SuspendedError
+from soapstone.spec.plan import Split, Stage, Strategy
+from tests.support.engines import build_cluster
+from tests.support.jobs import build_tiny_job
 from tests.support.memory_mesh import MemoryNetwork
 
 TIMEOUT_SECONDS = 300
+
+
+def build_pipeline(directory, stage_count, replica_count, retains_gradients=True, last_step=2):
+    """Return a job, and a plan of eight micro-batches with one node for each replica."""
+    job = build_tiny_job(directory, last_step=last_step, global_batch_size=8)
+    operator_count = len(build_graph(job).operators)
+    stages = tuple(
+        Stage(
+            (Split(),) * len(range(index, operator_count, stage_count)),
+            tuple((index * replica_count + replica,) for replica in range(replica_count)),
+            defer_weight_gradients=stage_count > 1,
+        )
+        for index in range(stage_count)
+    )
+    strategy = Strategy(stages, job.max_sample_tokens, retains_gradients=retains_gradients)
+    return job, build_plan(job, build_cluster(stage_count * replica_count), strategy)
 
 
 class Generations:

@@ -54,7 +54,7 @@ class Agreement(NamedTuple):
 def select_offers(offers: Iterable[WorkOffer], lowering: Lowering) -> Agreement:
     """Return the agreement that takes each offer, largest first, unless it repeats a unit.
 
-    Offers overlap if a node has missed a generation, in which others did its work again.
+    Offers would overlap if a process outlived a generation in which others did its work again.
     """
     units: set[tuple[int, int, int]] = set()
     keeping_nodes = set()
@@ -119,6 +119,8 @@ class KeptWork:
         ledger.has_all_passes = False
         self.unit_count = len(agreement.units)
         self._is_unconfirmed = bool(agreement.units)
+        if agreement.units and not self._node:
+            logger.info("step %d builds on %d finished units", step, self.unit_count)
         filled = [n for n in batch.filled if n not in agreement.complete_micro_batches]
         return ledger, dataclasses.replace(batch, filled=filled)
 
