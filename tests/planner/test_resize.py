@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from soapstone.planner.cost.losses import compute_lost_fraction
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.runtime.carryover import build_work_key
 from tests.planner.test_repair import build_two_groups, list_replica_names
@@ -74,3 +75,20 @@ def test_a_plan_with_one_micro_batch_for_each_replica_is_repaired_instead():
     previous = build_plan(JOB, describe_cluster(8), strategy)
     plan = resize_plan(previous, range(7))
     assert plan.strategy.micro_batch_tokens < strategy.micro_batch_tokens
+
+
+def test_a_loss_costs_more_with_fewer_replicas_or_micro_batches_and_most_without_residency():
+    replicas = tuple((node,) for node in range(8))
+    fractions = [
+        compute_lost_fraction([replicas], True, 64),
+        compute_lost_fraction([replicas[:4], replicas[4:]], True, 64),
+        compute_lost_fraction([replicas[:4], replicas[4:]], True, 16),
+        compute_lost_fraction([replicas], False, 64),
+    ]
+    assert fractions == sorted(set(fractions)) and fractions[-1] == 0.5
+
+
+def test_frequent_losses_make_the_search_choose_small_micro_batches_in_resident_stages():
+    plan = plan_job(describe_job(batch_size=64), replace(describe_cluster(8), losses_per_second=2))
+    assert plan.schedule.micro_batch_count == 64
+    assert all(stage.is_resident for stage in plan.strategy.stages)

@@ -4,6 +4,7 @@ import pytest
 
 from soapstone.controller.job.faults import REPORTED_FAULT_COUNT
 from soapstone.runtime import kept_work
+from tests.simulation import training
 from tests.simulation.agent import Worker
 from tests.simulation.events import ViolationError
 from tests.simulation.schedules import ChurnSchedule
@@ -94,6 +95,28 @@ def test_a_lost_copy_is_restored_before_the_workers_load(monkeypatch):
     record = world.checker.records[job_id]
     assert record.state == "starting"
     assert world.checker.count_copies(job_id, record.latest.checkpoint.key) == 2
+
+
+def test_searches_weigh_frequent_losses_and_are_repeated_after_them(monkeypatch):
+    world = World(seed=1)
+    job_id = start_job(world, last_step=100_000)
+    rates = []
+    plan_job = training.plan_job
+
+    def record_rate(request, generator):
+        rates.extend([request.cluster.losses_per_second] * (request.previous is None))
+        return plan_job(request, generator)
+
+    monkeypatch.setattr(training, "plan_job", record_rate)
+    for name in ("node0", "node1", "node2"):
+        world.agents[name].kill()
+        world.queue.run_for(2)
+        world.restart_node(name)
+        world.queue.run_for(1)
+    assert world.checker.records[job_id].recovery_count >= 3
+    world.queue.run_for(100)
+    assert rates[0] == 0 and max(rates) > 0.1
+    assert rates[-1] < max(rates) / 4
 
 
 def test_each_micro_batch_counts_once_under_frequent_faults():

@@ -64,6 +64,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
     `running` plan at the same speeds. `owned_bytes` divides `state_bytes` among `nodes`, and is
     empty in a plan that an earlier release stored. If it `may_improve`, a longer search can pay.
+    Losses are expected to cost a step `saved_loss_seconds` less than the `running` plan's.
     """
 
     plan: bytes
@@ -77,6 +78,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     step_seconds: float
     running_step_seconds: float | None = None
     may_improve: bool = False
+    saved_loss_seconds: float = 0.0
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):

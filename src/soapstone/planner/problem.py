@@ -47,6 +47,7 @@ class Problem:
         self.graph = build_graph(job)
         self.required_degrees = list_required_degrees(self.job, self.graph)
         self.hardware = Hardware(cluster, job.precision)
+        self.losses_per_second = cluster.losses_per_second
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
         self.mean_chunk_elements = fmean(self.chunk_sizes)
         self.snapshot_interval = (

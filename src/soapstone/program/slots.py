@@ -19,7 +19,7 @@ def count_lanes(stages: Sequence[Stage], lane_count: int) -> dict[Group, int]:
     """
     counts: dict[Group, int] = {}
     for stage in stages:
-        may_overlap = stage.width > 1 and stage.resident_weights and stage.resident_accumulators
+        may_overlap = stage.width > 1 and stage.is_resident
         for nodes in stage.replicas:
             counts[nodes] = counts.get(nodes, lane_count) if may_overlap else 1
     return counts

@@ -331,7 +331,7 @@ class Engine:
             self.state.step == step
             and build_work_key(plan, node_index) == self._work_key
             and all(len(stage.replicas) >= _MIN_CONTINUING_REPLICAS for stage in stages)
-            and all(stage.resident_weights and stage.resident_accumulators for stage in stages)
+            and all(stage.is_resident for stage in stages)
         )
 
     def continue_step(self, on_idle: Callable[[], None]) -> None:

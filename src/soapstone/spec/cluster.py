@@ -64,12 +64,16 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Cluster(msgspec.Struct, frozen=True):
-    """Nodes and the network between them. `round_trip_ms` holds between racks too by default."""
+    """Nodes and the network between them. `round_trip_ms` holds between racks too by default.
+
+    A job has lost nodes at the rate `losses_per_second`, which only its searches are told.
+    """
 
     nodes: tuple[Node, ...]
     rack_uplink_gbit_s: float | None = None
     round_trip_ms: float = 0.1
     cross_rack_round_trip_ms: float | None = None
+    losses_per_second: float = 0.0
 
     def select_nodes(self, nodes: Sequence[Node]) -> "Cluster":
         """Return this network with `nodes`, and with the medians of what they have measured.
@@ -86,4 +90,5 @@ class Cluster(msgspec.Struct, frozen=True):
             self.rack_uplink_gbit_s or uplink_gbit_s,
             median(round_trips or [self.round_trip_ms]),
             median(remote) if remote else self.cross_rack_round_trip_ms,
+            self.losses_per_second,
         )

@@ -70,6 +70,11 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
         """The number of nodes in one replica."""
         return len(self.replicas[0])
 
+    @property
+    def is_resident(self) -> bool:
+        """Whether both weights and accumulators are resident, so that a loss spares its work."""
+        return self.resident_weights and self.resident_accumulators
+
 
 class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Stages that cover the graph's operators in order, and the token budget of a micro-batch.

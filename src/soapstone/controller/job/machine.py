@@ -450,6 +450,8 @@ class JobMachine:
             return
         step = self.recomputer.current.step if self.record.is_recomputing else self.record.step
         reaction = self.policy.add_fault(fault, step + 1)
+        if fault.rule.keeps_workers:
+            self.plans.losses.add_loss(self.context.environment.get_time())
         if fault.kind == "memory":
             self.plans.handle_exceeded_memory(fault.suspects)
         if reaction.stop_reason is not None:

@@ -10,6 +10,7 @@ import msgspec
 from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.growth import GrowthSelector
+from soapstone.controller.job.loss_rate import LossRate
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.store_memory import add_store_memory, estimate_unplanned_bytes
 from soapstone.controller.job.unfit_sets import UnfitSets
@@ -38,6 +39,9 @@ LONG_STEP_STARTS = 2
 RECENT_STEP_COUNT = 3
 # Nodes join the running stages if they add this part of their share of the speed.
 MIN_ADDED_NODE_EFFICIENCY = 0.25
+# A search that weighed this many losses a step is repeated once their rate has fallen this much.
+MIN_WEIGHED_LOSS_COUNT = 0.1
+LOSS_RATE_DECLINE = 4
 
 
 class StoredPlan(msgspec.Struct, frozen=True):
@@ -91,6 +95,8 @@ class PlanSelector:
         self.has_kept_workers = False
         self._growth = GrowthSelector()
         self._resized_offer: Offer | None = None
+        self.losses = LossRate()
+        self._searched_loss_rate = 0.0
         self._searched_offer: Offer | None = None
         self._link_version = context.membership.link_version
         self._search_trigger = SearchTrigger(context.environment.get_time())
@@ -218,8 +224,15 @@ class PlanSelector:
             return
         self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
         may_search = planning.is_searching and True not in self._awaited
-        if may_search and self._search_trigger.check_departure(
-            self._searched_speeds, self._get_speeds(names), names, now, run
+        has_fewer_losses = (
+            self._searched_loss_rate * step.seconds > MIN_WEIGHED_LOSS_COUNT
+            and LOSS_RATE_DECLINE * self._compute_loss_rate() < self._searched_loss_rate
+        )
+        if may_search and (
+            has_fewer_losses
+            or self._search_trigger.check_departure(
+                self._searched_speeds, self._get_speeds(names), names, now, run
+            )
         ):
             self._request_plan(cluster, None, True)
 
@@ -280,6 +293,7 @@ class PlanSelector:
             return False
         running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
         gain_seconds = running_seconds - candidate.outline.step_seconds
+        gain_seconds += candidate.outline.saved_loss_seconds
         if is_searching:
             min_gain_seconds = self._get_min_gain(candidate, current) * running_seconds
             is_better = gain_seconds > min_gain_seconds and gain_seconds * step_count > cost_seconds
@@ -365,6 +379,10 @@ class PlanSelector:
         cost_node_seconds = run.restart_seconds * run.outline.node_count
         return self._growth.select_nodes(planned, cost_node_seconds, now)
 
+    def _compute_loss_rate(self) -> float:
+        step_seconds = self.current.outline.step_seconds if self.current else 1.0
+        return self.losses.compute_rate(self._context.environment.get_time(), step_seconds)
+
     def _get_speeds(self, names: Sequence[str]) -> Speeds:
         """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
         tracker = self._context.membership.speeds
@@ -403,6 +421,10 @@ class PlanSelector:
         writer = self._context.writer
         specification_id = writer.desired.specification_id
         is_search = is_background and previous is None
+        loss_rate = self._compute_loss_rate()
+        if previous is None:
+            self._searched_loss_rate = loss_rate
+        cluster = msgspec.structs.replace(cluster, losses_per_second=loss_rate)
         request = PlanRequest(
             job_id=self._context.job_id,
             specification=writer.blobs[specification_id],

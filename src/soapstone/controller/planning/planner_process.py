@@ -20,6 +20,7 @@ from soapstone.controller.stragglers.adaptation import MIN_RELATIVE_GAIN
 from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_log_bytes_per_element
+from soapstone.planner.cost.losses import compute_loss_seconds
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.node_sets import try_node_sets
 from soapstone.planner.planning import adapt_plan, plan_job, predict_running_step, search_nodes
@@ -128,7 +129,12 @@ def find_replacement(specification: Specification, cluster: Cluster, running: Pl
     if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline
     seconds = predict_running_step(job, cluster, running)
-    return msgspec.structs.replace(outline, running_step_seconds=seconds)
+    rate = cluster.losses_per_second
+    saved_seconds = compute_loss_seconds(running, seconds, rate)
+    saved_seconds -= compute_loss_seconds(plan, outline.step_seconds, rate)
+    return msgspec.structs.replace(
+        outline, running_step_seconds=seconds, saved_loss_seconds=saved_seconds
+    )
 
 
 def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:

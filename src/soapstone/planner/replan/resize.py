@@ -34,7 +34,7 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
     lost one, or else joins a new replica of the slowest stage.
     """
     stages = previous.strategy.stages
-    if not all(stage.resident_weights and stage.resident_accumulators for stage in stages):
+    if not all(stage.is_resident for stage in stages):
         return None
     groups = _Groups(problem, previous)
     groups.add_replicas()

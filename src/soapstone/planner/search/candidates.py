@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.planner.cost.estimator import Estimate, estimate_layout
+from soapstone.planner.cost.losses import compute_lost_fraction
 from soapstone.planner.layout import Layout, Recomputation, Residency
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.moves import Proposer
@@ -177,6 +178,11 @@ class Explorer:
             + (residency < Residency.BOTH)
             + is_recomputing / 2
         )
+        if loss_count := problem.losses_per_second * estimate.step_seconds:
+            replicas = [stage.group.replicas for stage in layout.list_stages()[0]]
+            penalty *= 1 + loss_count * compute_lost_fraction(
+                replicas, residency == Residency.BOTH, count
+            )
         middle = stages[len(stages) // 2]
         sizes = (width**2, len(groups), round(len(stages) / len(groups)), layout.tokens)
         flags = (residency, layout.lane_count, estimate.is_memory_bound)

@@ -1,0 +1,65 @@
+# Finishing a step on the survivors
+
+## Problem
+
+Any loss killed all workers and discarded the step in flight. With a kill every two steps, 12 local nodes had 0.56 of their
+fault-free goodput, and 0.45 with one every step. A token block's integer gradient depends only on the block, the state and the
+step's scale, so finished sums stay valid. The targets were 0.85 and 0.75 on 24 nodes.
+
+## What is kept, and who knows
+
+| Option | Verdict |
+|---|---|
+| The old plan runs on with a dead node in it | Not built. Routers, relays, the tree of sums and the owners' memory all name that node, and growth would need a second mechanism. |
+| The controller collects the finished units and hands out the rest | Not built. It needs a round trip and a record, and gains nothing: the controller cannot check a sum. |
+| **A new engine in the old process; the workers agree among themselves** | The controller only keeps processes and asks for the same stages. Growth and a change of plan use the same path. |
+
+A *unit* is one micro-batch on one **rank** of one stage. I had planned to keep or drop whole replicas, which needs their ranks to stop at the
+same piece. But each rank can skip its own sums, whatever the others do. So the ranks of a broken replica keep their work if a spare node
+completes it, and a rank that stops in the middle of a unit drops only its own.
+
+Accumulators have an allocation of their own, which the next engine takes as it is. The program is reused. Resident weights are copied
+4 MiB at a time, while their old pages are freed, so no node exceeds the larger of its two plans. Their owners then send only checksums.
+Owned chunks are loaded again: that is the one path that also works if the update was applied and not committed, and it took 0.1 s.
+
+## Proof
+
+Coverage already showed that a sum has each block once, and it moves with the accumulators. The harder part was corruption. A node
+checks its weights and activations at the end of a step, and a lost node never gets there, while the survivors have used what it sent.
+
+- **Activations.** Each micro-batch that the lost node touched runs again anyway. My first design stored the checksums that each unit had received,
+  and compared them with the repetition's. A second loss can interrupt that comparison. Instead each counted unit adds the checksums that it sent and
+  subtracts those that it received. One sum over all nodes is zero exactly if producers and consumers agree, from whichever generations they come.
+- **Weights.** The ledger has a checksum of each resident shard, which the next engine compares with the confirmed or refetched one. It must be of the
+  rounded values in a bfloat16 job, because a node that becomes an owner holds exact ones.
+- A difference repeats the step in place. Raising a corruption would have blamed a healthy survivor.
+- The sums of the activation check were shared by all slots, so an abandoned micro-batch hid the others' flips. Each now has its own.
+
+The first random test failed because I had taken all sums to be made in backward passes. The head adds its gradient in the forward task.
+
+## The two windows
+
+Sending zeroed an accumulator, and owners summed inside their own. So a loss during the exchange cost the whole step, and one before the
+commit cost two. With `retains_gradients`, owners have separate sums, and an accumulator is cleared only by the next step's first
+pass that adds to it. The commit usually ends before that, since such workers do not pace it. A relay adds to its own accumulator, so
+only direct exchanges retain. It costs memory and a pass over the accumulators, so only a plan after a loss has it, for 50 steps.
+
+## When to switch
+
+MEASUREMENTS
+
+## Weighing the rate of losses
+
+A search multiplies each candidate by 1 + (losses a step) x (the part of a step that one costs). That part is a half without resident stages.
+Otherwise it is two thirds of: half the share of the micro-batches that one node touches, plus the time of one micro-batch. On 8 simulated nodes with
+two losses a step, the search halved the micro-batches: 3.53 s a step instead of 3.45 s, and 4.73 s instead of 5.17 s with the expected losses.
+Those figures come from the same model, and no run has confirmed them.
+
+## Not built
+
+| Idea | Most that it could gain | Why not |
+|---|---|---|
+| Keeping the owned chunks | 0.1 s a switch on 24 nodes | The chains' lengths would have to move too |
+| Moving the slots' pages with `mremap` | 0.1 s | It fails on a range of several mappings, which earlier moves leave |
+| Keeping activations at stage boundaries | Most of the second pass | Memory for a whole step's boundaries |
+| Retaining sums behind relays | The two windows, on hosts with several nodes | A second buffer for each relayed piece |
