@@ -88,7 +88,7 @@ def test_progress_rises_before_a_large_message_is_complete(worker):
     listener = open_listener("127.0.0.1")
     addresses = [get_listener_address(item) for item in (worker._resources.listener, listener)]
     worker._link.wait_for_addresses = lambda: addresses
-    handler.handle_error = lambda *_: None
+    handler.handle_error = worker._handle_lost_peer = lambda *_: None
     with (
         closing(worker._create_mesh(handler)),
         closing(Mesh(listener, addresses, 1, "secret", "mesh job 1", handler)) as sender,

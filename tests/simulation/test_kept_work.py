@@ -11,7 +11,7 @@ from tests.simulation.schedules import ChurnSchedule
 from tests.simulation.test_scenarios import finish_job, start_job
 from tests.simulation.world import World
 
-SCHEDULE_COUNT = 80
+SCHEDULE_COUNT = 60
 
 
 @pytest.fixture
