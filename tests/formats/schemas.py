@@ -23,6 +23,7 @@ RELEASED_VERSIONS = {
 # Each entry is a struct, or a module all of whose structs belong to the format.
 ROOTS = {
     "Messages": (
+        "node.backup_messages",
         "protocol.api",
         "protocol.events",
         "protocol.messages",

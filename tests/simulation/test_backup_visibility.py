@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.replication import retention
-from soapstone.protocol.messages import WriteBackup
+from soapstone.controller.replication.backup_helpers import select_helpers
+from soapstone.protocol.messages import Heartbeat, WriteBackup
+from soapstone.protocol.registry import Quarantine
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.simulation.actions import drop_messages, finish_job, retire_absent_nodes
@@ -289,3 +291,15 @@ def test_a_trailing_slash_interrupts_or_repeats_no_backup(old_url, new_url):
     update_checkpoint(world, job_id, backup_url=new_url)
     world.queue.run_for(1 if "hung" in old_url else 30)
     assert count_writes() == expected_count
+
+
+def test_helpers_are_trusted_holders_or_idle_nodes_on_different_hosts():
+    world = World(seed=1, node_count=8, nodes_per_host=2)
+    start_job(world, last_step=1000)
+    world.queue.run_for(2)
+    membership = world.coordinator.membership
+    membership.members["node7"].heartbeat = Heartbeat(memory_bytes=2**29)
+    membership.quarantines = {"node2": Quarantine("a core is wrong", 0.0)}
+    helpers = select_helpers(membership, "node1", {f"node{index}" for index in range(6)})
+    assert [helper.name for helper in helpers] == ["node7", "node0", "node3", "node4", "node5"]
+    assert helpers[0].free_memory_bytes == 2**29

@@ -46,6 +46,7 @@ def serve_s3(directory, monkeypatch):
     monkeypatch.setitem(fsspec.config.conf, "s3", {"endpoint_url": endpoint})
     set_key("first")
     server = SimpleNamespace(url="s3://corpus", intercept=lambda request: None, set_key=set_key)
+    server.endpoint = endpoint
     thread = threading.Thread(target=http_server.serve_forever, args=(0.01,))
     thread.start()
     try:

@@ -1,7 +1,8 @@
 """Full-state backups: a model directory, the two Adam moments in the same format, and the job."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from soapstone.atomic_files import write_json
 from soapstone.data.files import get_absolute_url, join_url
 from soapstone.data.fingerprints import Check, freeze_file
+from soapstone.data.parallel import map_files
 from soapstone.data.roots import is_url, list_backups
 from soapstone.data.tokenizer_files import Files, read_json_text
 from soapstone.graph.graph import Chunk, Graph
@@ -83,14 +85,25 @@ def write_backup(
     It replaces a model, or a backup of the same job, as a whole.
     """
     job = manifest.job
-    with stage_directory(directory, partial(_check_backup_target, job)) as staging:
-        write_small_files(job, staging, tokenizer_files, is_backup=True)
-        (staging / OPTIMIZER_NAME).mkdir()
+    with stage_backup(manifest, directory, tokenizer_files) as staging:
         for part, relative_path in PART_DIRECTORIES.items():
             read_weights = partial(lambda part, chunk: read_part(chunk, part), part)
             part_directory = staging / relative_path
-            part_directory.mkdir(exist_ok=True)
             write_tensors(job, graph, read_weights, part_directory, thread_count=thread_count)
+
+
+@contextmanager
+def stage_backup(
+    manifest: Manifest, directory: Path, tokenizer_files: Files | None
+) -> Iterator[Path]:
+    """Yield a directory for the tensors of all parts. It becomes `directory` after the block."""
+    job = manifest.job
+    with stage_directory(directory, partial(_check_backup_target, job)) as staging:
+        write_small_files(job, staging, tokenizer_files, is_backup=True)
+        (staging / OPTIMIZER_NAME).mkdir()
+        for relative_path in PART_DIRECTORIES.values():
+            (staging / relative_path).mkdir(exist_ok=True)
+        yield staging
         write_json(staging / MANIFEST_NAME, replace(manifest, job=redact_job(job)))
 
 
@@ -152,8 +165,7 @@ def read_manifest(directory: str) -> Manifest:
 def _freeze_part(job: Job, directory: str) -> tuple[InputFile, ...]:
     """The backup's digest covers every byte, so a copy may have any timestamps."""
     urls = list_weight_urls(directory, directory, "--resume-from")
-    files = tuple(
-        replace(freeze_file(url, Check.VERSION).frozen, version=None, stamp=None) for url in urls
-    )
+    frozen_files = map_files(partial(freeze_file, check=Check.VERSION), urls, urls, 0)
+    files = tuple(replace(file.frozen, version=None, stamp=None) for file in frozen_files)
     check_checkpoint(parse_architecture(job.model.config), files)
     return files

@@ -19,6 +19,7 @@ from soapstone.data.files import (
 from soapstone.data.fingerprints import choose_check, freeze_file
 from soapstone.data.hub import is_hub_id, locate_source, pin_revision, resolve_directory
 from soapstone.data.locations import get_parent_url, locate_file
+from soapstone.data.parallel import map_files
 from soapstone.data.tokenizer import BYTES_VOCABULARY_SIZE, ExportedTokenizer
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
@@ -199,9 +200,10 @@ def list_weight_urls(source: str, directory: str, key: str) -> list[str]:
     """Return the safetensors files in the `directory` of `source`, which is the value of `key`."""
     names = _list_weight_names(directory)
     directory = resolve_directory(source, key, names)
-    if missing := [name for name in names if not exists(join_url(directory, name))]:
-        raise InputError(f"{key} = {source!r} has no file {missing[0]}")
-    return [join_url(directory, name) for name in names]
+    urls = [join_url(directory, name) for name in names]
+    if not all(results := map_files(exists, urls, urls, 0)):
+        raise InputError(f"{key} = {source!r} has no file {names[results.index(False)]}")
+    return urls
 
 
 def _list_weight_names(directory: str) -> list[str]:

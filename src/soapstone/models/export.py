@@ -1,7 +1,6 @@
 """Write weights as a Hugging Face model directory."""
 
 import json
-import math
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -14,7 +13,6 @@ from soapstone.models.config_keys import NEUTRAL_VALUES, has_loadable_type
 from soapstone.models.export_layout import (
     GENERATION_CONFIG_NAME,
     WEIGHTS_INDEX_NAME,
-    WEIGHTS_NAME,
     check_model_target,
 )
 from soapstone.models.inference_settings import (
@@ -26,12 +24,12 @@ from soapstone.models.inference_settings import (
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
 from soapstone.models.rotary_keys import remove_false_tables
-from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors, split_stored_tensors
+from soapstone.models.stored_tensors import split_stored_tensors
+from soapstone.models.tensor_file import ELEMENT_BYTES
 from soapstone.models.tensor_writer import TensorWriter, WeightReader
+from soapstone.models.weight_files import MAX_SHARD_BYTES, WeightFile, list_weight_files
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Ancestor, Job
-
-MAX_SHARD_BYTES = 5 * 10**9
 
 _DTYPE_CODES = {"float32": "F32", "bfloat16": "BF16", "float16": "F16"}
 _FLOAT_KEYS = ("initializer_range", "layer_norm_eps", "layer_norm_epsilon", "rms_norm_eps")
@@ -96,10 +94,26 @@ def write_tensors(
     thread_count: int = 1,
 ) -> None:
     """Write the config and the safetensors files into `directory`, after its small files."""
+    code = _DTYPE_CODES[dtype]
+    model = parse_architecture(job.model.config)
+    files = list_weight_files(model, max_shard_bytes // ELEMENT_BYTES[code])
+    write_config_and_index(job, graph, files, directory, dtype)
+    writer = TensorWriter(graph, lambda chunk: [read_weights(chunk)], code, thread_count)
+    for file in files:
+        writer.write_files([directory / file.name], file.tensors)
+
+
+def write_config_and_index(
+    job: Job, graph: Graph, files: Sequence[WeightFile], directory: Path, dtype: str = "float32"
+) -> None:
+    """Write the config, and if there are several `files`, the index of their tensors."""
     config = _build_config(job.model.config, dtype)
     _write_json(directory / CONFIG_NAME, extend_config_length(config, job.data.max_sample_tokens))
-    writer = TensorWriter(graph, read_weights, _DTYPE_CODES[dtype], thread_count)
-    _write_weights(job, graph, writer, directory, max_shard_bytes)
+    if len(files) > 1:
+        weight_map = {t.name: f.name for f in files for t in split_stored_tensors(f.tensors)}
+        metadata = {"total_size": graph.parameter_count * ELEMENT_BYTES[_DTYPE_CODES[dtype]]}
+        index = {"metadata": metadata, "weight_map": weight_map}
+        _write_json(directory / WEIGHTS_INDEX_NAME, index)
 
 
 def is_exported_alike(first: dict[str, Any], second: dict[str, Any]) -> bool:
@@ -129,34 +143,3 @@ def _write_json(path: Path, values: dict[str, Any]) -> None:
 
 def _encode_json(values: dict[str, Any]) -> str:
     return json.dumps(values, indent=2, sort_keys=True) + "\n"
-
-
-def _write_weights(
-    job: Job, graph: Graph, writer: TensorWriter, directory: Path, max_shard_bytes: int
-) -> None:
-    dtype = writer.dtype
-    tensors = list_stored_tensors(parse_architecture(job.model.config))
-    shards = _group_shards(tensors, max_shard_bytes // dtype.itemsize)
-    names = [f"model-{n:05}-of-{len(shards):05}.safetensors" for n in range(1, len(shards) + 1)]
-    for name, shard in zip(names if len(shards) > 1 else [WEIGHTS_NAME], shards, strict=True):
-        writer.write_file(directory / name, shard)
-    if len(shards) > 1:
-        files = zip(names, map(split_stored_tensors, shards), strict=True)
-        weight_map = {tensor.name: name for name, shard in files for tensor in shard}
-        metadata = {"total_size": graph.parameter_count * dtype.itemsize}
-        _write_json(
-            directory / WEIGHTS_INDEX_NAME, {"metadata": metadata, "weight_map": weight_map}
-        )
-
-
-def _group_shards(tensors: Sequence[StoredTensor], max_elements: int) -> list[list[StoredTensor]]:
-    shards: list[list[StoredTensor]] = []
-    element_count = 0
-    for tensor in tensors:
-        tensor_elements = tensor.expert_count * math.prod(tensor.shape)
-        if not shards or element_count + tensor_elements > max_elements:
-            shards.append([])
-            element_count = 0
-        shards[-1].append(tensor)
-        element_count += tensor_elements
-    return shards

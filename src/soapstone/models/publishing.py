@@ -32,6 +32,7 @@ from soapstone.spec.errors import InputError, refuse_unwritable
 
 _STAGING_PREFIX = ".export-"
 _CONTENT_NAME = "model"
+_SCRATCH_NAME = "scratch"
 _STARTED_NAME = "model.started"
 _ABANDONED_NAME = "model.abandoned"
 _LOCK_NAME = ".export.lock"
@@ -81,6 +82,11 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
         shutil.rmtree(staging, ignore_errors=True)
 
 
+def get_scratch_directory(content: Path) -> Path:
+    """Return a path beside the `content` of `stage_directory`, which is deleted with it."""
+    return content.with_name(_SCRATCH_NAME)
+
+
 def complete_interrupted_export(directory: Path) -> None:
     """Complete or undo the publishing of an export to `directory` that was killed."""
     if any((directory / name).exists() for name in (_COMMITTED_NAME, _MOVING_NAME, SWITCH_NAME)):
@@ -122,7 +128,7 @@ def _is_staging(path: Path) -> bool:
         return False
     names = {entry.name for entry in path.iterdir()}
     return (
-        names <= {_CONTENT_NAME, _STARTED_NAME, _ABANDONED_NAME, _LOCK_NAME}
+        names <= {_CONTENT_NAME, _SCRATCH_NAME, _STARTED_NAME, _ABANDONED_NAME, _LOCK_NAME}
         and not (path / _CONTENT_NAME).is_file()
         and (_STARTED_NAME in names or path.stat().st_mode & 0o777 == 0o700)
     )

@@ -1,8 +1,9 @@
-"""Stream chunks into a safetensors file, while threads read and convert the next ones."""
+"""Stream chunks into safetensors files, while threads read and convert the next ones."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,42 +19,49 @@ from soapstone.spec.errors import InputError
 
 WeightReader = Callable[[Chunk], NDArray[np.float32]]
 
-_Task = Callable[[], NDArray[Any] | None]
-"""Returns the next elements of the file, or None if it only fills part of a later task's array."""
+FieldReader = Callable[[Chunk], Sequence[NDArray[np.float32]]]
+"""Returns a chunk's values for each of the files that are written together."""
+
+_Task = Callable[[], Iterable[NDArray[Any]] | None]
+"""Returns the next elements of each file, or None if it only fills part of a later task's array."""
 
 _TRANSPOSE_ROWS = 16
 _WRITEBACK_BYTES = 1 << 26
 
 
 class TensorWriter:
-    """Writes tensors as `dtype_code`. `thread_count` threads call `read_weights`, once a chunk."""
+    """Writes tensors as `dtype_code`. `thread_count` threads call `read_fields`, once a chunk."""
 
     def __init__(
-        self, graph: Graph, read_weights: WeightReader, dtype_code: str, thread_count: int
+        self, graph: Graph, read_fields: FieldReader, dtype_code: str, thread_count: int
     ) -> None:
         self.dtype = get_dtype(dtype_code)
         self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
-        self._read_weights = read_weights
+        self._read_fields = read_fields
         self._dtype_code, self._thread_count = dtype_code, thread_count
 
-    def write_file(self, path: Path, tensors: Sequence[StoredTensor]) -> None:
-        """Write `tensors` in order. The caller must fsync the file."""
-        tasks = (task for tensor in tensors for task in self._iterate_tasks(tensor))
-        with path.open("wb") as file, ThreadPoolExecutor(self._thread_count) as executor:
-            shapes = {tensor.name: tensor.shape for tensor in split_stored_tensors(tensors)}
-            file.write(encode_header(shapes, self._dtype_code))
+    def write_files(self, paths: Sequence[Path], tensors: Sequence[StoredTensor]) -> None:
+        """Write `tensors` in order, to one of `paths` for each field. The caller must fsync."""
+        tasks = (task for tensor in tensors for task in self._iterate_tasks(tensor, len(paths)))
+        shapes = {tensor.name: tensor.shape for tensor in split_stored_tensors(tensors)}
+        with ExitStack() as stack:
+            files = [stack.enter_context(path.open("wb")) for path in paths]
+            executor = stack.enter_context(ThreadPoolExecutor(self._thread_count))
+            for file in files:
+                file.write(encode_header(shapes, self._dtype_code))
             flushed_bytes = 0
-            for block in run_in_order(executor, tasks, 2 * self._thread_count):
-                if block is not None:
+            for blocks in run_in_order(executor, tasks, 2 * self._thread_count):
+                for file, block in zip(files, () if blocks is None else blocks, strict=False):
                     file.write(block.view(np.uint8).data)
-                if (new_bytes := file.tell() - flushed_bytes) >= _WRITEBACK_BYTES:
+                if (new_bytes := files[0].tell() - flushed_bytes) >= _WRITEBACK_BYTES:
                     # Linux starts writing the range back, so that the fsync has little left to do.
-                    os.posix_fadvise(
-                        file.fileno(), flushed_bytes, new_bytes, os.POSIX_FADV_DONTNEED
-                    )
+                    for descriptor in (file.fileno() for file in files):
+                        os.posix_fadvise(
+                            descriptor, flushed_bytes, new_bytes, os.POSIX_FADV_DONTNEED
+                        )
                     flushed_bytes += new_bytes
 
-    def _iterate_tasks(self, tensor: StoredTensor) -> Iterator[_Task]:
+    def _iterate_tasks(self, tensor: StoredTensor, field_count: int) -> Iterator[_Task]:
         chunks = [chunk for parameter in tensor.parameters for chunk in self._chunks[parameter]]
         if not tensor.is_transposed and len(tensor.parameters) == 1:
             yield from (partial(self._convert_chunk, chunk) for chunk in chunks)
@@ -62,43 +70,44 @@ class TensorWriter:
         for group in _group_chunks(chunks, tensor):
             first_expert = group[0].region.row_start // tensor.row_count
             stop_expert = group[-1].region.row_stop // tensor.row_count
-            yield from self._iterate_stack_tasks(group, parts[first_expert:stop_expert])
+            experts = parts[first_expert:stop_expert]
+            yield from self._iterate_stack_tasks(group, experts, field_count)
 
     def _iterate_stack_tasks(
-        self, chunks: Sequence[Chunk], tensors: Sequence[StoredTensor]
+        self, chunks: Sequence[Chunk], tensors: Sequence[StoredTensor], field_count: int
     ) -> Iterator[_Task]:
         """Yield the tasks that assemble `tensors`, which have one shape, from all of `chunks`."""
-        values = np.empty((len(tensors), *tensors[0].shape), self.dtype)
-        stacks = [
-            matrix.T if tensors[0].is_transposed else matrix.reshape(len(matrix), -1)
-            for matrix in values
-        ]
+        values = np.empty((field_count, len(tensors), *tensors[0].shape), self.dtype)
+        matrices = values.reshape(*values.shape[:3], -1)
+        stacks = matrices.swapaxes(2, 3) if tensors[0].is_transposed else matrices
         for chunk in chunks:
             runs = [
-                (stack[stack_rows], rows)
-                for tensor, stack in zip(tensors, stacks, strict=True)
+                (stacks[:, index, stack_rows], rows)
+                for index, tensor in enumerate(tensors)
                 for stack_rows, rows in tensor.list_runs(chunk)
             ]
             yield partial(self._copy_runs, chunk, runs)
         yield lambda: values
 
-    def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
-        values = self._read_weights(chunk)
+    def _convert_chunk(self, chunk: Chunk) -> list[NDArray[Any]]:
+        fields = self._read_fields(chunk)
         try:
             with np.errstate(over="raise"):
-                return encode_values(values, self._dtype_code)
+                return [encode_values(values, self._dtype_code) for values in fields]
         except FloatingPointError:
             raise InputError(
-                f"{chunk.parameter.name} has a magnitude of {np.abs(values).max():g}, which "
+                f"{chunk.parameter.name} has a magnitude of {np.abs(fields).max():g}, which "
                 f"{self.dtype} cannot hold; export as bfloat16 or float32"
             ) from None
 
     def _copy_runs(self, chunk: Chunk, runs: list[tuple[NDArray[Any], slice]]) -> None:
-        band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
-        for target, rows in runs:
-            source = band[rows]
-            for start in range(0, len(source), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
-                target[start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS]
+        for field, values in enumerate(self._convert_chunk(chunk)):
+            band = values.reshape(chunk.region.row_count, -1)
+            for targets, rows in runs:
+                source = band[rows]
+                for start in range(0, len(source), _TRANSPOSE_ROWS):  # These stay in the cache.
+                    stop = start + _TRANSPOSE_ROWS
+                    targets[field, start:stop] = source[start:stop]
 
 
 def _group_chunks(chunks: Sequence[Chunk], tensor: StoredTensor) -> Iterator[list[Chunk]]:

@@ -1,7 +1,8 @@
 """A job's initial weights: read by range from safetensors files, or drawn from the seed."""
 
 import math
-from collections.abc import Mapping, Sequence
+import posixpath
+from collections.abc import Mapping, Sequence, Set
 from typing import Protocol
 
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from soapstone.data.files import BLOCK_BYTES, refuse_unreadable_files
 from soapstone.data.fingerprints import FrozenFile
+from soapstone.data.parallel import map_files
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.tensor import Region
@@ -17,6 +19,7 @@ from soapstone.models.fused_experts import split_fused_experts
 from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors, split_stored_tensors
 from soapstone.models.tensor_file import FileTensor, list_file_tensors
+from soapstone.models.weight_files import choose_backup_file_elements, list_weight_files
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.errors import CorruptionError, InputError
 from soapstone.spec.job import InputFile, Job
@@ -53,7 +56,7 @@ def load_initial_state(
     Return the checksum that the elements had when they were read, for `verify_initial_state`.
     """
     backup = job.initial_state
-    reader = _ChunkReader(parse_architecture(job.model.config), graph, exchange)
+    reader = _ChunkReader(parse_architecture(job.model.config), graph, exchange, bool(backup))
     for field in ChunkState._fields if backup else ("weights",):
         targets = {number: getattr(state, field) for number, state in states.items()}
         if backup or job.model.weights:
@@ -80,7 +83,8 @@ def load_initial_weights(job: Job, graph: Graph, targets: Mapping[int, Floats]) 
     """Fill the flat array of each chunk number in `targets` with the weights before step 1."""
     model = parse_architecture(job.model.config)
     if job.model.weights:
-        _ChunkReader(model, graph, None).read_chunks(job.model.weights, "weights", targets)
+        reader = _ChunkReader(model, graph, None, is_backup=False)
+        reader.read_chunks(job.model.weights, "weights", targets)
     else:
         _draw_weights(job, graph, targets, model.padding_index)
 
@@ -88,9 +92,13 @@ def load_initial_weights(job: Job, graph: Graph, targets: Mapping[int, Floats]) 
 class _ChunkReader:
     """Reads chunks from checkpoints, except for `missing_count` elements that other nodes send."""
 
-    def __init__(self, model: Architecture, graph: Graph, exchange: PieceExchange | None) -> None:
+    def __init__(
+        self, model: Architecture, graph: Graph, exchange: PieceExchange | None, is_backup: bool
+    ) -> None:
         self.missing_count = self.checksum = 0
         self._model = model
+        self._graph = graph
+        self._is_backup = is_backup
         self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
         self._exchange = exchange
 
@@ -98,7 +106,7 @@ class _ChunkReader:
         self, files: Sequence[InputFile], field: str, targets: Mapping[int, Floats]
     ) -> None:
         """Fill `targets`, which are `field` of the states, by chunk number."""
-        for stored, source in _match_tensors(self._model, files)[0]:
+        for stored, source in self._match_needed_tensors(files, targets.keys()):
             chunks = [c for p in stored.parameters for c in stored.select_chunks(self._chunks[p])]
             matrices = {
                 chunk: targets[chunk.number].reshape(chunk.region.row_count, -1)
@@ -113,6 +121,22 @@ class _ChunkReader:
                         matrix[rows] = values
             elif matrices:
                 self._read_transposed(stored, source, field, chunks, matrices)
+
+    def _match_needed_tensors(
+        self, files: Sequence[InputFile], numbers: Set[int]
+    ) -> list[tuple[StoredTensor, FileTensor]]:
+        """Of a backup that nodes have written, open only the files with the chunks `numbers`."""
+        if self._is_backup:
+            layout = list_weight_files(self._model, choose_backup_file_elements(self._model))
+            if [posixpath.basename(file.url) for file in files] == [item.name for item in layout]:
+                needed = [
+                    (file, item)
+                    for file, item in zip(files, layout, strict=True)
+                    if any(chunk.number in numbers for chunk in item.list_chunks(self._graph))
+                ]
+                tensors = split_stored_tensors([t for _, item in needed for t in item.tensors])
+                return _match_tensors(self._model, [file for file, _ in needed], tensors)[0]
+        return _match_tensors(self._model, files)[0]
 
     def _read_transposed(
         self,
@@ -209,10 +233,11 @@ def check_checkpoint(
 
 
 def _match_tensors(
-    model: Architecture, files: Sequence[InputFile]
+    model: Architecture, files: Sequence[InputFile], subset: list[StoredTensor] | None = None
 ) -> tuple[list[tuple[StoredTensor, FileTensor]], FileTensor | None]:
-    """Find each tensor of `model`, and a stored copy of a tied head. The prefix is optional.
+    """Find each tensor of `model` or of its `subset`, and a stored copy of a tied head.
 
+    The prefix is optional.
     Raises InputError for a tensor that is missing, unexpected or of the wrong shape or dtype.
     """
     prefix = model.layout.base_prefix
@@ -220,8 +245,10 @@ def _match_tensors(
     expected = split_stored_tensors(list_stored_tensors(model))
     token_names = (expected[0].name.removeprefix(prefix), head_name)
     found: dict[str, FileTensor] = {}
-    for file in files:
-        for name, tensor in split_fused_experts(model, list_file_tensors(FrozenFile(file))):
+    urls = [file.url for file in files]
+    headers = map_files(list_file_tensors, list(map(FrozenFile, files)), urls, 0)
+    for file, header in zip(files, headers, strict=True):
+        for name, tensor in split_fused_experts(model, header):
             name = head_name if name == _HEAD_ALIAS else name.removeprefix(prefix)
             if name in token_names and 0 < sum(tensor.shape[:1]) < model.vocabulary_size:
                 tensor = tensor.extend_rows(model.vocabulary_size)
@@ -232,7 +259,7 @@ def _match_tensors(
         tied_head.check_layout(expected[0].shape)
         found.setdefault(expected[0].name.removeprefix(prefix), tied_head)
     matches = []
-    for stored in expected:
+    for stored in expected if subset is None else subset:
         source = found.pop(stored.name.removeprefix(prefix), None)
         if source is None:
             raise InputError(f"{files[0].url}: the checkpoint has no tensor {stored.name}")

@@ -221,7 +221,8 @@ class _Agent:
                 f"cannot listen on host {bind_host}, port {self._options.port}: {error}"
             ) from error
         start_replayer = self._zygote.fork_replayer if self._zygote else start_interpreter
-        self._service.start_server(listener, start_replayer)
+        server = self._service.start_server(listener, start_replayer)
+        server.help_with_backup = self._backups.help_with_backup
         return get_listener_address(listener)[1]
 
     def _report_loss(self, loss: messages.ChunksLost) -> None:

@@ -59,8 +59,15 @@ def publish_backup(
         return
     if not _is_complete(request):
         write_directory(staging_directory, record_progress)
-        if not _is_complete(request):  # Another node may have taken over in the meantime.
-            upload_directory(staging_directory, request.url, record_progress)
+        upload_unless_complete(staging_directory, request, record_progress)
+
+
+def upload_unless_complete(
+    directory: Path, request: WriteBackup, on_progress: ProgressCallback
+) -> None:
+    """Upload the files of `directory`, unless another node has completed the backup meanwhile."""
+    if not _is_complete(request):
+        upload_directory(directory, request.url, on_progress)
 
 
 def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> BackupReport:

@@ -1,118 +1,159 @@
-"""The process that writes a backup: a replay imports Numba, and the destination may hang.
+"""The process that writes a backup or parts of one: a replay imports Numba, and a path may hang.
 
 The child ends at its next progress report once the agent has closed the socket or died.
 """
 
 import os
-import shutil
-from contextlib import suppress
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
-
-import msgspec
-import numpy as np
-from numpy.typing import NDArray
+from typing import Any
 
 from soapstone.data.roots import restrict_process
-from soapstone.graph.graph import Chunk
-from soapstone.jobs.backup import Manifest, write_backup
+from soapstone.jobs.backup import Manifest, stage_backup
 from soapstone.models.attachments import collect_tokenizer
-from soapstone.models.build import build_graph
+from soapstone.models.export import write_config_and_index
 from soapstone.models.export_layout import PART_DIRECTORIES
-from soapstone.node.backup_destination import (
-    BackupReport,
-    inspect_destination,
-    publish_backup,
-)
+from soapstone.models.publishing import get_scratch_directory
+from soapstone.node.backup_destination import BackupReport, inspect_destination, publish_backup
+from soapstone.node.backup_directory import open_job_directory
+from soapstone.node.backup_leader import write_parts
+from soapstone.node.backup_messages import PartRequest
+from soapstone.node.backup_parts import BackupTask, PartWriter
 from soapstone.node.backup_uploads import ProgressCallback
-from soapstone.protocol.encoding import decompress_value
-from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import SoapstoneError
-from soapstone.spec.job import Job
-from soapstone.spec.units import format_bytes
-from soapstone.storage.client import StateReader
-from soapstone.storage.errors import StoreError
+from soapstone.storage.errors import CorruptDataError
 from soapstone.transport.child_process import connect_to_parent
 from soapstone.transport.connection import Connection
 
-
-class BackupTask(msgspec.Struct, frozen=True):
-    """Write the state of `request` to its path, or through `staging_directory` to its URL."""
-
-    request: WriteBackup
-    staging_directory: str | None
-    secret: str
-    timeout_seconds: float
-    data_roots: tuple[str, ...]
+NICENESS = 19
+# A process that training leaves little CPU time has not hung. Polling for a reply takes less.
+CPU_CHECK_SECONDS = 1.0
+MIN_CPU_SECONDS = 0.002
 
 
-def run_task(task: BackupTask, record_progress: ProgressCallback) -> None:
-    """Return once the backup of `task` is complete."""
+def run_task(
+    task: BackupTask,
+    record_progress: ProgressCallback,
+    lower_priority: Callable[[], None] = lambda: None,
+) -> None:
+    """Return once the backup of `task` is complete. One of several parts calls `lower_priority`."""
     staging_directory = Path(task.staging_directory) if task.staging_directory else None
-    publish_backup(
-        task.request, staging_directory, partial(_write_directory, task), record_progress
-    )
+    write_directory = partial(_write_directory, task, lower_priority)
+    publish_backup(task.request, staging_directory, write_directory, record_progress)
 
 
-def _write_directory(task: BackupTask, directory: Path, record_progress: ProgressCallback) -> None:
+def _write_directory(
+    task: BackupTask,
+    lower_priority: Callable[[], None],
+    directory: Path,
+    record_progress: ProgressCallback,
+) -> None:
     os.umask(0o077)  # Not earlier, since other users may share the directories above the job's.
     request = task.request
-    job, step = decompress_value(request.job, Job), request.source.key.step
-    graph = build_graph(job)
-    state_bytes = len(PART_DIRECTORIES) * np.float32().nbytes * graph.parameter_count
-    _check_staging_space(task, state_bytes + request.reserved_bytes)
+    writer = PartWriter(task, record_progress)
+    manifest = Manifest(
+        request.source.key.step,
+        request.digest,
+        writer.job,
+        request.gradient_exponent,
+        user=request.user,
+        ancestors=request.ancestors,
+        account_id=request.account_id,
+        writer_nodes=request.writer_nodes,
+    )
+    tokenizer_files = collect_tokenizer(writer.job, request.blocks.get, may_convert=False)
+    with stage_backup(manifest, directory, tokenizer_files) as content:
+        for relative_path in PART_DIRECTORIES.values():
+            write_config_and_index(writer.job, writer.graph, writer.files, content / relative_path)
+        scratch = get_scratch_directory(content)
+        scratch.mkdir()
 
-    def read_part(chunk: Chunk, name: str) -> NDArray[np.float32]:
-        is_new = chunk.number not in reader.digests
-        values = reader.read_part(chunk, name)
-        record_progress(values.nbytes)
-        _check_staging_space(task, request.reserved_bytes // 2)  # Others may be staging too.
-        if is_new and len(reader.digests) == len(graph.chunks):
-            reader.check_digest(request.digest)
-        return values
+        def write_part(index: int) -> str:
+            if len(writer.files) > 1:
+                lower_priority()  # The helpers' threads have started, and keep theirs.
+            return writer.write_part(index, scratch, content)
 
-    with StateReader(request.source, task.secret, task.timeout_seconds) as reader:
-        manifest = Manifest(
-            step,
-            request.digest,
-            job,
-            request.gradient_exponent,
-            user=request.user,
-            ancestors=request.ancestors,
-            account_id=request.account_id,
-            writer_nodes=request.writer_nodes,
-        )
-        files = collect_tokenizer(job, request.blocks.get, may_convert=False)
-        write_backup(manifest, graph, read_part, directory, tokenizer_files=files)
+        content_name = os.path.relpath(content.resolve(), directory.parent.resolve())
+        digest = write_parts(task, writer, content_name, write_part, record_progress)
+        if digest != request.digest:
+            raise CorruptDataError(
+                f"the stored chunks of step {manifest.step} of job {request.job_id} have digest "
+                f"{digest}, expected {request.digest}"
+            )
 
 
-def _check_staging_space(task: BackupTask, required_bytes: int) -> None:
-    if task.staging_directory is None:
-        return
-    free_bytes = shutil.disk_usage(Path(task.staging_directory).parent).free
-    if free_bytes < required_bytes:
-        raise StoreError(
-            f"staging it beside the next steps of running jobs needs {format_bytes(required_bytes)}"
-            f" of the node's disk, and {format_bytes(free_bytes)} are free"
-        )
+def _help_leader(task: BackupTask, content_name: str, link: "_AgentLink") -> None:
+    os.umask(0o077)
+    with ExitStack() as stack:
+        if task.staging_directory is not None:
+            content = Path(task.staging_directory)
+        else:
+            path = Path(task.request.url).parent
+            content = stack.enter_context(open_job_directory(path, may_create=False)) / content_name
+            content.stat()  # A node without the shared file system must not take a part.
+        scratch = content.parent if task.staging_directory else get_scratch_directory(content)
+        link.lower_priority()
+        writer = PartWriter(task, link.record_progress)
+        digest = ""
+        while (index := link.call_agent(PartRequest(digest), int | None)) is not None:
+            digest = writer.write_part(index, scratch, content)
+
+
+class _AgentLink:
+    """The connection to the agent, which any thread may use."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._lock = threading.Lock()
+        self._has_low_priority = False
+
+    def call_agent(self, message: object, reply_type: Any) -> Any:
+        with self._lock:
+            self._connection.send(message)
+            return self._connection.receive(reply_type)
+
+    def record_progress(self, byte_count: int) -> None:
+        self.call_agent(byte_count, bool)
+
+    def send_result(self, result: BackupReport | str) -> None:
+        with self._lock, suppress(OSError):
+            self._connection.send(result)
+
+    def lower_priority(self) -> None:
+        """Let this thread and those that it starts yield the CPU to training."""
+        if not self._has_low_priority:
+            self._has_low_priority = True
+            threading.Thread(target=self._report_cpu_use, daemon=True).start()
+            os.nice(NICENESS)
+
+    def _report_cpu_use(self) -> None:
+        with suppress(OSError):
+            while True:
+                previous_seconds = time.process_time() - time.thread_time()
+                time.sleep(CPU_CHECK_SECONDS)
+                if time.process_time() - time.thread_time() - previous_seconds >= MIN_CPU_SECONDS:
+                    self.record_progress(0)
 
 
 def _serve_agent(connection: Connection) -> None:
-    def record_progress(byte_count: int) -> None:
-        connection.send(byte_count)
-        connection.receive(bool)
-
-    result: BackupReport | str
+    link = _AgentLink(connection)
+    result: BackupReport | str = BackupReport()
     try:
         task = connection.receive(BackupTask)
         restrict_process(task.data_roots)
-        if not task.request.is_check_only:
-            run_task(task, record_progress)
-        result = inspect_destination(task.request, record_progress)
+        if task.layout is not None:
+            _help_leader(task, task.layout.content_name, link)
+        else:
+            if not task.request.is_check_only:
+                run_task(task, link.record_progress, link.lower_priority)
+            result = inspect_destination(task.request, link.record_progress)
     except Exception as error:
         result = str(error) if isinstance(error, SoapstoneError) else repr(error)
-    with suppress(OSError):
-        connection.send(result)
+    link.send_result(result)
 
 
 if __name__ == "__main__":

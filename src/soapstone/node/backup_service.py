@@ -9,10 +9,12 @@ from weakref import WeakValueDictionary
 from msgspec.structs import asdict, replace
 
 from soapstone.node.backup_destination import BackupReport
+from soapstone.node.backup_messages import HelperTask
 from soapstone.node.backups import (
     POLL_SECONDS,
     back_up_state,
     clean_destination,
+    help_leader,
     list_destination_records,
 )
 from soapstone.protocol.messages import CopyFinished, WriteBackup
@@ -20,6 +22,7 @@ from soapstone.storage.errors import StoreError
 from soapstone.storage.replies import Reply
 from soapstone.storage.service import run_transfer, start_daemon
 from soapstone.storage.store import ChunkStore
+from soapstone.transport.connection import Connection
 
 MAX_BACKUPS_PER_DESTINATION = 4
 
@@ -39,6 +42,7 @@ class BackupService:
         self._store = store
         self._secret = secret
         self._destinations = WeakValueDictionary[tuple[str, str], _Destination]()
+        self._destinations_lock = threading.Lock()
         self._attempts = WeakValueDictionary[str, _Attempt]()
         self._earlier_record_paths = list_destination_records(store.disk)
 
@@ -56,17 +60,34 @@ class BackupService:
         """Start `request` in place of its job's earlier backup. Another thread calls `reply`."""
         if earlier := self._attempts.get(request.job_id):
             earlier.is_cancelled.set()
-        backup_url = posixpath.dirname(posixpath.dirname(request.url))
-        destination = self._destinations.setdefault((request.user, backup_url), _Destination())
-        attempt = _Attempt(request, destination)
+        attempt = _Attempt(request, self._get_destination(request))
         self._attempts[request.job_id] = attempt
         start_daemon("backup", lambda: attempt.write_backup(self._store, self._secret))
         start_daemon("backup-timeout", lambda: reply(attempt.wait_for_answer()))
+
+    def help_with_backup(self, leader: Connection) -> None:
+        """Write parts for `leader`. No slot is awaited, since leaders could wait for each other."""
+        task = leader.receive(HelperTask)
+        destination = self._get_destination(task.request)
+        if not destination.slots.acquire(blocking=False):
+            leader.send(f"it is writing {MAX_BACKUPS_PER_DESTINATION} other backups there")
+            return
+        try:
+            help_leader(self._store, task, self._secret, leader)
+        except (StoreError, OSError) as error:
+            leader.send(str(error))
+        finally:
+            destination.slots.release()
 
     def cancel_backups(self) -> None:
         """Make the backups started so far fail at their next chunk."""
         for attempt in self._attempts.values():
             attempt.is_cancelled.set()
+
+    def _get_destination(self, request: WriteBackup) -> _Destination:
+        backup_url = posixpath.dirname(posixpath.dirname(request.url))
+        with self._destinations_lock:
+            return self._destinations.setdefault((request.user, backup_url), _Destination())
 
 
 class _Attempt:

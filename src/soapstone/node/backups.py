@@ -8,8 +8,9 @@ import secrets
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from multiprocessing.connection import wait
 from pathlib import Path
 
@@ -17,11 +18,14 @@ from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.data.roots import get_process_roots, is_url
 from soapstone.node import backup_cleanup, backup_process
 from soapstone.node.backup_destination import BackupReport
+from soapstone.node.backup_messages import HelperTask, PartLayout, PartRequest
+from soapstone.node.backup_parts import BackupTask
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.disk import Disk
 from soapstone.storage.errors import StoreError
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.child_process import connect_to_child
+from soapstone.transport.connection import Connection
 
 POLL_SECONDS = 1.0
 _DESTINATIONS_DIRECTORY_NAME = "backup_destinations"
@@ -38,33 +42,70 @@ def back_up_state(
 
     A backup to a URL is staged on the node's disk.
     """
+
+    def check_cancelled() -> None:
+        if is_cancelled.is_set():
+            raise StoreError(f"the backup to {request.url} was cancelled")
+
+    def handle_report(_: int | PartRequest) -> bool:
+        on_progress()
+        return True
+
+    is_recorded = not (is_url(request.url) or request.is_check_only)
+    with _record_destination(store.disk, Path(request.url)) if is_recorded else nullcontext():
+        return _run_child(store, request, None, secret, check_cancelled, handle_report)
+
+
+def help_leader(store: ChunkStore, task: HelperTask, secret: str, leader: Connection) -> None:
+    """Write the parts that `leader` assigns, until it has no more or closes the connection."""
+    timeout_seconds = task.request.timeout_seconds
+    progressed_at = time.monotonic()
+
+    def check_progress() -> None:
+        if time.monotonic() - progressed_at > timeout_seconds:
+            raise StoreError(f"no progress for {timeout_seconds:g} s; the destination may hang")
+
+    def relay_report(report: int | PartRequest) -> int | None:
+        nonlocal progressed_at
+        leader.send(report)
+        reply: int | None = True if isinstance(report, int) else leader.receive(int | None)
+        progressed_at = time.monotonic()
+        return reply
+
+    leader.socket.settimeout(timeout_seconds)
+    _run_child(store, task.request, task.layout, secret, check_progress, relay_report)
+
+
+def _run_child(
+    store: ChunkStore,
+    request: WriteBackup,
+    layout: PartLayout | None,
+    secret: str,
+    check_cancelled: Callable[[], None],
+    handle_report: Callable[[int | PartRequest], int | None],
+) -> BackupReport:
+    """Return the child's result. `handle_report` returns the reply to each of its other reports."""
     disk = store.disk
     with ExitStack() as stack:
         staging_directory = None
         if is_url(request.url):
             staging_directory = str(stack.enter_context(disk.create_temporary_directory()) / "step")
-        elif not request.is_check_only:
-            stack.enter_context(_record_destination(disk, Path(request.url)))
         child = stack.enter_context(connect_to_child(backup_process.__name__))
-        child.send(
-            backup_process.BackupTask(
-                request, staging_directory, secret, disk.timeout_seconds, get_process_roots()
-            )
-        )
-        # The child reports byte counts, each of which needs a reply, then an error or a result.
+        settings = (secret, disk.timeout_seconds, get_process_roots(), store.identity.name)
+        child.send(BackupTask(request, staging_directory, *settings, layout))
         while True:
             has_report = wait([child.socket], POLL_SECONDS)
-            if is_cancelled.is_set():
-                raise StoreError(f"the backup to {request.url} was cancelled")
+            check_cancelled()
             if not has_report:
                 continue
-            if isinstance(report := child.receive(int | str | BackupReport), BackupReport):
+            report = child.receive(int | str | PartRequest | BackupReport)
+            if isinstance(report, BackupReport):
                 return report
             if isinstance(report, str):
                 raise StoreError(report)
-            disk.transferred_bytes += max(report, 1)  # The controller must see a check's progress.
-            on_progress()
-            child.send(True)
+            if isinstance(report, int):  # The controller must also see a check's progress.
+                disk.transferred_bytes += max(report, 1)
+            child.send(handle_report(report))
 
 
 def list_destination_records(disk: Disk) -> list[Path]:

@@ -366,6 +366,14 @@ class CopyChunks(JobMessage, frozen=True, kw_only=True):
     checks_replay: bool = False
 
 
+class BackupHelper(msgspec.Struct, frozen=True, array_like=True):
+    """A node that may write parts of another node's backup, if they fit `free_memory_bytes`."""
+
+    name: str
+    address: Address
+    free_memory_bytes: int
+
+
 class WriteBackup(JobMessage, frozen=True, kw_only=True):
     """Write the full state of `source`, which has all chunks, to the directory `url`, and answer.
 
@@ -376,6 +384,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     The node also looks for the job's backups of `checked_steps`. A backup that is staged on the
     node's disk fails unless that leaves `reserved_bytes` free. If it `is_check_only`, the node only
     looks for those backups. A new backup names `writer_nodes`, the nodes of the recipient's host.
+    The recipient leads the backup, and shares the work with the first `helpers` that it can use.
     """
 
     copy_id: int
@@ -393,6 +402,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     ancestors: tuple[Ancestor, ...] = ()
     is_check_only: bool = False
     writer_nodes: tuple[str, ...] = ()
+    helpers: tuple[BackupHelper, ...] = ()
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):

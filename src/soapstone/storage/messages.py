@@ -123,6 +123,10 @@ class ReadZeros(StoreMessage, frozen=True):
     byte_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_ZERO_BYTES)]
 
 
+class HelpWithBackup(StoreMessage, frozen=True):
+    """Hands the connection to the node's backup service (`node.backup_messages`)."""
+
+
 class ChunkStart(StoreMessage, frozen=True):
     """`byte_count` bytes follow: those of the chain `links`, or without any, a part."""
 

@@ -105,11 +105,12 @@ class StoreService:
 
     def start_server(
         self, listener: socket.socket, start_replayer: ChildFactory = start_interpreter
-    ) -> None:
-        """Serve reads and writes on `listener`, and no longer on an earlier one."""
+    ) -> StoreServer:
+        """Return a server of reads and writes on `listener`, which replaces an earlier one."""
         if self._server is not None:
             self._server.close()
         self._server = StoreServer(self.store, listener, self._secret, start_replayer)
+        return self._server
 
     def set_controller_time(self, unix_time: float) -> None:
         """Pass the active controller's time to the server."""

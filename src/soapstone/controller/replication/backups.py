@@ -3,11 +3,14 @@
 import logging
 from collections.abc import Set
 
+from msgspec.structs import replace
+
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.membership import Member, abbreviate_list
 from soapstone.controller.replication.backup_digests import compare_digests
+from soapstone.controller.replication.backup_helpers import select_helpers
 from soapstone.controller.replication.backup_schedule import (
     MAX_WAITING_STEP_COUNT,
     abandon_backups,
@@ -251,7 +254,7 @@ class Backups:
             members = self._list_writers(visibility.list_remaining_hosts(context.membership))
             visibility.failed_hosts.clear()
         if is_url(url) and record.sizing is not None:
-            state_bytes = record.sizing.state_bytes
+            state_bytes = record.sizing.state_bytes  # It may have to stage a part that large.
             members.sort(
                 key=lambda member: (
                     member.heartbeat.free_disk_bytes
@@ -283,6 +286,9 @@ class Backups:
             is_check_only=self._is_check_only,
             writer_nodes=list_node_ids(writer.node.host, context.membership),
         )
+        if not self._is_check_only:
+            helpers = select_helpers(context.membership, target, message.source.stores.keys())
+            message = replace(message, helpers=helpers)
         self._url, self._last_writer, self._last_host = message.url, target, writer.node.host
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
         self._active = (message.copy_id, transfer, pin)
