@@ -21,6 +21,13 @@ The bound is one count for the cluster. A bound for each job would protect a qui
 have to merge 12,600 jobs a year. A job without faults has three events, so the log covers about two years of that load. If a node were lost
 every ten seconds, it would cover under four days.
 
+| With 100,000 generated events, on SQLite and a busy Zen 5 core (one run) | |
+|---|---|
+| Recording one | 11 us |
+| Stored | 2.9 MB |
+| Loading after a takeover, in the background | 0.36 s |
+| The last 1,000; all of one job; all of one node | 0.3, 2.2 and 2.2 ms |
+
 ## When an event may be shown
 
 - A job's event waits for the record write that it belongs to. Otherwise `finished` could show a step that a failover takes back.
@@ -32,7 +39,7 @@ every ten seconds, it would cover under four days.
 - Credentials are removed before a message is shortened. The API's own redaction would miss a URL whose `@` was cut off.
 
 Two nodes that die together are noticed one after the other, and the first loss has already ended the run. The second event therefore asks the
-queue's view of the job, not the run.
+queue's view of the job, not the run. A node that dies together with the controller was in no event at all, so the next controller records `node_missing`.
 
 ## Ended jobs by their end
 

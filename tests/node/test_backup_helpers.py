@@ -117,12 +117,13 @@ def test_the_parts_of_helpers_restore_and_load_as_a_model(
 
 
 def test_helpers_upload_their_parts_before_the_manifest(nodes, tmp_path, monkeypatch):
+    monkeypatch.setattr(weight_files, "MIN_BACKUP_FILE_ELEMENTS", 45_000)
     with serve_s3(tmp_path, monkeypatch) as s3:
         monkeypatch.setenv("FSSPEC_S3_ENDPOINT_URL", s3.endpoint)  # For the helpers' processes.
         names = []
         s3.intercept = lambda item: names.append(item.path) if item.method == "PUT" else None
         request = replace(store_state(nodes, tmp_path), url=f"{s3.url}/job/step")
-        delay_leader(monkeypatch, lambda queue: len(queue.digests) >= 2)
+        delay_leader(monkeypatch, lambda queue: queue.digests)
         run_backup_in_process(nodes[0], request)
         assert len(names) == len(set(names))
         assert names[-1].endswith(MANIFEST_NAME)

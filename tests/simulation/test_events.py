@@ -65,6 +65,18 @@ def are_partners(run, first, second):
     return run.partners[first] == second or run.partners[second] == first
 
 
+def test_a_node_that_is_lost_with_the_controller_is_named_by_the_next_one(world):
+    job_id = start_job(world, last_step=1000)
+    world.controllers[-1].kill()
+    world.agents["node3"].kill()
+    step = world.checker.records[job_id].step
+    world.take_over()
+    world.queue.run_for(30)
+    (event,) = (item for item in list_events(world, job_id) if item.nodes)
+    assert (event.kind, event.nodes, event.step) == ("node_missing", ("node3",), step)
+    assert list_kinds(world, job_id).count("recovered") == 1
+
+
 def test_an_idle_node_names_no_job(world):
     world.queue.run_for(2)
     world.agents["node1"].kill()

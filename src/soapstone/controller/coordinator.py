@@ -15,7 +15,7 @@ from soapstone.controller.environment import (
     PlanOutline,
     PlanRequest,
 )
-from soapstone.controller.events.changes import record_job_change, record_node_loss
+from soapstone.controller.events.changes import MissingWorkers, record_job_change, record_node_loss
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.lost_blobs import drop_lost_blobs
 from soapstone.controller.job.machine import JobMachine
@@ -85,6 +85,7 @@ class Coordinator:
         self.verdicts = VerdictTracker(self)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
         self._paused_steps = PausedSteps(self.jobs)
+        self._missing_workers = MissingWorkers(membership)
         self._rotation = JobRotation(membership)
         self._copy_ids = count()  # A restored job keeps its generation, and must not reuse an id.
         self._data_roots = data_roots
@@ -126,6 +127,8 @@ class Coordinator:
         self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
         if context.is_sealed:
             succession.seal_job(self.jobs[record.job_id])
+        if record.state == "running":
+            self._missing_workers.add_job(self.jobs[record.job_id])
         self.jobs.update(reversed(later))
         self.listing_version += not is_new
         self._rotation.wake_jobs([record.job_id])
@@ -206,6 +209,7 @@ class Coordinator:
         if stale_worker is not None:
             join = replace(join, worker=None)
         self.membership.add_member(join)
+        self._missing_workers.handle_join(name)
         if self.queue.registry.cluster_id is None and join.cluster_id is not None:
             self.queue.update_registry(cluster_id=join.cluster_id)
         welcome = messages.Welcome(
@@ -314,6 +318,7 @@ class Coordinator:
             self.environment.disconnect(name)
             self.handle_disconnect(name, f"it was silent for {self.timeouts.silence_seconds:g} s")
         self.membership.end_exclusions()
+        self._missing_workers.advance()
         request_link_measurements(self.environment, self.membership)
         while self._joined_reports:
             handle_miscomputation(self, *self._joined_reports.popitem())

@@ -37,6 +37,7 @@ WarningKind = Literal[
 ]
 ErrorKind = Literal[
     "node_lost",
+    "node_missing",
     "node_quarantined",
     "store_failed",
     "fault",

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from soapstone.controller.events.recorder import EventRecorder
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.membership import abbreviate_list
+from soapstone.controller.membership import Membership, abbreviate_list
 from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.protocol.events import EventKind
 from soapstone.protocol.record import FINAL_STATES, JobRecord
@@ -35,6 +35,32 @@ def _find_role(machine: JobMachine, name: str) -> str | None:
     if machine.run is not None and name in machine.run.nodes:
         return "stored copies for the job"
     return None
+
+
+class MissingWorkers:
+    """Records the workers of a takeover whose nodes never join. No controller saw their loss."""
+
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._records: dict[str, JobRecord] = {}
+
+    def add_job(self, machine: JobMachine) -> None:
+        """Await the nodes of a job that was running under the previous controller."""
+        with machine.isolate_errors():
+            plan = machine.plans.current
+            self._records |= dict.fromkeys(plan.outline.nodes if plan else (), machine.record)
+
+    def handle_join(self, name: str) -> None:
+        """Stop awaiting node `name`."""
+        self._records.pop(name, None)
+
+    def advance(self) -> None:
+        """Record the nodes that are still awaited, once they have had time to join."""
+        if self._records and not self._membership.is_awaiting_handover():
+            message = "it has not joined the new controller; it was a worker of the job"
+            for name, record in sorted(self._records.items()):
+                self._membership.events.record_event("node_missing", message, [name], record)
+            self._records = {}
 
 
 def record_registry_change(events: EventRecorder, previous: Registry, registry: Registry) -> None:
