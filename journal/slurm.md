@@ -58,6 +58,12 @@ for a lost controller and for a job that finished after a lost task.
   path. This is reasoned, not observed: no NFS server was available.
 - A machine's name often resolves to 127.0.1.1 on itself. The controller's address is therefore the source of the route to another machine.
 
+## What was run
+
+Besides the tests, one job on a non-loopback address in a network namespace went through a preemption, a time limit of two minutes and a
+`scancel`, and then continued without Slurm. Its 87 steps equal the reference's. Slurm ran without its affinity and cgroup plugins, so
+CPU masks and cgroup limits are tested only with mocks. No save of a large model has been timed.
+
 ## Limits of cgroups
 
 Only the root cgroup's memory limit was read, which is Docker's case. Slurm and systemd limit an ancestor of the process's own group: under
@@ -67,7 +73,8 @@ group that has used it is suspended as a whole, and every thread of a kernel wai
 ## etcd 3.4 to 3.7
 
 3.6 renamed `--experimental-corrupt-check-time`, and 3.7 refuses the old name (etcd pull requests 19156 and 19959). The name now comes
-from `etcd --help`, on the server itself, so one unit serves all versions.
+from `etcd --help`, on the server itself, so one unit serves all versions. The tests of the metadata store pass with 3.4.23, and with
+3.5.16 from Debian 13. No 3.6 or 3.7 was available: those rest on the pull requests, and on a wrapper that models their flags.
 
 With client certificates, etcd logged "ignoring common name in gRPC-gateway proxy request" for every request. It does so if the request has
 an `Accept` header, which `requests` adds by default. The client now sends none. Our certificates have no common name, so nothing else changes.
