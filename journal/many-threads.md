@@ -43,7 +43,7 @@ The machine was busy after those first runs. So most gains are CPU time from `pe
 
 | Change | Gain |
 |---|---|
-| Concurrent commit streams | One stream wrote for 10 s and then replayed for 15 s, at 0.9 GB/s in either phase. [Performance](../docs/performance.md#int8) has the runs with 4 streams a node. |
+| Concurrent commit streams | One stream wrote for 10 s and then replayed for 15 s, at 0.9 GB/s in either phase. The gain of 4 streams a node needs an idle machine, and is not measured. |
 | The replayer gets 16 chains a request, and reads into 4 MiB of huge pages instead of 1 MiB of small ones | `benchmarks.durable_formats --packed` on 60M parameters, two runs: 1.33 and 1.36 CPU seconds of the stores before, 1.06 and 1.18 after |
 | The optimizer's kernels take a table of chunks. Each of 5,000 chunks had ten launches of 10 to 40 us. | A layer of Qwen3-30B-A3B on 32 idle Zen 3 cores, three alternating runs: the time outside passes fell from 825 to 885 ms to 718 to 762, and the experts' forward passes, which copy the weights, from 514 to 545 ms to 465 to 503. |
 | A checksum's terms stay in one register. With AVX2, AdamW's seven sums had needed 28. | The update takes 0.8 ns a parameter with AVX2, instead of 2.7. None with AVX-512. |
