@@ -4,9 +4,6 @@
 
 Step times are simulated. Transfer times are the busiest node's bytes over its link or disk rate.
 Only the planner's CPU times and the plan's size are measured.
-
-With --groups, the plan is not searched: each layer is a stage, the stages go round that many groups
-of nodes, and every node has the head.
 """
 
 import argparse
@@ -14,49 +11,28 @@ import json
 import random
 import time
 from collections import Counter
-from itertools import cycle, pairwise
 from math import comb
 from pathlib import Path
 
+import msgspec
+
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.jobs.resolve import resolve_job
-from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_written_bytes_per_element
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
-from soapstone.planner.planning import build_plan, plan_job, simulate_plan
+from soapstone.planner.planning import plan_job, simulate_plan
+from soapstone.planner.report.explain import measure_time_fractions
 from soapstone.planner.workload import get_step_tokens
 from soapstone.protocol.encoding import compress_broadcast
 from soapstone.spec.cluster_file import read_cluster
-from soapstone.spec.plan import Split, Stage, Strategy
 
 DAY_SECONDS = 86400
 
 
-def build_regular_strategy(job, cluster, group_count):
-    """Return the strategy of `--groups`, with micro-batches of one sample."""
-    names = [operator.name for operator in build_graph(job).operators]
-    starts = [index for index, name in enumerate(names) if name.endswith(".attention.norm")]
-    cuts = [0, *starts[1:], names.index("final_norm")]
-    replicas = tuple((node,) for node in range(len(cluster.nodes)))
-    bounds = [len(replicas) * group // group_count for group in range(group_count + 1)]
-    groups = cycle(replicas[start:stop] for start, stop in pairwise(bounds))
-    stages = [
-        Stage((Split(),) * (stop - start), next(groups), defer_weight_gradients=True)
-        for start, stop in pairwise(cuts)
-    ]
-    head = Stage((Split(),) * (len(names) - cuts[-1]), replicas)
-    rack_names = list(dict.fromkeys(node.rack for node in cluster.nodes))
-    racks = tuple(rack_names.index(node.rack) for node in cluster.nodes)
-    return Strategy((*stages, head), job.data.max_sample_tokens, "rack", racks)
-
-
-def time_planner(job, cluster, previous=None, strategy=None):
+def time_planner(job, cluster, previous=None):
     """Return a simulated plan, and its figures."""
     started_at = time.process_time()
-    if strategy:
-        planned = build_plan(job, cluster, strategy)
-    else:
-        planned = plan_job(job, cluster, previous=previous)
+    planned = plan_job(job, cluster, previous=previous)
     cpu_seconds = time.process_time() - started_at
     result = simulate_plan(job, cluster, planned)
     plan = result.plan
@@ -66,6 +42,7 @@ def time_planner(job, cluster, previous=None, strategy=None):
         "computing_node_count": plan.node_count,
         "stage_count": len(plan.strategy.stages),
         "replicas_by_width": sorted({(len(s.replicas), s.width) for s in plan.strategy.stages}),
+        "time_fractions": msgspec.to_builtins(measure_time_fractions(*result[1:])),
         "owner_count": len({owner for _, owner in plan.owners}),
         "plan_bytes": len(compress_broadcast(plan)),
         "step_seconds": plan.predicted.step_seconds,
@@ -123,13 +100,11 @@ def main():
     )
     parser.add_argument("job", type=Path)
     parser.add_argument("cluster", type=Path)
-    parser.add_argument("--groups", type=int, help="simulate a regular plan instead of searching")
     parser.add_argument("--lost-nodes", type=int, default=10)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
     job, cluster = resolve_job(arguments.job, arguments.set), read_cluster(arguments.cluster)
-    strategy = arguments.groups and build_regular_strategy(job, cluster, arguments.groups)
-    before, figures = time_planner(job, cluster, strategy=strategy)
+    before, figures = time_planner(job, cluster)
     print("plan", json.dumps(figures), flush=True)
     print("commit", json.dumps(describe_commit(before, cluster.nodes[0])))
     if not arguments.lost_nodes:

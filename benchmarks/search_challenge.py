@@ -31,6 +31,7 @@ def describe_model(model_type: str, sizes: tuple[int, ...], **fields: object) ->
     return {"model_type": model_type, **dict(zip(keys, sizes, strict=True)), **fields}
 
 
+SPEEDUPS = {"bfloat16_speedup": 1.75, "int8_speedup": 3.15}
 CONFIGS = {
     "1b": json.loads((MODELS / "llama_1b.json").read_text()),
     "1.5b": describe_model("qwen2", (1536, 8960, 28, 12, 2, 151936), tie_word_embeddings=True),
@@ -72,7 +73,7 @@ def build_servers(
 ) -> Cluster:
     """Return (count, GFLOP/s a core) of the example's Zen 5 servers, in racks of `rack`."""
     server = read_cluster(EXAMPLES / "cluster_480_zen5.toml").nodes[0]
-    server = replace(server, memory_bytes=memory_gb * 10**9)
+    server = replace(server, memory_bytes=memory_gb * 10**9, **SPEEDUPS)
     speeds = [speed for count, speed in generations for _ in range(count)]
     nodes = (
         replace(server, name=f"n{i}", host=f"n{i}", rack=f"r{i // rack}", gflops_per_core=speed)
@@ -86,9 +87,8 @@ def build_machines(core_counts: list[int], deviation: float = 0.0) -> Cluster:
     random = Random(len(core_counts))
     speeds = [135 * random.lognormvariate(0, deviation) for _ in core_counts]
     cluster = build_small_machines(speeds, 1)
-    fields = {"network_gbit_s": 3.0, "bfloat16_speedup": 1.75, "int8_speedup": 3.15}
     nodes = (
-        replace(node, cores=cores, memory_bytes=cores << 32, **fields)
+        replace(node, cores=cores, memory_bytes=cores << 32, network_gbit_s=3.0, **SPEEDUPS)
         for node, cores in zip(cluster.nodes, core_counts, strict=True)
     )
     return replace(cluster, nodes=tuple(nodes))

@@ -65,13 +65,15 @@ class Preparation(NamedTuple):
 class Cost(NamedTuple):
     """The work of a pass on a full micro-batch. Kernels of one `kind` run at similar rates.
 
-    With `is_int8`, the pass has the kernels of an int8 job, which have rates of their own.
+    With `is_int8`, the pass has the kernels of an int8 job, which have rates of their own. It
+    first quantizes `quantized_weight_count` elements, whatever its rows.
     """
 
     kind: Literal["matmul", "accumulate", "attention", "rowwise"]
     flops: float
     memory_bytes: float
     is_int8: bool = False
+    quantized_weight_count: int = 0
 
 
 @dataclass(frozen=True, eq=False)

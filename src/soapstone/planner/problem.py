@@ -122,16 +122,17 @@ class Problem:
         return self._get_mean_bytes(self.graph.get_sent_encoding)
 
     @cached_property
-    def resident_bytes(self) -> tuple[float, ...]:
-        """The mean sizes of a resident weight with its prepared forms, and of its accumulator."""
+    def prepared_bytes(self) -> float:
+        """The mean size of a weight's quantized forms, which a node prepares once a step."""
         tokens = self.job.data.max_sample_tokens
         prepared = (op.list_preparations(op.get_whole_shard(tokens)) for op in self.graph.operators)
-        prepared_bytes = sum(item.size_bytes for item in chain(*prepared))
-        return (
-            self._get_mean_bytes(attrgetter("encoding"))
-            + prepared_bytes / self.graph.parameter_count,
-            self._get_mean_bytes(attrgetter("accumulator_encoding")),
-        )
+        return sum(item.size_bytes for item in chain(*prepared)) / self.graph.parameter_count
+
+    @cached_property
+    def resident_bytes(self) -> tuple[float, ...]:
+        """The mean sizes of a resident weight with its prepared forms, and of its accumulator."""
+        weight_bytes = self._get_mean_bytes(attrgetter("encoding")) + self.prepared_bytes
+        return weight_bytes, self._get_mean_bytes(attrgetter("accumulator_encoding"))
 
     @cached_property
     def mean_arena_bytes(self) -> float:

@@ -1,5 +1,6 @@
 """The product of an activation and a weight matrix."""
 
+from collections.abc import Collection
 from functools import partial
 from typing import Any
 
@@ -37,6 +38,7 @@ class Linear(Operator):
     output: Tensor
     allows_row_slices = True
     supports_bfloat16 = False
+    _prepared_products: Collection[bool] = ()
 
     def __init__(
         self,
@@ -72,12 +74,13 @@ class Linear(Operator):
         def build_product(phase: Phase, left: Tensor, result: Tensor) -> Pass:
             is_forward = phase == Phase.FORWARD
             summed, kept = (inputs, outputs) if is_forward else (outputs, inputs)
+            is_int8 = weight.parameter.is_quantized
+            is_prepared = is_forward in self._prepared_products
+            quantized_count = weight.region.element_count * (is_int8 and not is_prepared)
             return Pass(
                 phase,
                 partial(self.multiply_weights, shard, is_forward),
-                Cost(
-                    "matmul", flops, activation_bytes + weight_bytes, weight.parameter.is_quantized
-                ),
+                Cost("matmul", flops, activation_bytes + weight_bytes, is_int8, quantized_count),
                 reads=(build_access(left, tokens, summed),),
                 weights=(weight,),
                 writes=(build_access(result, tokens, kept)._replace(path=summed.path),),

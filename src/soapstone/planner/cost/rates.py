@@ -58,8 +58,11 @@ CONVERT_BYTES_PER_ELEMENT = 20
 UPDATE_BYTES_PER_ELEMENT = 44
 """The memory traffic of converting a gradient, and of AdamW with the dry run that checks it."""
 
-PREPARE_BYTES_PER_ELEMENT = 18
-"""The memory traffic that takes as long as quantizing a resident weight, once a step in int8."""
+QUANTIZE_SECONDS_PER_ELEMENT = 0.45e-9
+"""Time of an int8 product to quantize a weight that is not prepared."""
+
+PREPARE_BYTES_PER_BYTE = 9
+"""The memory traffic that takes as long as preparing and checking a byte of weights, each step."""
 
 STATE_BYTES_PER_ELEMENT = 12
 GRADIENT_BYTES_PER_ELEMENT = 4
@@ -96,7 +99,7 @@ part of its arithmetic time that bfloat16 shortens.
 """
 
 _INT8_KIND_RATES = {
-    "matmul": (1.02, 0.2, 1.0),
+    "matmul": (1.09, 0.2, 1.0),
     "accumulate": (1.0, 0.2, 1.0),
     "attention": (1.12, 0.45, 0.9),
 }
@@ -177,6 +180,7 @@ def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     byte_seconds = exposed_fraction * MEMORY_SECONDS_PER_BYTE
     byte_seconds += CHECKSUM_SECONDS_PER_BYTE * (cost.kind == "rowwise")
     memory_seconds = fill * cost.memory_bytes * byte_seconds
+    memory_seconds += cost.quantized_weight_count * QUANTIZE_SECONDS_PER_ELEMENT
     call_seconds = INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS
     shortened = product_fraction * seconds
     parts = (0.0, shortened) if cost.kind == "attention" else (shortened, 0.0)

@@ -13,7 +13,6 @@ from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
 from soapstone.spec.plan import ExchangeName, Phase
-from soapstone.spec.precision import Precision
 
 _SLOT_FRAGMENTATION = 1.15
 """The size of a slot over that of its buffers."""
@@ -125,10 +124,10 @@ class StageLoads:
             times += added_seconds
             times[1] += times[2] * ~self.is_deferred
             times[2] *= self.is_deferred
-        prepared = costs[Column.EXCHANGED_ELEMENTS] * (
-            self._problem.job.precision == Precision.INT8
+        prepared_bytes = costs[Column.EXCHANGED_ELEMENTS] * self._problem.prepared_bytes
+        core_seconds = (
+            prepared_bytes * rates.PREPARE_BYTES_PER_BYTE * byte_seconds * groups.core_share
         )
-        core_seconds = prepared * rates.PREPARE_BYTES_PER_ELEMENT * byte_seconds * groups.core_share
         self.fetch = Traffic(fetch[0] * has_weights, (fetch[1] + core_seconds) * has_weights)
         self.flush = Traffic(*(values * has_sums for values in flush))
 

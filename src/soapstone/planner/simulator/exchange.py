@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 
 from soapstone.graph.operator import ParameterShard
 from soapstone.planner.cost import rates
@@ -29,6 +30,8 @@ class ExchangeModel:
         self._has_deltas = lowering.strategy.has_weight_deltas
         self._written_bytes_per_element = problem.written_bytes_per_element
         self._replayed_bytes_per_element = problem.replayed_bytes_per_element
+        preparations = (p for t in chain(*lowering.templates) for p in t.preparations.values())
+        self._prepared_bytes = {item.shard: item.size_bytes for item in preparations}
         structure = problem.structure
         self._looked_up = {
             parameter
@@ -168,8 +171,8 @@ class ExchangeModel:
     ) -> None:
         """Charge each of `nodes` for quantizing its copy of `shards`."""
         hardware = self._hardware
-        if count := sum(s.region.element_count for s in shards if s.parameter.is_quantized):
-            work = rates.get_memory_work(count * rates.PREPARE_BYTES_PER_ELEMENT)
+        if size_bytes := sum(self._prepared_bytes.get(shard, 0) for shard in shards):
+            work = rates.get_memory_work(size_bytes * rates.PREPARE_BYTES_PER_BYTE)
             for node in nodes:
                 usage[hardware.node_resources[node].cores] += hardware.get_seconds(node, work)
 

@@ -62,7 +62,7 @@ class PassSlice(NamedTuple):
 
     def estimate_seconds(self, thread_count: int) -> float:
         """Return about how long `thread_count` threads take to check the slice."""
-        _, flops, memory_bytes, _ = self.work.cost
+        _, flops, memory_bytes, *_ = self.work.cost
         core_seconds = flops / _FLOPS_PER_SECOND + memory_bytes / _BYTES_PER_SECOND
         return core_seconds / thread_count + self.count_scratch_bytes() / _SCRATCH_BYTES_PER_SECOND
 
