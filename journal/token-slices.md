@@ -64,6 +64,19 @@ and all if it has at most 1.25 for each node. It then slices all forward tasks t
 A slot of one layer grows from 81 to 113 MiB, because the saved activations now live until the last slice, beside all gradients. Writing each slice's gradient over its activation would save
 23 MiB, but needs checksums by rows. With 9 GiB a node instead of 6.6, the step on 128 nodes was no shorter, so that was not built.
 
+**Measured** on one layer of the 1.1B model and two cores of a busy Zen 5, with whole and sliced tasks in the same steps:
+
+| Milliseconds, whole and in 4 slices | Forward | Input gradient | Weight gradient |
+|---|---|---|---|
+| float32 | 277, 319 | 295, 339 | 274, 281 |
+| int8 | 93, 119 | 103, 156 | 78, 88 |
+
+float32 agrees with the model's 26 rows. int8 quantizes some weights in every pass, which makes it 75 rows. It therefore has half as many slices: a simulated step on 128 nodes took 21.7 s,
+against 23.5 s with four slices and 23.3 s with only the first forward tasks sliced.
+
+On six one-core nodes of that machine, with one stage each and four micro-batches, steps took 9.1 s with sliced input gradients and 9.3 s without, and had the reference's digests. The waits fell from 2.9 to 2.5 s.
+The machine's speed differed by 20% between the two runs, so they show no more than that it works.
+
 ## Not built
 
 Slices of wide replicas, of experts and of the head. The sparse 3B model on 128 nodes spends 1.3 s of a simulated 17 s on the way of its first micro-batch, at four samples of 512 tokens a node.

@@ -31,6 +31,7 @@ from soapstone.program.instructions import (
 )
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase, Slicing, Strategy
+from soapstone.spec.precision import Precision
 
 MIN_SLICE_ROWS = 128
 MAX_SLICE_COUNT = 8
@@ -57,6 +58,8 @@ def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
         or (has_tiles and (job.data.packing != "concatenate" or len(stages[-1].splits) == 1))
     ):
         return []
+    if job.precision == Precision.INT8:  # Each slice quantizes weights again.
+        count = max(2, count // 2)
     return [range(*ends) for ends in pairwise(tokens * n // count for n in range(count + 1))]
 
 

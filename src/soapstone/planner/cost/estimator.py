@@ -264,7 +264,7 @@ class _Estimator:
             counts.append(count_backward_sliced(self._count, replica_count))
         slices = list_slices(problem.job, problem.graph, layout.build_strategy(problem.hardware))
         rows = layout.tokens * get_fill(problem.job, layout.tokens)
-        slowdown = (rows + len(slices) * rates.TASK_ROWS) / (rows + rates.TASK_ROWS)
+        slowdown = rates.get_slice_slowdown(problem.job.precision, rows, len(slices))
         return counts * bool(slices), len(slices), slowdown
 
     def _get_update_seconds(self, element_count: float) -> float:

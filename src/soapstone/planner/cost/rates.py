@@ -80,7 +80,8 @@ STEP_SECONDS = 1e-3
 """Executor time of a step besides its tasks."""
 
 TASK_ROWS = 26
-"""A forward task takes as long as this many further rows, because it reads all its weights."""
+INT8_TASK_ROWS = 75
+"""A task takes as long as this many further rows, because it reads or quantizes all its weights."""
 
 JOINT_COUNT = 4
 """The mean number of micro-batches whose deferred weight gradients an expert adds in one pass."""
@@ -195,6 +196,12 @@ def get_pass_work(work: Pass, fill: float = 1.0) -> Work:
     return get_kernel_work(
         work.cost._replace(memory_bytes=work.cost.memory_bytes - saved_bytes), fill
     )
+
+
+def get_slice_slowdown(precision: Precision, row_count: float, slice_count: int) -> float:
+    """Return the time of a task of `row_count` rows in `slice_count` slices, over its usual one."""
+    rows = INT8_TASK_ROWS if precision == Precision.INT8 else TASK_ROWS
+    return (row_count + slice_count * rows) / (row_count + rows)
 
 
 def get_memory_work(byte_count: float, kernel_count: int = 1) -> Work:
