@@ -46,6 +46,8 @@ All steps below are **simulated**, at 7 core-seconds a GB, on speeds that differ
 - **Three stages a node**, or stages of half a layer: 41 s.
 - **128 nodes.** Half-layer stages balanced the 3B model to 38 to 41 s a node, but took 63 s against 55 s for separate groups of 4 or 5 with a layer each. Each further stage makes a slice wait for another piece.
   One node in two stages at each cut gave 64 s. Those plain groups beat the searched plans on 128 and 480 nodes, so the search tries them too.
+- **A head on all nodes.** It follows the last group's stage on the same nodes, so it ran first there, and starved that stage. Those nodes then had no backlog, and got most head tasks:
+  31 s for the sparse 30B model, against 21.9 s. Such a head now has neither the preference nor the order.
 - **Routing by total work instead of by end time**, since early stages idle for other reasons: under 2% either way.
 
 ## What remains

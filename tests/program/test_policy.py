@@ -192,6 +192,11 @@ def test_a_micro_batch_stays_on_its_node_unless_that_is_far_behind():
     cluster = PolicyCluster([[(0,), (1,)], [(1,), (0,)]], ((20, 20), (20, 20)))
     cluster.run_step(20)
     assert count_transfers(cluster) == 0
-    cluster = PolicyCluster([[(0,)], [(0,), (1,)]], ((20,), (20, 20)))
-    assert cluster.run_step(20) < 1.15 * 20 * 3
-    assert count_transfers(cluster) >= 17
+    cluster = PolicyCluster([[(0,), (1,)], [(1,), (2,)]], ((30, 30), (30, 30)))
+    assert cluster.run_step(30) < 1.2 * 2 * 30 * 3 / 3
+
+
+def test_a_last_stage_on_all_nodes_does_not_stay_on_those_of_the_stage_before():
+    cluster = PolicyCluster([[(0,)], [(0,), (1,), (2,)]], ((20,), (20, 20, 20)))
+    cluster.run_step(20)
+    assert count_transfers(cluster) >= 18
