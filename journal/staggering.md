@@ -48,6 +48,7 @@ All steps below are **simulated**, at 7 core-seconds a GB, on speeds that differ
   One node in two stages at each cut gave 64 s. Those plain groups beat the searched plans on 128 and 480 nodes, so the search tries them too.
 - **A head on all nodes.** It follows the last group's stage on the same nodes, so it ran first there, and starved that stage. Those nodes then had no backlog, and got most head tasks:
   31 s for the sparse 30B model, against 21.9 s. Such a head now has neither the preference nor the order.
+- **The repair after a loss** took each node to serve its stages equally, and left a stage with one replica in four of seven cases: 41 to 46 s. It now balances the shares as routing does: 37 to 40 s.
 - **Routing by total work instead of by end time**, since early stages idle for other reasons: under 2% either way.
 
 ## What remains
@@ -74,6 +75,8 @@ One run each on the same 32 two-core Zen 5 machines, within 20 minutes:
 | Separate groups, searched for these machines | 35.6, 41.6, 37.5 | 62.8% |
 | Overlapping groups, planned for equal machines | 38.5, 37.8, 41.0 | 60.4% |
 | Separate groups, searched for other machines | 42.0 on average | 56.2% |
+
+In int8, overlapping groups took 17.6 s and separate ones 17.3 s.
 
 So overlapping groups do absorb wrong speeds: their drain was 3.2 s, against 7.3 s in the last row. They did not beat a plan for the right machines, and one run cannot resolve the simulated 2%.
 Their nodes waited 3.6 s for other stages, against 1.9 s. In step 4, the two nodes of the first stage needed 17 s for their forward tasks, where the simulation has 11 s.

@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from soapstone.planner.cost.losses import compute_lost_fraction
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
+from soapstone.planner.problem import Problem
+from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.runtime.carryover import build_work_key
 from tests.planner.test_repair import build_two_groups, list_replica_names
 from tests.support.planning import describe_cluster, describe_job
@@ -92,3 +94,16 @@ def test_frequent_losses_make_the_search_choose_small_micro_batches_in_resident_
     plan = plan_job(describe_job(batch_size=64), replace(describe_cluster(8), losses_per_second=2))
     assert plan.schedule.micro_batch_count == 64
     assert all(stage.is_resident for stage in plan.strategy.stages)
+
+
+@pytest.mark.parametrize("lost_node", [0, 4, 9])
+def test_overlapping_groups_keep_two_replicas_in_each_stage(lost_node):
+    job = describe_job(layer_count=8, batch_size=48)
+    cluster = describe_cluster(13)
+    two_groups = build_two_groups(job, cluster, 6).strategy
+    *_, strategy = iterate_regular_pipelines(Problem(job, cluster), two_groups)
+    previous = build_plan(job, cluster, strategy)
+    survivors = [node for index, node in enumerate(cluster.nodes) if index != lost_node]
+    plan = plan_job(job, cluster.select_nodes(survivors), previous=previous, keeps_stages=True)
+    assert [s.splits for s in plan.strategy.stages] == [s.splits for s in strategy.stages]
+    assert min(len(stage.replicas) for stage in plan.strategy.stages) >= 2
