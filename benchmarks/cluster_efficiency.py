@@ -96,6 +96,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, help="for the job, its tokens and, until the end, its state")
     add("--output", type=Path, metavar="DIR", help="for plans, timelines, history and logs")
     add("--rate-seconds", type=float, default=5.0, help="for each micro-batch size")
+    add("--rate-layers", type=int, default=2, help="1 if a node lacks the memory for two")
     add("--core-seconds-per-gb", type=float, help="at each end; default: as the nodes measured")
     add("--timeout-seconds", type=float, default=3600.0, help="of the job, and of any other wait")
     add("--coordinator", metavar="HOST:PORT", help="it also uses the three ports after PORT")
@@ -142,7 +143,7 @@ def measure_rates(options: argparse.Namespace, directory: Path, group) -> list[l
     paths = [str(CHECKOUT_PATH), *filter(None, [os.environ.get("PYTHONPATH")])]
     command = [sys.executable, "-P", RATE_SCRIPT_PATH, options.config, "--directory", directory]
     command += ["--sequence-length", options.sequence_length, "--precision", options.precision]
-    command += ["--seconds", options.rate_seconds]
+    command += ["--seconds", options.rate_seconds, "--layer-count", options.rate_layers]
     with ExitStack() as stack:
         processes = []
         for index in range(node_count):

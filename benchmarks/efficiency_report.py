@@ -102,10 +102,10 @@ def print_report(report: dict) -> None:
     gaps = report["step_seconds"]
     print(f"Steps: {', '.join(f'{gap:.2f}' for gap in gaps)} s; the slowest {max(gaps):.2f} s")
     print(f"Digests: {job['digests'] or 'NOT COMPARED'}")
-    print(
-        f"Peak memory {job['peak_memory_bytes'] / 1e6:.0f} MB,",
-        f"predicted {job['predicted_peak_memory_bytes'] / 1e6:.0f} MB",
+    predicted = ", ".join(
+        f"{item['predicted_peak_memory_bytes'] / 1e6:.0f}" for item in job["generations"]
     )
+    print(f"Peak memory {job['peak_memory_bytes'] / 1e6:.0f} MB; its plans predicted {predicted}")
     rates = report["standalone_tokens_per_second"]
     rate_text = " and ".join(f"{rate:.1f} {time}" for time, rate in rates.items())
     print(
