@@ -4,8 +4,9 @@ Run from the repository root: python -m benchmarks.churn --pin [--gaps 2 1 0.5] 
 
 Times in the options are multiples of T, the fault-free step. For each of `--gaps`, nodes get
 SIGKILL at uniformly random times with that mean gap. Goodput is the committed steps times T, over
-the elapsed time. A run counts only if its digests equal the reference's. The last line of standard
-output is one JSON object.
+the elapsed time. The first steps of a job can be slow, so the final figures use the fastest steps
+of the whole run as T. A run counts only if its digests equal the reference's. The last line
+of standard output is one JSON object.
 """
 
 import argparse
@@ -143,7 +144,7 @@ def measure_gap(
     absent_fraction = seconds.pop("absent_nodes") / duration / len(cluster.node_names)
     return {
         "gap": gap,
-        "goodput": round(step_count * unit / duration, 3),
+        "steps_per_second": round(step_count / duration, 5),
         "target": TARGETS.get(gap),
         "connected_fraction": round(1 - absent_fraction, 3),
         "state_fractions": {state: round(value / duration, 3) for state, value in seconds.items()},
@@ -151,6 +152,15 @@ def measure_gap(
         "step_seconds": [round(interval, 1) for interval in intervals],
         "node_counts": [later["node_count"] for _, later in pairs],
     }
+
+
+def find_fastest_step_seconds(rows: list[dict], step_count: int) -> float:
+    """Return the least mean time of `step_count` steps that one generation commits in a row."""
+    return min(
+        (last["committed_at"] - first["committed_at"]) / step_count
+        for first, last in zip(rows, rows[step_count:], strict=False)
+        if first["generation"] == last["generation"]
+    )
 
 
 def check_digests(
@@ -177,10 +187,11 @@ def measure_churn(options: argparse.Namespace, directory: Path) -> dict:
             print(json.dumps(periods[-1]), file=sys.stderr)
         rows = cluster.get_history(job_id)
     reference_directory = options.reference_directory or directory / "reference"
+    fastest_seconds = find_fastest_step_seconds(rows, options.baseline_steps)
     return {
-        "step_seconds": round(unit, 2),
+        "step_seconds": round(fastest_seconds, 2),
         "stages": shape,
-        "goodput": {period["gap"]: period["goodput"] for period in periods},
+        "goodput": {p["gap"]: round(p["steps_per_second"] * fastest_seconds, 3) for p in periods},
         "digests_equal": check_digests(cluster, job_path, rows, reference_directory),
     }
 
