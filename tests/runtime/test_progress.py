@@ -13,7 +13,9 @@ from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.kernels.threadpool import pool
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.runtime import worker as worker_module
+from soapstone.runtime import worker_resources
 from soapstone.runtime.worker import _Worker
+from soapstone.runtime.worker_resources import WorkerResources
 from soapstone.storage import replayer
 from soapstone.storage.client import StateReader
 from soapstone.storage.writer import StateWriter
@@ -33,7 +35,7 @@ def build_worker():
         peer_timeout_seconds=60,
     )
     link = SimpleNamespace(start=start, is_listening=False, send_report=lambda *_, **fields: None)
-    worker = _Worker(link, settings, worker_module._Resources(settings, None))
+    worker = _Worker(link, settings, WorkerResources(settings, None))
     worker._set_up_start_seconds = 0
     return worker
 
@@ -46,7 +48,7 @@ def worker(monkeypatch):
         raise InterruptedError
 
     monkeypatch.setattr(time, "clock_gettime", lambda _: 0)
-    monkeypatch.setattr(worker_module, "Engine", stop_set_up)
+    monkeypatch.setattr(worker_resources, "Engine", stop_set_up)
     for name in ("decompress_value", "decompress_broadcast"):
         monkeypatch.setattr(worker_module, name, lambda *_: None)
     monkeypatch.setattr(pool, "start_threads", lambda *_: None)

@@ -24,6 +24,7 @@ from soapstone.runtime.monitor import SuspendedError
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.worker_link import AgentLink, GenerationLink, exit_on_disconnection
+from soapstone.runtime.worker_resources import WorkerResources
 from soapstone.spec.commit_streams import count_commit_streams
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
@@ -33,7 +34,6 @@ from soapstone.storage.client import StateReader
 from soapstone.storage.concurrent_writer import ConcurrentWriter
 from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
 from soapstone.storage.writer import AppliedGradient, StateWriter
-from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import Connection
 from soapstone.transport.frames import ChecksumError
 from soapstone.transport.mesh import Mesh, MeshHandler
@@ -54,7 +54,7 @@ def run_worker(agent_socket: socket.socket) -> None:
         reservation = Reservation(settings.reserved_bytes, settings.thread_count, settings.niceness)
     agent = AgentLink(connection, settings)
     restrict_process(settings.data_roots)
-    resources = _Resources(settings, reservation)
+    resources = WorkerResources(settings, reservation)
     agent.on_message = functools.partial(resources.end_earlier_step, agent)
     worker = _Worker(agent.latest, settings, resources)
 
@@ -68,66 +68,6 @@ def run_worker(agent_socket: socket.socket) -> None:
     while True:
         worker.run_generation(agent.own_failure)
         worker = _Worker(agent.latest, settings, resources)
-
-
-class _Resources:
-    """What each generation leaves to the next one: the last `engine`, and the kernels' `pools`.
-
-    No mesh has taken the `listener` yet.
-    """
-
-    def __init__(self, settings: WorkerSettings, reservation: Reservation | None) -> None:
-        self.listener: socket.socket | None = None
-        self.engine: Engine | None = None
-        self.pools: list[pool.Pool] = []
-        self._reservation = reservation
-        self._settings = settings
-        self._engine_start: messages.StartWorker | None = None
-
-    def start_listening(self, link: GenerationLink) -> None:
-        """Tell the controller, once, that the process is ready for the generation of `link`."""
-        if not link.is_listening:
-            link.is_listening = True
-            self.listener = self.listener or open_listener(self._settings.bind_host)
-            address = self._settings.advertise_host, get_listener_address(self.listener)[1]
-            link.send_report(messages.WorkerListening, address=address)
-
-    def end_earlier_step(self, agent: AgentLink, message: messages.JobMessage) -> None:
-        """Stop an engine of an earlier generation: now, or once all workers are out of work."""
-        engine = self.engine
-        earlier = self._engine_start  # The main thread sets this first.
-        if engine is None or earlier is None or earlier.generation >= message.generation:
-            return
-        if (
-            isinstance(message, messages.StartWorker)
-            and message.continues_step
-            and message.job == earlier.job
-            and engine.can_continue(
-                decompress_broadcast(message.plan, Plan), message.node_index, message.step
-            )
-        ):
-            engine.continue_step(lambda: self.start_listening(agent.latest))
-        else:
-            engine.suspend()
-
-    def replace_engine(
-        self,
-        start: messages.StartWorker,
-        job: Job,
-        plan: Plan,
-        create_mesh: Callable[[MeshHandler], Mesh],
-    ) -> Engine:
-        """Return an engine that has the last one's work on the step after `start.step`, if any."""
-        carryover = self.engine.build_carryover(start.step) if self.engine else None
-        self.engine = None
-        if carryover and self._engine_start and start.job != self._engine_start.job:
-            carryover.release_pages()
-            carryover = None
-        reservation = self._reservation
-        self._reservation = None
-        self._engine_start = start
-        self.engine = Engine(job, plan, start.node_index, create_mesh, reservation, None, carryover)
-        return self.engine
 
 
 class _PeerRecorder:
@@ -155,7 +95,7 @@ class _Worker:
     """One generation of one job on this node."""
 
     def __init__(
-        self, link: GenerationLink, settings: WorkerSettings, resources: _Resources
+        self, link: GenerationLink, settings: WorkerSettings, resources: WorkerResources
     ) -> None:
         self._link = link
         self._start = link.start
