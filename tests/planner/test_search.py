@@ -60,14 +60,14 @@ def test_the_search_finds_the_brute_force_optimum(options, batch_size, overrides
     problem = Problem(job, cluster := describe_cluster(2, **options))
     finalists = (simulate_strategy(problem, s, {}) for s in list_two_node_strategies(problem))
     optimum = min(finalist.simulation.step_seconds for finalist in finalists)
-    assert get_step_seconds(job, cluster, seconds=1.5) <= 1.001 * optimum
+    assert get_step_seconds(job, cluster) <= 1.001 * optimum
 
 
 @pytest.mark.parametrize("cluster", CLUSTERS.values(), ids=CLUSTERS)
 def test_the_search_is_never_worse_than_a_baseline(cluster):
     job = describe_job(layer_count=4, batch_size=16)
     baseline_seconds = min(get_step_seconds(job, cluster, name) for name in BASELINE_NAMES)
-    assert get_step_seconds(job, cluster) <= baseline_seconds * 1.001  # Near-ties have penalties.
+    assert get_step_seconds(job, cluster) <= baseline_seconds
 
 
 def test_a_batch_smaller_than_the_cluster_uses_all_nodes():

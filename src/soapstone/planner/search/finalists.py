@@ -64,10 +64,14 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
 
 
 def get_default_seconds(problem: Problem, step_seconds: float) -> float:
-    """Return the time of a search: one to three steps, unless ten ideal steps save less."""
+    """Return the time of a search: one to three steps, unless ten ideal steps save less.
+
+    A small cluster has few good plans, and gets at most a second for each node.
+    """
     gain_seconds = step_seconds - compute_lower_bound(problem).seconds
     step_count = min(3, max(1, (problem.job.last_step - problem.job.start_step) / 100))
-    seconds = min(step_count * step_seconds, 10 * gain_seconds, MAX_DEFAULT_SEARCH_SECONDS)
+    max_seconds = min(len(problem.hardware), MAX_DEFAULT_SEARCH_SECONDS)
+    seconds = min(step_count * step_seconds, 10 * gain_seconds, max_seconds)
     return max(MIN_SEARCH_SECONDS, seconds)
 
 
@@ -195,9 +199,11 @@ class _Search:
         if problem.job.plan != PlanConstraints():
             return True
         strategy = candidate.layout.build_strategy(problem.hardware)
+        # The best of many other finalists has partly been lucky with the assumed speeds.
+        penalty = candidate.penalty - problem.hardware.speed_deviation / 6
         for pipeline in iterate_regular_pipelines(problem, strategy):
             task_count = candidate.task_count * len(pipeline.stages) // len(strategy.stages)
-            resized = candidate._replace(task_count=task_count)
+            resized = candidate._replace(task_count=task_count, penalty=penalty)
             if task_count > _MAX_REGULAR_TASK_COUNT:
                 continue
             if self._explorer.effort + self._effort + get_effort(problem, resized) > seconds:
