@@ -60,7 +60,7 @@ def test_the_search_finds_the_brute_force_optimum(options, batch_size, overrides
     problem = Problem(job, cluster := describe_cluster(2, **options))
     finalists = (simulate_strategy(problem, s, {}) for s in list_two_node_strategies(problem))
     optimum = min(finalist.simulation.step_seconds for finalist in finalists)
-    assert get_step_seconds(job, cluster) <= 1.001 * optimum
+    assert get_step_seconds(job, cluster, seconds=1.5) <= 1.001 * optimum
 
 
 @pytest.mark.parametrize("cluster", CLUSTERS.values(), ids=CLUSTERS)

@@ -67,4 +67,4 @@ def test_replicas_of_a_short_pipeline_hold_the_micro_batches_of_a_straggler():
     )
     plan = build_plan(job, cluster, Strategy(stages, job.data.max_sample_tokens))
     slowed = scale_cluster(cluster, {"node2": Speed(1 / 3)})
-    assert predict_running_step(job, slowed, plan) < 1.1 * plan.predicted.step_seconds
+    assert predict_running_step(job, slowed, plan) < 1.05 * plan.predicted.step_seconds

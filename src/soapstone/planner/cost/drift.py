@@ -28,6 +28,9 @@ def get_drift_seconds(
     """
     deviation, schedule = hardware.speed_deviation, assembly.schedule
     core_seconds = np.array([busy_seconds[node.cores] for node in hardware.node_resources])
+    unrouted_rise = compute_expected_rise(core_seconds, deviation)
+    if schedule.micro_batch_count <= min(map(len, schedule.slots)):
+        return unrouted_rise  # No replica has a second micro-batch to give away.
     pools = _list_pools(assembly.strategy.stages)
     # A wide replica is as slow as its slowest rank.
     seconds = [
@@ -37,7 +40,6 @@ def get_drift_seconds(
     pool_deviation = deviation / sqrt(min(len(nodes) * len(nodes[0]) for nodes in pools))
     routed_seconds = max(seconds) + compute_expected_rise(np.array(seconds), pool_deviation)
     routed_seconds += max(map(min, schedule.micro_batch_seconds)) / 4
-    unrouted_rise = compute_expected_rise(core_seconds, deviation)
     return min(unrouted_rise, max(0.0, float(routed_seconds - core_seconds.max())))
 
 
