@@ -1,5 +1,7 @@
 """Simulated steps against figures that can be derived by hand."""
 
+from statistics import fmean
+
 import pytest
 from msgspec.structs import replace
 
@@ -122,7 +124,7 @@ def test_faster_bfloat16_products_shorten_only_bfloat16_jobs():
     assert 0.5 * seconds < predict_step("bf16", 2.0) < 0.65 * seconds
 
 
-@pytest.mark.parametrize(("tokens", "expected"), [(32 * 256, 0.155), (256, 0.02)])
+@pytest.mark.parametrize(("tokens", "expected"), [(32 * 256, 1.155), (256, 1.02)])
 def test_uncertain_speeds_cost_the_wait_for_the_slowest_node_unless_work_moves(tokens, expected):
     job, exact = describe_job(batch_size=256), describe_cluster(8)
     strategy = replace(plan_job(job, exact, "data").strategy, micro_batch_tokens=tokens)
@@ -130,8 +132,8 @@ def test_uncertain_speeds_cost_the_wait_for_the_slowest_node_unless_work_moves(t
     # The expected maximum of 8 normal variables is 1.42 deviations.
     rise_seconds = get_step_seconds(job, drifting, plan) - plan.predicted.step_seconds
     _, problem, _, simulation = simulate_plan(job, exact, plan)
-    busy_seconds = max(simulation.busy_seconds[n.cores] for n in problem.hardware.node_resources)
-    assert rise_seconds / busy_seconds == pytest.approx(expected, abs=0.01)
+    busy = [simulation.busy_seconds[node.cores] for node in problem.hardware.node_resources]
+    assert (max(busy) + rise_seconds) / fmean(busy) == pytest.approx(expected, abs=0.01)
 
 
 def test_the_delay_between_racks_applies_only_to_replicas_that_span_them():
