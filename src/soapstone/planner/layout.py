@@ -91,6 +91,12 @@ class Layout(NamedTuple):
         """The token budget of a micro-batch."""
         return self.stages[0].style.tokens
 
+    @property
+    def is_coupled(self) -> bool:
+        """Whether nodes wait for each other's tasks or weights."""
+        group, _, residency, _ = self.stages[0]
+        return len(self.stages) > 1 or group.width > 1 or residency < Residency.BOTH
+
     def list_groups(self) -> list[NodeGroup]:
         """Return the distinct groups, in the order of their first stages."""
         return list(dict.fromkeys(stage.group for stage in self.stages))

@@ -18,6 +18,14 @@ _POOLED_STAGE_COUNT = 6
 """Work moves along about this many stages that have nodes in common (journal/staggering.md)."""
 
 
+def get_coupling_factor(hardware: Hardware, is_coupled: bool) -> float:
+    """Return the factor on the step for changes of speed within it.
+
+    They cost time if nodes are coupled: they wait for each other's tasks or weights.
+    """
+    return 1 + is_coupled * hardware.speed_deviation / 2
+
+
 def get_drift_seconds(
     hardware: Hardware, assembly: Assembly, busy_seconds: Sequence[float]
 ) -> float:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.drift import compute_expected_rise
+from soapstone.planner.cost.drift import compute_expected_rise, get_coupling_factor
 from soapstone.planner.cost.node_groups import GroupRates
 from soapstone.planner.cost.operator_costs import Array
 from soapstone.planner.cost.pipeline import WaveStage, distribute_work, run_wave
@@ -114,6 +114,7 @@ class _Estimator:
             state_bytes / 2 * groups.remote_seconds, store_uplink_seconds.max()
         )
         seconds, ends = self._run_waves(slot_counts, start_times, store_link_seconds)
+        seconds *= get_coupling_factor(problem.hardware, self._layout.is_coupled)
         deviation = problem.hardware.speed_deviation / sqrt(node_counts.min())
         seconds += compute_expected_rise(busy_seconds, deviation)
         link_seconds = self._shares * loads.link_seconds + loads.fetch.seconds + loads.flush.seconds

@@ -168,12 +168,10 @@ class Explorer:
         self._estimate_effort += 1e-3 + 2e-5 * len(stages)
         width, residency = max(g.width for g in groups), min(stage.residency for stage in stages)
         is_recomputing = any(stage.style.recomputation for stage in stages)
-        # Nodes that wait for each other lose more to varying speeds than predicted.
-        is_coupled = len(stages) > 1 or width > 1 or residency < Residency.BOTH
         node_count = sum(g.width * min(count, len(g.replicas)) for g in groups)
-        penalty += max(_TIE_MARGIN, problem.hardware.speed_deviation / 2) * is_coupled
         penalty += _TIE_MARGIN * (
             2 * (node_count < len(problem.hardware))
+            + layout.is_coupled
             + log(task_count) / 8
             + (residency < Residency.BOTH)
             + is_recomputing / 2

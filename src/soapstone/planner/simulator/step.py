@@ -7,7 +7,7 @@ import numpy as np
 
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.drift import get_drift_seconds
+from soapstone.planner.cost.drift import get_coupling_factor, get_drift_seconds
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator.events import ActivityGraph, Load, Span, Timeline
 from soapstone.planner.simulator.exchange import ExchangeModel
@@ -89,7 +89,10 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
                 cores = [hardware.node_resources[node].cores for node in ranks]
                 for resource in cores:
                     busy_seconds[resource] = busy_seconds[cores[len(cores) // 2]]
+    first, *others = assembly.strategy.stages
+    is_coupled = bool(others) or first.width > 1 or not first.is_resident
     step_seconds = max(timeline.ends) + get_drift_seconds(hardware, assembly, busy_seconds)
+    step_seconds += (get_coupling_factor(hardware, is_coupled) - 1) * timeline.ends[barrier]
     spans += tasks.spans
     return Simulation(
         step_seconds, busy_seconds, graph, timeline, spans, background_spans, shares, barrier
