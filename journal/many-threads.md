@@ -61,6 +61,21 @@ group of chunks into equal parts, and runs the unchanged writer once for each, w
 **Routing collapses.** On Zipf-distributed tokens, the busiest expert had every token from step 2 on. The earlier tuning had used such skew too, but on 3 threads,
 where no expert is divided.
 
+## The cost of the checks
+
+This is a step's CPU time over that of 5c11f5c, which had no checks. Both versions ran at once with one thread each, on a Zen 5 virtual machine at a load of 60 to 100, with equal losses
+and no commits. A step has 8,192 tokens. The goal is 1.02. The pairs differ by more than that margin, so only the miss of the last row is clear.
+
+| Model | Precision | Three pairs |
+|---|---|---|
+| 1.1B: one layer, a vocabulary of 1,472 | float32 | 1.11, 1.00, 1.01 |
+| | bfloat16 | 1.01, 0.99, 0.98 |
+| 135M: two layers, a vocabulary of 3,264 | float32 | 1.10, 0.99, 0.99 |
+| | bfloat16 | 1.04, 1.19, 1.08 |
+
+In `perf` samples of three layers of 135M, the checksums of activations take 3.6% of the kernels' time in float32, and about 6% in bfloat16. They take 2.0% for 1.1B in int8.
+These shares include waits for memory that the kernel would otherwise have itself. Row-wise kernels still sum [from the cache](fused-checksums.md#where-to-sum), not from registers.
+
 ## What failed, or was left
 
 - The first tile lock was held across an expert's chains. With 32 threads on a loaded machine, that kernel then took 3.2 times its CPU time, because the others
