@@ -24,7 +24,7 @@ pytestmark = pytest.mark.process
 
 GUIDE = (Path(__file__).parents[2] / "docs/operations.md").read_text()
 RESTORE_SCRIPT = ". $1 && mv $ETCD_DATA_DIR $ETCD_DATA_DIR.old && " + (
-    re.search(r"etcdctl snapshot restore .*?_PEER_URLS", GUIDE, re.DOTALL)[0]
+    re.search(r"\$\(command -v etcdutl .*? snapshot restore .*?_PEER_URLS", GUIDE, re.DOTALL)[0]
     .replace("snapshot.db", "$2")
     .replace("'$cluster_token'", "restored-1")
 )

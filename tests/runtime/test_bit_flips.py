@@ -323,9 +323,11 @@ def test_no_flip_changes_a_result_of_a_random_strategy(tmp_path, seed):
 
 def test_the_checks_of_an_interrupted_batch_pass_only_after_a_reset(tmp_path):
     engines = []
+    phases = []
 
     def interrupt_batch(phase, **_):
-        if phase == Phase.WEIGHT_GRADIENT:
+        phases.append(phase)
+        if phases.count(Phase.WEIGHT_GRADIENT) == 2:  # The first has added to an accumulator.
             raise InterruptedError
 
     set_failpoint("pass.starting", interrupt_batch)
