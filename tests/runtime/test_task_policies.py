@@ -1,5 +1,6 @@
 """No choice of the task policy, and no order of delivery, changes a bit."""
 
+import time
 from itertools import pairwise
 from random import Random
 
@@ -10,7 +11,9 @@ from soapstone.graph.operators import cross_entropy
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import build_plan, plan_job
 from soapstone.program import preemption, slicing
+from soapstone.program.policy import node_policy
 from soapstone.program.policy.router import Router
+from soapstone.runtime import executor
 from soapstone.runtime.integrity import recomputation
 from soapstone.spec.plan import Phase, Split, Stage, Strategy
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
@@ -179,3 +182,30 @@ def test_joint_weight_gradients_of_experts_equal_the_reference(
     with use_one_cpu():
         assert run_engines(job, plan, delivery_seed=0) == run_reference(job)
     assert joint_calls
+
+
+@pytest.mark.parametrize("seed", [69, 141])
+def test_a_lagging_rank_runs_the_pieces_of_a_slot_in_order(tmp_path, monkeypatch, seed):
+    """The leader uses each lane in turn, and the other ranks prefer the latest piece."""
+    end_piece = node_policy._Group._end_piece
+    wait_for_lane = executor.Executor._wait_for_lane
+
+    def end_piece_and_rotate_lanes(self, *arguments):
+        result = end_piece(self, *arguments)
+        self._free_lanes.insert(0, self._free_lanes.pop())
+        return result
+
+    def wait_for_lane_late(self):
+        if self._slots._layout.node == 2:
+            time.sleep(0.005)
+        return wait_for_lane(self)
+
+    monkeypatch.setattr(node_policy._Group, "_end_piece", end_piece_and_rotate_lanes)
+    monkeypatch.setattr(executor.Executor, "_wait_for_lane", wait_for_lane_late)
+    monkeypatch.setattr(executor.Executor, "_is_resumable", lambda self, lane: False)
+    monkeypatch.setattr(executor, "_get_priority", lambda lane: -lane.queue[0][1])
+    job, plan = draw_case(tmp_path, seed)
+    plan = replace(plan, schedule=replace(plan.schedule, lane_count=3))
+    with use_one_cpu():
+        results = run_engines(job, plan, delivery_seed=seed)
+    assert results == run_reference(job)

@@ -36,6 +36,7 @@ class Slot:
 
     `offsets[pool]` is where each pool of `template` starts. `missing_counts` has the inputs that
     each piece still lacks, and `held_count` the pieces and sends to other stages that are to end.
+    `next_piece` is the first piece that this rank has not finished.
     """
 
     stage: int
@@ -45,6 +46,7 @@ class Slot:
     offsets: list[int]
     missing_counts: list[int]
     held_count: int
+    next_piece: int = 0
 
 
 @dataclass(eq=False, slots=True)

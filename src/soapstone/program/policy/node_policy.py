@@ -3,8 +3,9 @@
 No wait cycle can form, for any speeds and any order of delivery:
 
 1. A piece is ordered only when all ranks have its slot and its inputs from other stages. It then
-   waits only for the same piece on the other ranks, where only earlier pieces of the same lane
-   precede it. A node never blocks on one lane while another can run. So each ordered piece ends.
+   waits only for the same piece on the other ranks, where only pieces that were ordered earlier,
+   of the same lane or slot, precede it. A node never blocks on one lane while another can run.
+   So each ordered piece ends.
 2. A slot holds all that its micro-batch needs in one stage, and slots are taken in stage order.
    The last stage therefore releases each slot. If all later stages do, so does the one before.
 3. A router waits only for a replica that is at its limit, which rises when it starts a micro-batch
