@@ -495,4 +495,4 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [During a `verify`, a wrong step lost its warning](wrong-step-exported-during-verify.md)
 - [A replica was set aside twice](replica-set-aside-twice.md)
 - [A frozen controller woke in its restored term, and showed an old step](frozen-controller-in-restored-term.md)
-| [pieces-out-of-order](pieces-out-of-order.md) | A rank of a wide replica started a piece before it had ended the previous one |
+- [A rank ran the pieces of one micro-batch out of order](pieces-out-of-order.md)
