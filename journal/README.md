@@ -66,6 +66,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [counting-copies](counting-copies.md) | Unreadable disks, logs that fail replay, surplus copies, and steps without a copy |
 | [kept-step-pairs](kept-step-pairs.md) | Kept steps on other pairs of hosts, and rebuilding from a backup |
 | [node-identity](node-identity.md) | Recognizing another cluster's directory, and one machine behind containers |
+| [parallel-backups](parallel-backups.md) | Many writers of one backup, in the same format |
 | [backup-isolation](backup-isolation.md) | Hung backups, suspended exports, missing backups and their owners |
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
 | [kept-work](kept-work.md) | Finishing a step on the survivors: what is kept, how it is proved, and when the workers switch |

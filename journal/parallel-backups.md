@@ -1,0 +1,65 @@
+# Backups that many nodes write
+
+## Problem
+
+One node wrote a whole backup: 365 GB for the 30B job, through one link and one core. It read each chunk three times, once for each field,
+and so replayed each redo log three times. For a URL it needed the whole state on its own disk. Its child process also took a full share of a
+core from its worker, which every other node then waited for.
+
+## Who writes what
+
+| Option | Verdict |
+|---|---|
+| Each owner writes its chunks to a file of its own | No byte crosses the network twice. But a backup would no longer load as a model, and restores would need a second reader. Not built. |
+| Each owner writes its bands into shared safetensors files | A chunk of `down_proj` is a band of columns: thousands of small writes that interleave with other hosts'. S3 cannot do that at all. Not built. |
+| Each writer takes whole files, and reads their chunks from the holders | Chosen. The format stays. A writer prefers files whose chunks it stores, but ownership is striped on purpose, so most bytes do cross the network once. |
+
+So a writer moves its share, and not only its own chunks. The largest file bounds the gain: 57 times for the 30B Llama, 51 for the sparse 30B model,
+17 for 1.1B, and 5 for 135M, whose embedding is a fifth of it. More files would help large models, but a resume checks every file with about ten requests,
+within the controller's 30 s. Those checks now run in threads. A restoring owner used to read every file's header, and now opens only the files with its chunks.
+
+## Who coordinates
+
+The first design had the controller assign parts. That needs a staging directory which outlives every process, and so new rules to delete it after a
+failover, a changed URL or a deleted job. Instead the one writer became a leader. It keeps its lock, staging directory, timeout and cleanup, and reaches
+its helpers through their stores' ports. The controller only lists candidates, and its state machine has not changed. The price: losing the leader
+repeats the whole attempt, as before.
+
+- Helpers pull parts, so a slow one takes few, and one that starts late takes none.
+- A helper without the mount does not find the leader's staging directory, and writes nothing.
+- A helper never waits for a slot. Otherwise the leaders on two nodes could wait for each other.
+- The parts' digests add up to the committed one, or nothing is published.
+
+## Yielding to training
+
+Writers run at niceness 19. A starved writer would look hung, so it also reports its CPU time as progress.
+
+`python -m benchmarks.backups --nodes 2 --pin --config benchmarks/models/llama_28m.json --global-batch 8 --sequence-length 128 --backup-every 20 --rounds 1 --strategy data`,
+on two Zen 5 cores of a machine with a load of 70 to 200, in three alternating runs. They are noisy, and the three changes (helpers, one read, priority) were not timed apart.
+
+| | One writer | Now |
+|---|---|---|
+| Steps during a backup are slower by | 66, 39, 26% | 9, 25, 3% |
+| Time lost to one backup | 4.2, 3.1, 1.9 s | 1.5, 4.5, 0.7 s |
+| The backup's time during training | 9.5, 9.6, 8.1 s | 17, 21, 26 s |
+| The same on idle nodes | 3.4, 3.2, 6.3 s | 2.8, 2.8, 3.4 s |
+
+The target was 5%, and two of three runs miss it. A trace of CPU time shows what is not at low priority: each writer's imports, about 0.3 s, and the
+stores, which hash and encrypt what they serve, and seemed to use about as much as the writers. Both weigh most on a node with one core.
+
+Not built: a low priority for the store's thread, which holds the GIL that commits need; and pacing writers to 2% of their node's cores. Pacing would bound
+the slowdown by construction, and is the next thing to try. It would stretch this backup beyond a minute, so it must end when further steps wait.
+
+## Node count
+
+`--config benchmarks/models/llama_400m.json --sequence-length 16 --backup-every 0 --rounds 2 --strategy fsdp --directory /dev/shm`, on an idle AMD EPYC with AVX2
+and 32 cores. The state has 4.7 GB, and the destination is memory.
+
+| One-core nodes | Backup | Restore |
+|---|---|---|
+| 4 | 5.0, 5.2 s | 3.5, 4.4 s |
+| 16 | 2.9, 3.2 s | 2.1, 2.0 s |
+
+That fits 2.4 s of fixed cost and 11 core-seconds that divide. The fixed part has three interpreters that start in turn: the leader, the helpers, and the
+other host's check. The runs with 2 and 8 nodes, those of the single writer and those of the slowdown exceeded the timeout that the command had set, so there
+is no baseline on that machine. No network file system, real S3 service or separate machine was timed.
