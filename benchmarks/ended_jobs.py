@@ -23,7 +23,13 @@ from tests.support.commands import wait_until
 from tests.support.ended_jobs import write_corpus
 from tests.support.jobs import compute_reference_digests
 
-PAGE_PATHS = ("jobs?only_ended=true&limit=101", "summary", "queue", "nodes")
+PAGE_PATHS = (
+    "jobs?only_ended=true&order=end&limit=101",
+    "events?only_problems=true&limit=5",
+    "summary",
+    "queue",
+    "nodes",
+)
 PAGE_REFRESH_SECONDS = 3.0
 
 
