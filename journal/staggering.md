@@ -81,3 +81,16 @@ In int8, overlapping groups took 17.6 s and separate ones 17.3 s.
 So overlapping groups do absorb wrong speeds: their drain was 3.2 s, against 7.3 s in the last row. They did not beat a plan for the right machines, and one run cannot resolve the simulated 2%.
 Their nodes waited 3.6 s for other stages, against 1.9 s. In step 4, the two nodes of the first stage needed 17 s for their forward tasks, where the simulation has 11 s.
 A commit that yields until a node's first input gradient might help there, but would double the time in which a fault loses two steps.
+
+## 128 and 480 nodes
+
+The 3B model on 128 such machines took 59.8 s, or 53.9%, where 60.6 s were predicted and the target is 58%. Its 31 stages had 4 or 5 nodes each. The busiest node's tasks took 53.5 s and the mean node's 41.4,
+so with sliced input gradients the slowest group bounds that step, and no longer the pipeline's length.
+
+| Simulated attempt | Step, s |
+|---|---|
+| 128 nodes, with speeds that change within the step: stages of 1, 1.5 and 2 layers | 59.0, 57.3, 63.4; two draws each, which is too few to act on |
+| 480 one-core nodes at batch 256: the last stage has 1, 1.2, 1.5 and 1.8 times the first one's nodes for its work | 28.3, 28.3, 29.0, 30.1 |
+
+On 480 nodes, 54% would be 23.5 s. The last layer's nodes get their first input after 4.4 s and need about 12 s for their forward and input-gradient tasks. The last gradient then takes 5 s to return, and
+3 s to be added and sent. Each node holds a whole layer's weights for 12 micro-batches, and those bytes take 5 s of the step.
