@@ -40,6 +40,8 @@ class Start(msgspec.Struct, frozen=True):
 
 
 BUSY_WEIGHT = 0.25
+# Before this part of a step, the old mesh would run too long with the lost node's slots blocked.
+MIN_CONTINUED_FRACTION = 0.3
 REPRODUCIBLE_KINDS = ("overflow", "data_unavailable", "data_changed", "input")
 # Several workers may have these at once. One attempt finds them all, if it awaits their reports.
 COLLECTED_KINDS = ("system", "allocation", "internal", "data_unavailable", "overflow", "memory")
@@ -117,6 +119,7 @@ class Run:
         With `kept_seconds`, kept workers continue a step on which they have spent that time.
         """
         self._kept_seconds = kept_seconds
+        continues_step = (kept_seconds or 0.0) > MIN_CONTINUED_FRACTION * self.outline.step_seconds
         self.step = self.start_step = start.step
         self._start = start
         self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
@@ -129,7 +132,7 @@ class Run:
                 node_index=index,
                 step=start.step,
                 gradient_exponent=start.gradient_exponent,
-                continues_step=kept_seconds is not None,
+                continues_step=continues_step,
                 source=start.sources[index] if start.sources else None,
                 holders=self._context.membership.get_addresses(self._holders[name]),
             )
