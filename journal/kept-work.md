@@ -46,7 +46,31 @@ only direct exchanges retain. It costs memory and a pass over the accumulators, 
 
 ## When to switch
 
-MEASUREMENTS
+Three single runs of `benchmarks/churn.py` with timers in each worker: 24 one-core nodes on a 32-core AMD EPYC (Zen 3) virtual machine, 28M
+parameters, 120 samples a step. Their digests were not compared, and the search chose another plan each time, so they guided the work and prove little.
+
+| | Switch at once; 2 groups of 12 | The same, with program and weights kept; data parallel | Switch when idle; 4 stages of 6 |
+|---|---|---|---|
+| Step without a loss | 5.4 s | 6.9 s | 5.7 s |
+| From the kill until the new plan arrives | 0.2 s | 0.2 s | 0.25 s |
+| From the last worker's stop until all compute | 0.5 s | 0.4 s | 0.4 s |
+| Steps with one kill | 8.2, 8.3 s | 7.7, 8.7 s | 8.0, 8.9 s |
+| Steps with two or three | 9.3, 9.3, 10.9 s | 10.5, 12.9 s | 9.4, 10.8, 11.9, 14.0 s |
+| Units kept after a late kill | 362 to 454 of 480 | 113 of 120 | 416 to 457 of 480 |
+
+I had expected the set-up to dominate. It is a fifth of the cost. In a pipeline, a switch drops the micro-batches in flight, which here are 40% of a step, and
+then fills and drains the pipeline again. So the survivors now compute on in their old mesh, until each has been idle for half a task. The pipeline then drains
+where it would anyway, and further losses in that step share the switch. **These runs do not show that it gains:** the second pass still took 1.4 to 1.9 s, since a
+node of a stage of 6 touches 20 micro-batches, and the last of them needs 0.8 s to cross the pipeline.
+
+After one kill at the start of a step, the old mesh had finished only 224 units after 4.3 s. Micro-batches that wait for the lost node hold their slots, in
+earlier and in later stages. So workers switch at once in the first 30% of a step, or with fewer than four replicas in a stage. Freeing those slots is the next thing to try.
+
+The data-parallel run also paused for 17 s, because both holders of some chunks were killed 1.1 s apart. Copies had waited until the workers computed again.
+They now start with the new generation.
+
+Without faults, the added work is a check for each micro-batch, and the garbage collections that `gc.freeze` used to avoid: 0.007% and 0.06% of a worker's CPU time (Zen 5).
+A worker's memory, threads and descriptors were constant from the tenth to the seventieth generation, and the peak stayed below the prediction.
 
 ## Weighing the rate of losses
 
