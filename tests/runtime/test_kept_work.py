@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
 from soapstone.planner.planning import plan_job
+from soapstone.runtime.monitor import SuspendedError
 from soapstone.spec.errors import CorruptionError
 from tests.support.bit_flips import flip_random_bit
 from tests.support.engines import build_cluster, run_reference, use_one_cpu
@@ -100,7 +101,14 @@ def run_until_loss(generations, plan, name, failpoint="engine.after_passes", ste
         generations.suspend()
 
     barrier = threading.Barrier(len(plan.nodes), inject_loss, TIMEOUT_SECONDS)
-    set_failpoint(failpoint, lambda **values: values["step"] == step and barrier.wait())
+
+    def wait_for_loss(node, **values):
+        if values["step"] == step:
+            barrier.wait()
+            if plan.nodes[node] == name:  # A lost node does not reach its checks.
+                raise SuspendedError
+
+    set_failpoint(failpoint, wait_for_loss)
     generations.run_plan(plan)
     set_failpoint(failpoint, lambda **_: None)
     return units
