@@ -82,9 +82,13 @@ So overlapping groups do absorb wrong speeds: their drain was 3.2 s, against 7.3
 Their nodes waited 3.6 s for other stages, against 1.9 s. In step 4, the two nodes of the first stage needed 17 s for their forward tasks, where the simulation has 11 s.
 A commit that yields until a node's first input gradient might help there, but would double the time in which a fault loses two steps.
 
+A later searched plan with overlapping groups, on 31 of 32 other machines, reached 57.0% (40.5, 45.4 and 43.3 s). In both float32 runs the head ended its last forward task after 29 to 30 s, against 26 s in simulation and 25 s for separate groups,
+and the first stages then waited 8 to 12 s for gradients. At their measured speeds, the simulator was 8% too fast for the first of them, and 5% for the searched separate groups.
+So overlapping groups have not yet won a measured comparison with a fresh plan, and the search now takes them only if they are predicted 3% faster. The next thing to try is the order of the late micro-batches' forward tasks.
+
 ## 128 and 480 nodes
 
-The 3B model on 128 such machines took 59.8 s, or 53.9%, where 60.6 s were predicted and the target is 58%. Its 31 stages had 4 or 5 nodes each. The busiest node's tasks took 53.5 s and the mean node's 41.4,
+The 3B model on 128 such machines took 59.8 s, or 53.9%, where 60.6 s were predicted and the target is 58%. That was 53.5% with the stand-alone rate after the run. Its 31 stages had 4 or 5 nodes each. The busiest node's tasks took 53.5 s and the mean node's 41.4,
 so with sliced input gradients the slowest group bounds that step, and no longer the pipeline's length.
 
 | Simulated attempt | Step, s |

@@ -74,7 +74,9 @@ A slot of one layer grows from 81 to 113 MiB, because the saved activations now 
 float32 agrees with the model's 26 rows. int8 quantizes some weights in every pass, which makes it 75 rows. It therefore has half as many slices: a simulated step on 128 nodes took 21.7 s,
 against 23.5 s with four slices and 23.3 s with only the first forward tasks sliced.
 
-On six one-core nodes of that machine, with one stage each and four micro-batches, steps took 9.1 s with sliced input gradients and 9.3 s without, and had the reference's digests. The waits fell from 2.9 to 2.5 s.
+The 3B model on 128 two-core machines took 59.8 s with sliced input gradients, and 67.2 s on the same plan without, in one run each with equal digests.
+
+On six one-core nodes of the busy machine, with one stage each and four micro-batches, steps took 9.1 s with sliced input gradients and 9.3 s without, and had the reference's digests. The waits fell from 2.9 to 2.5 s.
 The machine's speed differed by 20% between the two runs, so they show no more than that it works.
 
 ## Not built

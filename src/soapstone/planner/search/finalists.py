@@ -29,6 +29,9 @@ _MAX_FAILURE_COUNT = 6
 _NEIGHBOR_COUNT = 20
 _MAX_REGULAR_TASK_COUNT = 30_000
 
+_OVERLAP_PENALTY = 0.03
+"""Overlapping groups ran this much slower against their simulation (journal/staggering.md)."""
+
 
 class Finalist(NamedTuple):
     """An assembled strategy, its simulated step, and that step over the estimated one."""
@@ -200,9 +203,11 @@ class _Search:
             return True
         strategy = candidate.layout.build_strategy(problem.hardware)
         # The best of many other finalists has partly been lucky with the assumed speeds.
-        penalty = candidate.penalty - problem.hardware.speed_deviation / 6
+        bonus = problem.hardware.speed_deviation / 6
         for pipeline in iterate_regular_pipelines(problem, strategy):
             task_count = candidate.task_count * len(pipeline.stages) // len(strategy.stages)
+            is_overlapping = sum(len(s.replicas) for s in pipeline.stages) > len(problem.hardware)
+            penalty = candidate.penalty + (_OVERLAP_PENALTY if is_overlapping else -bonus)
             resized = candidate._replace(task_count=task_count, penalty=penalty)
             if task_count > _MAX_REGULAR_TASK_COUNT:
                 continue
