@@ -1,7 +1,7 @@
 """Estimated layouts, from a descent over regular shapes and from a random walk."""
 
 from bisect import insort
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import pairwise
 from math import exp, log, sqrt
 from random import Random
@@ -29,7 +29,7 @@ _WIDTH_WEIGHT = 0.1
 """The weight of a simulation for all layouts that have its width and its kind of head."""
 
 _REBALANCED_RATIO = 1.15
-_FIRST_TURN_COUNT = 10
+_FIRST_TURN_SECONDS = 0.03
 _MAX_FUTILE_DRAW_COUNT = 50
 _QUICK_SECONDS_PER_NODE = 1.5e-3
 
@@ -78,7 +78,7 @@ class Explorer:
         self._seeds = self._space.list_seeds()
         self._tried_shapes: set[Shape] = set()
         self._parents: dict[Kind, list[Candidate]] = defaultdict(list)
-        self._try_counts: Counter[Kind] = Counter()
+        self._kind_efforts: dict[Kind, float] = defaultdict(lambda: _FIRST_TURN_SECONDS)
         self._neighbors: dict[Shape, list[Shape]] = {}
         self._leaders: dict[Family, Candidate] = {}
         self._ranked_leaders: list[Candidate] = []
@@ -248,12 +248,10 @@ class Explorer:
         insort(self._parents[kind], best, key=self.get_cost)
 
     def _extend_descent(self) -> bool:
-        """Add a neighbor of the best shape of a kind. The kind of rank r gets 1 / r^2 turns."""
+        """Add a neighbor of the best shape of a kind. The kind of rank r gets 1 / r^2 of the effort."""
         while kinds := [kind for kind, parents in self._parents.items() if parents]:
             kinds.sort(key=lambda kind: self.get_cost(self._parents[kind][0]))
-            turns = [
-                (self._try_counts[k] + _FIRST_TURN_COUNT) * n**2 for n, k in enumerate(kinds, 1)
-            ]
+            turns = [self._kind_efforts[kind] * rank**2 for rank, kind in enumerate(kinds, 1)]
             kind = kinds[turns.index(min(turns))]
             _, shape, estimate, *_ = self._parents[kind][0]
             if (neighbors := self._neighbors.get(shape)) is None:
@@ -264,8 +262,9 @@ class Explorer:
             if not neighbors:
                 self._parents[kind].pop(0)
             elif (neighbor := neighbors.pop()) not in self._tried_shapes:
-                self._try_counts[kind] += 1
+                effort = self.effort
                 self._add_shape(neighbor)
+                self._kind_efforts[kind] += self.effort - effort
                 return True
         return False
 

@@ -17,10 +17,12 @@ from soapstone.planner.search.candidates import Candidate, Explorer
 from soapstone.planner.search.space import BASELINE_NAMES, SearchName
 from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.planner.search.styles import StyleSearch
+from soapstone.planner.simulator.folding import get_fold_factor
 from soapstone.planner.simulator.step import Simulation, simulate_step
+from soapstone.planner.workload import get_micro_batch_count
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import PlanConstraints
-from soapstone.spec.plan import Stage, Strategy
+from soapstone.spec.plan import Phase, Stage, Strategy
 
 MIN_SEARCH_SECONDS, MAX_DEFAULT_SEARCH_SECONDS = 0.3, 45.0
 _BASELINE_SEARCH_SECONDS = 2.0
@@ -202,10 +204,13 @@ class _Search:
         if problem.job.plan != PlanConstraints():
             return True
         strategy = candidate.layout.build_strategy(problem.hardware)
+        micro_batch_count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
         # The best of many other finalists has partly been lucky with the assumed speeds.
         bonus = problem.hardware.speed_deviation / 6
         for pipeline in iterate_regular_pipelines(problem, strategy):
-            task_count = candidate.task_count * len(pipeline.stages) // len(strategy.stages)
+            task_count = len(Phase) * micro_batch_count * len(pipeline.stages)
+            groups = {stage.replicas for stage in pipeline.stages}
+            task_count //= get_fold_factor(problem.hardware, groups, task_count)
             is_overlapping = sum(len(s.replicas) for s in pipeline.stages) > len(problem.hardware)
             penalty = candidate.penalty + (_OVERLAP_PENALTY if is_overlapping else -bonus)
             resized = candidate._replace(task_count=task_count, penalty=penalty)

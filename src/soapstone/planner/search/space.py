@@ -37,6 +37,7 @@ class Space:
         self._constraints = problem.job.plan if name == "search" else PlanConstraints()
         self._budgets = list_token_budgets(problem.job)
         self._widths = self._list_widths()
+        self._layer_count = sum(problem.structure.is_attention)
         speeds = sorted(problem.node_speeds, reverse=True)
         steps = [i for i in range(1, node_count) if speeds[i] < _SPEED_STEP * speeds[i - 1]]
         self._node_counts = sorted({*list_node_counts(node_count), *steps})
@@ -61,15 +62,12 @@ class Space:
             first = first._replace(residency=Residency.NONE)
         changes: list[dict[str, Any]] = [{}, {"tokens": self._budgets[len(self._budgets) // 2]}]
         widths = [_get_neighbor(self._widths, n * least_width - 1, 1) for n in (1, 2)]
+        divisors = [n for n in range(1, self._layer_count) if self._layer_count % n == 0]
         for width in widths * (name in ("search", "3d")):
-            for count in list_node_counts(min(node_count // width, MAX_GROUP_COUNT)):
-                for lap_count in (1, 3)[: 1 + (name == "search")]:
-                    change = {
-                        "width": width,
-                        "group_count": count,
-                        "stage_count": count * lap_count,
-                    }
-                    changes.append(change)
+            counts = list_node_counts(min(node_count // width, MAX_GROUP_COUNT))
+            for count in sorted({*counts, *divisors}):
+                grids = self._list_grids(count, [1, 3] if name == "search" else [1])
+                changes += [grid | {"width": width} for grid in grids]
         return self._select_valid(first._replace(is_deferred=name == "search"), changes)
 
     def list_neighbors(self, shape: Shape, saves_memory: bool) -> list[Shape]:
@@ -93,6 +91,14 @@ class Space:
             changes += self._iterate_options(shape, saves_memory)
         return self._select_valid(shape, changes)
 
+    def _list_grids(self, group_count: int, lap_counts: list[int]) -> list[dict[str, Any]]:
+        """Return `group_count` groups with each of `lap_counts`, and with a stage for each layer."""
+        grids = [{"group_count": group_count, "stage_count": group_count * n} for n in lap_counts]
+        if self._name == "search" and group_count > 0 and self._layer_count % group_count == 0:
+            grids.append(grids[0] | {"stage_count": self._layer_count, "shares_head": True})
+            grids.append(grids[0] | {"stage_count": self._layer_count, "shares_head": False})
+        return grids
+
     def _iterate_grids(self, shape: Shape, step: int) -> Iterator[dict[str, Any]]:
         """Yield other widths and group counts, and for a search other laps and node counts."""
         width, groups, stages = shape.width, shape.group_count, shape.stage_count
@@ -102,9 +108,8 @@ class Space:
             groups + 2 * step,
             *(round(groups * n**step) for n in (1.5, 2)),
         }:
-            yield {"group_count": count, "stage_count": count * laps}
-            if self._name == "search" and count > 0:
-                yield {"group_count": count, "stage_count": count * round(stages / count)}
+            lap_counts = [laps, round(stages / max(1, count))]
+            yield from self._list_grids(count, lap_counts if self._name == "search" else [1])
         doubled = _get_neighbor(self._widths, width * 2**step - step / 2, step)
         for other in {_get_neighbor(self._widths, width, step), doubled} - {width}:
             count = max(1, round(groups * width / other))
