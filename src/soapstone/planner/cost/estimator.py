@@ -245,6 +245,9 @@ class _Estimator:
             first_latencies[phase] = slowdown * (latencies[phase] - lead_seconds)
             if sliced_count == self._count:
                 latencies[phase] = first_latencies[phase]
+            elif loads.group_indices[-1] in loads.group_indices[:-1]:
+                # The last stage starts late, so no gradient fills the gap before the unsliced ones.
+                first_latencies[phase] = latencies[phase]
         # Weight gradients end matrix by matrix. The caller counts the flushes' time on the cores.
         last_seconds = np.where(loads.is_deferred, wave_seconds[2], loads.busy_seconds[1])
         overlaps = loads.flush.core_seconds + np.minimum(last_seconds, loads.flush.seconds) / 2

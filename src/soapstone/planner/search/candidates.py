@@ -248,7 +248,7 @@ class Explorer:
         insort(self._parents[kind], best, key=self.get_cost)
 
     def _extend_descent(self) -> bool:
-        """Add a neighbor of the best shape of a kind. The kind of rank r gets 1 / r^2 of the effort."""
+        """Add a neighbor of the best shape of a kind. That of rank r gets 1 / r^2 of the effort."""
         while kinds := [kind for kind, parents in self._parents.items() if parents]:
             kinds.sort(key=lambda kind: self.get_cost(self._parents[kind][0]))
             turns = [self._kind_efforts[kind] * rank**2 for rank, kind in enumerate(kinds, 1)]

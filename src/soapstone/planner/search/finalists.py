@@ -164,10 +164,10 @@ class _Search:
                 _record_failure(explorer, best, self._errors[best.layout])
 
     def _choose_candidate(self) -> Candidate | None:
-        """Return the most promising untried candidate. Every third is a neighbor of the best."""
+        """Return the most promising untried candidate. Later, every other one is near the best."""
         explorer, parent = self._explorer, self._best_candidate
         pools: list[Iterable[Candidate | None]] = [explorer.candidates.values()]
-        if parent and explorer.has_walk and len(self._tried) % 3 == 0:
+        if parent and explorer.has_walk and len(self._tried) > 2 and len(self._tried) % 2:
             pools.insert(0, (explorer.draw_neighbor(parent) for _ in range(_NEIGHBOR_COUNT)))
         for pool in pools:
             untried = (c for c in pool if c and c.key not in self._tried)

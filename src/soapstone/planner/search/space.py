@@ -92,7 +92,7 @@ class Space:
         return self._select_valid(shape, changes)
 
     def _list_grids(self, group_count: int, lap_counts: list[int]) -> list[dict[str, Any]]:
-        """Return `group_count` groups with each of `lap_counts`, and with a stage for each layer."""
+        """Return `group_count` groups with each of `lap_counts`, and with one stage a layer."""
         grids = [{"group_count": group_count, "stage_count": group_count * n} for n in lap_counts]
         if self._name == "search" and group_count > 0 and self._layer_count % group_count == 0:
             grids.append(grids[0] | {"stage_count": self._layer_count, "shares_head": True})
