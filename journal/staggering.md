@@ -83,8 +83,11 @@ Their nodes waited 3.6 s for other stages, against 1.9 s. In step 4, the two nod
 A commit that yields until a node's first input gradient might help there, but would double the time in which a fault loses two steps.
 
 A later searched plan with overlapping groups, on 31 of 32 other machines, reached 57.0% (40.5, 45.4 and 43.3 s). In both float32 runs the head ended its last forward task after 29 to 30 s, against 26 s in simulation and 25 s for separate groups,
-and the first stages then waited 8 to 12 s for gradients. At their measured speeds, the simulator was 8% too fast for the first of them, and 5% for the searched separate groups.
-So overlapping groups have not yet won a measured comparison with a fresh plan, and the search now takes them only if they are predicted 3% faster. The next thing to try is the order of the late micro-batches' forward tasks.
+and the first stages then waited 8 to 12 s for gradients. So overlapping groups have not won a measured comparison with a fresh plan.
+
+I then required them to be predicted 3% faster (bb21720a), and took that back. The search chose 8 groups of 4 with laps instead, which took 38.2 s with changing speeds in simulation, against 36.9 s.
+And the records do not justify a penalty: at their measured speeds, 4 steps with overlapping groups were simulated 6% too fast on average, 8 steps with plain stages 5%, and 2 steps with laps 11%.
+Alternating runs of overlapping groups against 9 plain stages, on the same machines, would settle it.
 
 ## 128 and 480 nodes
 
