@@ -8,10 +8,10 @@ COST_NODE_SECONDS = 20.0
 
 
 def select_new_nodes(offers, now):
-    """`offers` has the offered names by time. Node a is planned, and a step takes 5 s."""
+    """`offers` has the offered names by time. Node a is planned."""
     selector = GrowthSelector()
     for time, names in offers.items():
-        selector.record_offer(Cluster(tuple(map(build_node, names))), time // 5, time)
+        selector.record_offer(Cluster(tuple(map(build_node, names))), time)
     cluster = selector.select_nodes({"a"}, COST_NODE_SECONDS, now)
     return "".join(node.name for node in cluster.nodes).removeprefix("a")
 
@@ -22,10 +22,10 @@ def test_a_node_that_returns_after_one_loss_is_taken_at_once():
 
 
 def test_between_frequent_withdrawals_only_nodes_that_stay_free_are_taken():
-    offers = {time: "abc" if time % 10 else "ab" for time in range(0, 30, 5)}
-    assert select_new_nodes({0: "abc", 5: "ab", 9: "abc", 10: "ab"}, now=19) == ""
-    assert select_new_nodes({0: "abc", 5: "ab", 9: "abc", 10: "ab", 19: "abc"}, now=20) == "bc"
-    assert select_new_nodes(offers | {29: "ab", 30: "abcd", 31: "abc", 32: "abcd"}, now=32) == "b"
+    offers = {0: "abcd", 5: "abc", 10: "ab", 14: "abc"}
+    assert select_new_nodes(offers, now=14) == ""
+    assert select_new_nodes(offers | {18: "ab", 19: "abc"}, now=21) == "b"
+    assert select_new_nodes(offers, now=21) == "bc"
 
 
 def test_many_nodes_repay_a_restart_sooner():

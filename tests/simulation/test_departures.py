@@ -31,8 +31,8 @@ def test_a_rolling_reboot_with_empty_disks_loses_no_step_and_no_copy(
             for stored in record.list_checkpoints():
                 assert world.checker.count_copies(record.job_id, stored.checkpoint.key) >= 2
         world.queue.run_for(2)
-    status = world.wait_for_status(job_id, "running", world.get_status(job_id).step + 3)
-    assert (status.recovery_count, status.latest.node_count) == (0, node_count)
+    world.run_until(lambda: world.get_status(job_id).latest.node_count == node_count, 20)
+    assert world.get_status(job_id).recovery_count == 0
     world.checker.check_history(job_id)
 
 

@@ -5,31 +5,33 @@ from math import inf
 
 from soapstone.spec.cluster import Cluster
 
+# Withdrawals within this time have one cause, such as a rack's power supply.
+SIMULTANEOUS_SECONDS = 1.0
+
 
 class GrowthSelector:
     """Estimates how long each offered node will stay, from how often offers have been withdrawn.
 
-    A fault withdraws a node too. The withdrawals of one step count as one.
+    A fault withdraws a node too.
     """
 
     def __init__(self) -> None:
         self._cluster: Cluster | None = None
         self._offered_at: dict[str, float] = {}
         self._withdrawn_at = -inf
-        self._withdrawal_step: int | None = None
         self._withdrawal_interval_seconds = inf
 
-    def record_offer(self, cluster: Cluster, step: int, now: float) -> None:
-        """Record that the queue offers `cluster` at `now`, after the committed `step`."""
+    def record_offer(self, cluster: Cluster, now: float) -> None:
+        """Record that the queue offers `cluster` at `now`."""
         if cluster is self._cluster:
             return
         self._cluster = cluster
         previous = self._offered_at
         self._offered_at = {node.name: previous.get(node.name, now) for node in cluster.nodes}
-        if previous.keys() - self._offered_at.keys() and step != self._withdrawal_step:
+        is_separate = now - self._withdrawn_at > SIMULTANEOUS_SECONDS
+        if is_separate and previous.keys() - self._offered_at.keys():
             self._withdrawal_interval_seconds = now - self._withdrawn_at
             self._withdrawn_at = now
-            self._withdrawal_step = step
 
     def select_nodes(
         self, planned: Collection[str], cost_node_seconds: float, now: float

@@ -117,6 +117,7 @@ class JobMachine:
 
     def advance(self) -> None:
         """Apply timeouts, and start whatever can start."""
+        self.plans.growth.record_offer(self.queue_view.cluster, self.context.environment.get_time())
         if self.run is not None:
             self._step_phase()
         if self.is_active:
@@ -326,9 +327,7 @@ class JobMachine:
         activity = self.recomputer.describe() if self.record.is_recomputing else None
         self.show_state("running", self.policy.warning or activity or self.run.describe_overflow())
         if find_preemption(self.run, self.queue_view, self.context.membership) is None:
-            cluster = self.queue_view.cluster
-            planning = self.specification.planning
-            self.plans.search_in_background(self.run, cluster, planning.is_searching)
+            self.plans.search_in_background(self.run, self.specification.planning.is_searching)
 
     def _step_backing_off(self) -> None:
         if self.context.environment.get_time() >= self._retry_at:

@@ -93,7 +93,7 @@ class PlanSelector:
         self._given_plan_hashes: dict[str, str] = {}
         self.declined_node_count = 0
         self.has_kept_workers = False
-        self._growth = GrowthSelector()
+        self.growth = GrowthSelector()
         self._resized_offer: Offer | None = None
         self.losses = LossRate()
         self._searched_loss_rate = 0.0
@@ -172,12 +172,12 @@ class PlanSelector:
             return frozenset()
         return frozenset(plan.outline.nodes)
 
-    def search_in_background(self, run: Run, cluster: Cluster, is_searching: bool) -> None:
+    def search_in_background(self, run: Run, is_searching: bool) -> None:
         """Plan for new nodes, and if the strategy `is_searching`, improve on a quick plan.
 
         New nodes first get the running stages, because that plan is ready within the step.
         """
-        cluster = self._select_lasting_nodes(run, cluster)
+        cluster = self._select_lasting_nodes(run)
         offer, current = build_offer(cluster), self.current
         has_new_nodes = current is not None and not offer <= current.offer
         if is_searching and has_new_nodes and offer != self._resized_offer:
@@ -370,14 +370,12 @@ class PlanSelector:
         min_gain = compute_min_gain(predicted, measured_seconds, jitter)
         return max(MIN_RELATIVE_GAIN, min_gain - added_fraction)
 
-    def _select_lasting_nodes(self, run: Run, cluster: Cluster) -> Cluster:
-        """Return `cluster` without new nodes that may be withdrawn before they repay a restart."""
-        context = self._context
-        now = context.environment.get_time()
-        self._growth.record_offer(cluster, run.step, now)
+    def _select_lasting_nodes(self, run: Run) -> Cluster:
+        """Return the offer without new nodes that may not repay adding and removing them."""
         planned = {name for name, _, _ in self.current.offer} if self.current else set()
-        cost_node_seconds = run.restart_seconds * run.outline.node_count
-        return self._growth.select_nodes(planned, cost_node_seconds, now)
+        cost_node_seconds = 2 * run.restart_seconds * run.outline.node_count
+        now = self._context.environment.get_time()
+        return self.growth.select_nodes(planned, cost_node_seconds, now)
 
     def _compute_loss_rate(self) -> float:
         step_seconds = self.current.outline.step_seconds if self.current else 1.0
