@@ -69,3 +69,8 @@ def test_overlapping_groups_pass_the_work_of_a_slow_node_on_to_other_stages():
     seconds = simulate_step(problem, assembly).step_seconds
     # A separate group of three nodes, with as many copies of a weight, has 2.5 / 3 of its speed.
     assert simulate_step(slowed, assembly).step_seconds < seconds * 3 / 2.5
+
+
+def test_three_nodes_have_no_regular_pipeline_for_one_layer_and_a_large_head():
+    problem = Problem(describe_job(layer_count=1), describe_cluster(3))
+    assert not list(iterate_regular_pipelines(problem, build_groups(problem, 2)))

@@ -53,7 +53,7 @@ def iterate_regular_pipelines(problem: Problem, strategy: Strategy) -> Iterator[
     # A stage has at least one layer, so many nodes mean large groups.
     windows = [1] * (group_count > layer_count / 2) + [2] * (2 <= group_count <= layer_count)
     for window in windows:
-        count = round(layer_count / max(1, round(layer_count / group_count / window)))
+        count = max(1, round(layer_count / max(1, round(layer_count / group_count / window))))
         cuts = [layer_starts[layer_count * index // count] for index in range(count)]
         cuts += [head_start, len(positions) - 1]
         is_member = _choose_members(positions[cuts], speeds / speeds.sum(), window)
