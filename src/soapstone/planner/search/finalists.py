@@ -31,9 +31,6 @@ _MAX_FAILURE_COUNT = 6
 _NEIGHBOR_COUNT = 20
 _MAX_REGULAR_TASK_COUNT = 30_000
 
-_OVERLAP_PENALTY = 0.03
-"""Overlapping groups ran this much slower against their simulation (journal/staggering.md)."""
-
 
 class Finalist(NamedTuple):
     """An assembled strategy, its simulated step, and that step over the estimated one."""
@@ -206,13 +203,11 @@ class _Search:
         strategy = candidate.layout.build_strategy(problem.hardware)
         micro_batch_count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
         # The best of many other finalists has partly been lucky with the assumed speeds.
-        bonus = problem.hardware.speed_deviation / 6
+        penalty = candidate.penalty - problem.hardware.speed_deviation / 6
         for pipeline in iterate_regular_pipelines(problem, strategy):
             task_count = len(Phase) * micro_batch_count * len(pipeline.stages)
             groups = {stage.replicas for stage in pipeline.stages}
             task_count //= get_fold_factor(problem.hardware, groups, task_count)
-            is_overlapping = sum(len(s.replicas) for s in pipeline.stages) > len(problem.hardware)
-            penalty = candidate.penalty + (_OVERLAP_PENALTY if is_overlapping else -bonus)
             resized = candidate._replace(task_count=task_count, penalty=penalty)
             if task_count > _MAX_REGULAR_TASK_COUNT:
                 continue
