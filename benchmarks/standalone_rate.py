@@ -28,11 +28,15 @@ THREADS_PER_SIZE_FACTOR = 4
 """A node with k times these threads tries k times those sizes, as the planner would."""
 
 STEP_TOKENS = 4096
+SPARSE_STEP_TOKENS, SPARSE_SLOT_COUNT = 65536, 8
+"""Experts need long steps to repay their weights' quantization, and slots to gather gradients."""
+
 MAX_STEP_COUNT = 400
 THREAD_EXIT_SECONDS = 1.0
 """The threads of a closed engine refer to its arena until they exit."""
 
 VOCABULARY_ALIGNMENT = 64
+EXPERT_COUNT_KEYS = ("num_experts", "num_local_experts")
 
 
 def write_reduced_config(options: argparse.Namespace, path: Path) -> float:
@@ -49,15 +53,16 @@ def write_reduced_config(options: argparse.Namespace, path: Path) -> float:
 
 def iterate_token_seconds(options: argparse.Namespace, path: Path, tokens: int) -> Iterator[float]:
     """Yield the time of the tasks for each token, step after step, in micro-batches of `tokens`."""
+    is_sparse = not json.loads(path.read_text()).keys().isdisjoint(EXPERT_COUNT_KEYS)
     settings = argparse.Namespace(
         model=path,
         layers=None,
         vocabulary_size=None,
-        slots=1,
+        slots=SPARSE_SLOT_COUNT if is_sparse else 1,
         sequence_length=options.sequence_length,
         precision=options.precision,
         tokens=tokens,
-        micro_batches=max(1, STEP_TOKENS // tokens),
+        micro_batches=max(1, (SPARSE_STEP_TOKENS if is_sparse else STEP_TOKENS) // tokens),
         steps=MAX_STEP_COUNT,
     )
     job = create_job(settings, path.with_name("tokens.bin"))
