@@ -37,7 +37,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, redirect_stdout
+from contextlib import ExitStack, contextmanager, redirect_stdout, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -65,6 +65,9 @@ RATE_OPTIONS = ("config", "sequence_length", "precision")
 """The options on which the stand-alone rates depend."""
 
 POLL_SECONDS = 0.2
+HAND_OVER_SECONDS = 5
+"""After this long, a node that is handing over its copies gets a second signal, which stops it."""
+
 STOP_SECONDS = 30
 
 
@@ -129,6 +132,9 @@ def run_process(command: list, **keywords) -> Iterator[subprocess.Popen]:
         try:
             yield process
         finally:
+            process.terminate()
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(HAND_OVER_SECONDS)
             process.terminate()
             try:
                 process.wait(STOP_SECONDS)
