@@ -59,7 +59,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | Entry | Topic |
 |---|---|
 | [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
-| [adoption](adoption.md) | Failovers, updates and SIGTERM that discard no step; nodes that keep disconnecting |
+| [adoption](adoption.md) | Failovers, updates and SIGTERM that discard no step; nodes that keep disconnecting; when a job grows |
 | [import-reads](import-reads.md) | Reading each byte of a checkpoint on only one node |
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
 | [copies-review](copies-review.md) | What a review of deletions, backups, blame and quarantine found, and automatic verification |

@@ -54,3 +54,52 @@ A node was withheld for 30 s, doubled each time, if its second or any later sess
 most sessions are that short, and the job paused with healthy nodes idle. A cap on the withheld fraction would still withhold random nodes,
 and "no commit during the session" misses a node that survives one step each time. The rule is now relative: three disconnections in two
 minutes, plus four for each of the median node.
+
+## What the events cost
+
+`benchmarks/planned_events.py --nodes 5 --pin --global-batch 30`, one run of each version on five cores of a Zen 5 with a load above
+100, so only the counts are reliable. Steps took 2.6 s in the first run and 3.6 s in the second. The third release's run was ended
+before its digests were compared.
+
+| Event | Third release: restarts, cost in s | Now |
+|---|---|---|
+| A new name | 1 each; 5.2, 4.8, 4.8 | 0; 0.8, 0.9, 1.6 |
+| The only controller gets SIGKILL and starts again | 1 each; 4.1, 5.7, 5.1 | 0; 1.4, 1.5, 1.5 |
+| The same with SIGTERM | 1 each; 2.4, 6.4, 6.2 | 0; 1.2, 0.9, 0.4 |
+| A rolling reboot | 5 steps discarded; 11.5 s of 17 s | None discarded; 19.1 s of 44 s |
+
+The reboot now takes longer, because each node waits for a commit and for its copies, and the job runs on four nodes meanwhile. With steps
+of 3 s that costs more than it saves. It is meant for steps of minutes, and for nodes that do not return. The rule for disconnections
+was tested only in the simulator.
+
+## Growing, and a stream of short jobs
+
+A running job took new nodes only after a whole search, only for a gain of 5%, and never within its quantum, which each loss of a node
+renewed. So under a stream of short jobs it could only shrink. Idle nodes are now offered within the quantum, and first join the running
+stages, with the workers that a [loss](../docs/promises.md#finishing-a-step-after-a-loss) would keep too.
+
+Starting the joining node before the others are interrupted was not built. They rebuild their engines and load their chunks, which is more
+than a node without chunks has to do, so the pause would stay.
+
+Taking every free node at once would restart the job at every commit. `GrowthSelector` expects a node to stay for the last interval between
+two withdrawals, or for as long as it has been free. It takes the most nodes whose expected time repays the restarts.
+
+`benchmarks/short_jobs.py --pin`, 24 one-core nodes on a 32-core AMD EPYC, one run of each:
+
+| | Node time in committed steps | The large job's goodput | Its restarts | Mean wait, s |
+|---|---|---|---|---|
+| 22 jobs, steps of 7 s: third release | 0.835 | 0.78 | 4 | 2.9 |
+| The first rule | 0.811 | 0.84 | 10 | 4.1 |
+| 26 jobs, batch 96: third release | not measured | not measured | 4 | 3.1 |
+| The final rule | not measured | not measured | 4 | 3.5 |
+
+The last two runs reached their time limit while the reference was computed. They have only the controller's log and the waits, and no
+compared digests. The target of 0.90, without a longer wait, is missed.
+
+The first rule counted all withdrawals of one step as one, and charged one restart. It took nodes that it released a step later, and the
+short jobs waited for that commit. The final rule counts each withdrawal, and charges the restart that returns the nodes too.
+
+The largest remaining loss is the short jobs' own planning. A job of 8 s holds two nodes for 2.5 to 3.7 s while its plan is searched, against
+2 s in the third release. That lengthens its wait, and raises the peak that the large job must leave free. Two remedies are untried: searching
+while the job waits for its nodes, and a search budget that shrinks with the job's length. The second would also shorten the searches of
+benchmarks with few steps. Releasing a node in mid-step would end the wait for a commit, but discards that node's work.
