@@ -41,6 +41,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [staggering](staggering.md) | Moving work between stages: overlapping groups, and what else was ranked |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | Dynamic programming, enumeration and a random walk, and what each adds |
+| [search-challenge](search-challenge.md) | Hand plans that beat the search, a faster estimator, the descent over shapes and the shared head |
 | [slots](slots.md) | Slots, lanes and the order between a node's stages; simulating a sample of the replicas |
 | [first-search](first-search.md) | The tiers of the earlier search, near-ties, and the repair of a plan after a loss |
 | [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |

@@ -2,6 +2,8 @@
 
 Step times here are simulated, and `python -m benchmarks.search` reproduces the results. Planning times are wall times of one run on one core of a busy Zen 5.
 
+The [challenge](search-challenge.md) later replaced the enumeration and the estimator of this entry.
+
 ## Problem
 
 The [first search](first-search.md) had a few regular families and a random walk around them. On hundreds of servers, short scripts beat it by 1.4 times, because
