@@ -169,3 +169,11 @@ def test_groups_mix_slow_and_fast_nodes_if_their_speeds_are_uncertain(speed_devi
     layout = builder.build_layout(Shape(1, problem.job.max_sample_tokens, 16, 4, 4, sizing="even"))
     sums = [sum(speeds[node] for node in group.nodes) for group in layout.list_groups()]
     assert max_ratio - 0.05 <= max(sums) / min(sums) < max_ratio
+
+
+def test_the_estimate_of_data_parallelism_has_no_wait_for_slots():
+    problem = Problem(describe_job(layer_count=1), describe_cluster(2))
+    explorer, shape = Explorer(problem, "search"), Shape(1, 256, 2)
+    layout, _, estimate, *_ = explorer.add_layout(explorer.builder.build_layout(shape), shape)
+    simulation = simulate_strategy(problem, layout.build_strategy(problem.hardware), {}).simulation
+    assert estimate.step_seconds == pytest.approx(simulation.step_seconds, rel=0.05)

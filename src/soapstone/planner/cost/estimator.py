@@ -204,16 +204,19 @@ class _Estimator:
         ends += (1 - wave_fraction) * step_seconds + loads.flush.core_seconds @ self._members
         rest_seconds = (1 - wave_fraction) * step_seconds.max()
         # A micro-batch holds a slot until it has returned, and its weight gradient has run.
-        way_seconds = latencies[:2].sum(axis=0) + 2 * loads.transfer_seconds
-        held_seconds = way_seconds[::-1].cumsum()[::-1] + latencies[2]
+        way_seconds = (latencies[:2].sum(axis=0) + 2 * loads.transfer_seconds)[::-1].cumsum()[::-1]
+        away_seconds = way_seconds - latencies[:2].sum(axis=0)
+        held_seconds = away_seconds + loads.task_seconds.sum(axis=0)
         wave_counts = count / total_slots
         # A later stage with fewer slots is slow during about half of the first wave too.
         counted_seconds = (total_slots[0] - total_slots).clip(0) / count * step_seconds.max() / 2
         slot_seconds = ((wave_counts - 1) * held_seconds - counted_seconds).clip(0)
         # The last wave starts when as many micro-batches of the previous have returned as it has.
         last_seconds = (np.ceil(wave_counts) - wave_counts) * (held_seconds - spread_seconds)
+        # Only micro-batches that are away can leave a replica without work.
+        queue_seconds = (slot_seconds * away_seconds / held_seconds).max()
         later_seconds = max(
-            _combine_limits(slot_seconds.max(), rest_seconds), (slot_seconds + last_seconds).max()
+            _combine_limits(queue_seconds, rest_seconds), (slot_seconds + last_seconds).max()
         )
         wave_seconds = max(ends.max() - rest_seconds, path_time)
         return float(wave_seconds + later_seconds), ends
