@@ -62,6 +62,9 @@ class Space:
             first = first._replace(residency=Residency.NONE)
         changes: list[dict[str, Any]] = [{}, {"tokens": self._budgets[len(self._budgets) // 2]}]
         widths = [_get_neighbor(self._widths, n * least_width - 1, 1) for n in (1, 2)]
+        if name == "search":  # The leanest style is about the tensor split.
+            tokens = self._budgets[-1]
+            changes.append({"width": widths[1], "tokens": tokens, "style": MAX_STYLE_COUNT - 1})
         divisors = [n for n in range(1, self._layer_count) if self._layer_count % n == 0]
         for width in widths * (name in ("search", "3d")):
             counts = list_node_counts(min(node_count // width, MAX_GROUP_COUNT))
