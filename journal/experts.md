@@ -140,7 +140,7 @@ All of these are simulated steps of 8M tokens, against a bound of 15.5 to 15.9 s
 The first plans stored full state, at 1.3 drive writes a day. The choice of the format estimated the step at float32's rate, and tested only full state for wear. It now uses the
 job's precision, and tests every interval.
 
-Rates with 32 threads are missing. The only whole machines at hand were Zen 3, without VNNI or bfloat16 instructions.
+Rates with 32 threads [came later](search-challenge.md#rates), and are much lower.
 
 ## The PyTorch peer
 

@@ -41,8 +41,9 @@ follow at the pace of the busiest group or of the scarcest slots.
 
 - **The 30 cases**, at 8ead8826: no hand plan wins by 2%, and the closest by 1.8%. Searched steps are 0.89 of ba4f14d7's on average, from 0.66 to 1.01. That includes the new backward slices.
   The search was tuned on these cases, and the hand plans were simulated again but not improved, so this is no independent test.
-- **480 servers**: RESULTS480
-- **Enumeration on 2 or 3 nodes**: RESULTSOPT
+- **480 servers**: [docs/planner.md](../docs/planner.md#figures) has the table. Useful time at 400 GFLOP/s and at batch 256 with 2,048 and 16,384 tokens is 86.8, 77.0 and 80.8%, against
+  86.5, 64.8 and 81.1% before, and targets of 90, 85 and 85%. The 7B model at 128 x 32,768 takes 190.4 s, where the hand plan has 187.7 s; with thin uplinks it is 186.1 against 188.3 s.
+- **Enumeration on 2 or 3 nodes**: within 1% in 19 of 20 problems, and 1.7% slower in one.
 - **More resources**, at 2804ec1b: 5 of 100 pairs lost over 1%, by 1.3, 1.4, 2.1, 3.6 and 10%. In the two worst, the smaller cluster's plan ran as fast on the larger one. It was irregular, and the walk
   had found it by chance.
 - **Size**: 7,272 lines and 110 fractional constants, against 5,915 and 118 at 5d4d714. That includes int8, experts, resizing and regular pipelines.
@@ -60,6 +61,7 @@ Half of the walk's gain is now discounted, and each simulation makes similar lay
 - **Ordering the descent's moves by their past gains** was no better than a random order, in 12 pairs of runs.
 - **Giving each width turns in proportion to its cost** starved widths whose first shapes did not fit: 444 s where 340 s exists. Turns now follow the rank.
 - **More terms**: a soft maximum of the bounds, a wait for weight gradients, and a margin for routing each left the errors' deviation unchanged. The old model's factor for contended fetches had no effect.
+- **The wait for slots was also charged to a single stage**, which made data parallelism look up to 26% too slow. The enumeration found that, and none of the 30 cases did.
 - **Two changes of the task policy broke the shared head**, at 20.4 and 22.8 s against 13.6 s: alternating forward tasks with input gradients, and keeping micro-batches on their nodes. In both, the group
   before the head ran it before its own forward tasks, looked idle, and got all micro-batches. A test now checks the shares.
 - **The head before input gradients** ended its last task at 9.0 s instead of 12.3 s, and the step no sooner. The first groups idle until their first gradient, and the router, which evens out total backlogs, does not use them.
@@ -77,3 +79,6 @@ once a step, at 1.5 ns a weight. With both, the products of six shapes take 0.88
 
 The search used to add half of `speed_deviation` to plans whose nodes wait for each other. Twenty runs on separate machines were predicted 9% too fast after their second step, so that term moved into the prediction. Three
 later runs had errors of -3, +5 and -4%.
+
+At ba4f14d7, a layer of the sparse 30B model took 93 core-ms a token with 32 threads, and 67 with 16. The earlier projection had assumed 58, from 3 threads. Some of that is the clock: the peak of a core
+falls by 13% from 16 to 32 threads. The norms, the router and the sums of partial results, 9% of the layer, took longer with 32 threads than with 16. So the example's rate fell from 135 to 89 GFLOP/s, and 15.5 days became 20.5.
