@@ -290,7 +290,7 @@ def test_frozen_worker_is_silent_and_dies_with_its_agent(controller, job):
 
 def test_worker_over_the_memory_limit_is_killed(controller, job):
     prelude = (
-        "import soapstone.runtime.worker as worker, time\n"
+        "import soapstone.runtime.worker_resources as worker, time\n"
         "worker.Engine = lambda *_: (bytearray(b'x') * (600 << 20), time.sleep(3600))"
     )
     _, sessions = start_pair(controller, prelude=prelude, memory_bytes=600 << 20)

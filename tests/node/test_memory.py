@@ -12,7 +12,11 @@ def test_a_new_worker_does_not_report_the_peak_of_the_previous_one():
     meter.peak_memory_bytes = 1 << 30
     idle_task_group = SimpleNamespace(create_task=lambda coroutine: coroutine.close())
     supervisor = Supervisor(object(), meter, idle_task_group)
-    supervisor.start_worker(SimpleNamespace(job_id="job-1", generation=1), None, print)
+    supervisor.start_worker(
+        SimpleNamespace(job_id="job-1", generation=1, step=0),
+        SimpleNamespace(data_roots=None),
+        print,
+    )
     meter.measure_memory(supervisor.worker_id)
     assert (supervisor.get_progress().job_id, meter.peak_memory_bytes) == ("job-1", 0)
 
