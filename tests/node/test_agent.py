@@ -299,6 +299,30 @@ def test_worker_over_the_memory_limit_is_killed(controller, job):
     assert sessions[0].heartbeat.peak_memory_bytes > 600 << 20
 
 
+def test_the_memory_limit_holds_without_a_controller(controller, job, tmp_path):
+    os.mkfifo(trigger_path := tmp_path / "trigger")
+    prelude = (
+        "import soapstone.runtime.worker_resources as worker, threading, time\n"
+        "def allocate():\n"
+        f"    open('{trigger_path}').read()\n"
+        "    _ = bytearray(b'x') * (1 << 30), time.sleep(3600)\n"
+        "def create_engine(*arguments, create=worker.Engine):\n"
+        "    threading.Thread(target=allocate, daemon=True).start()\n"
+        "    return create(*arguments)\n"
+        "worker.Engine = create_engine"
+    )
+    processes, sessions = start_pair(controller, prelude=prelude, memory_bytes=1 << 30)
+    generation = Generation(sessions, job, 1)
+    generation.run_workers()
+    generation.collect_step()
+    (worker,) = processes[0].children()[0].children()
+    sessions[0].connection.close()
+    silent = controller.accept_session(messages.Refusal(reason="try again", is_permanent=False))
+    assert silent.join.worker is not None
+    trigger_path.write_text("")
+    wait_until(lambda: has_ended(worker))
+
+
 def test_missing_chunks_and_missing_data_are_classified(controller, job, tmp_path):
     _, sessions = start_pair(controller)
     first = Generation(sessions, job, 1)

@@ -39,6 +39,8 @@ from soapstone.transport.address import get_listener_address, open_listener
 
 logger = logging.getLogger(__name__)
 
+MEMORY_CHECK_SECONDS = 0.5
+
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 _MIN_BATCH_POLICY_CORES = 4
@@ -115,7 +117,16 @@ class _Agent:
                     task_group.create_task(self._zygote.receive_replies(self._meter.set_replayers))
                     speed = await self._zygote.wait_until_ready()
                 supervisor = Supervisor(self._zygote, self._meter, task_group)
+                task_group.create_task(self._limit_memory_between_sessions(supervisor))
                 await self._run_sessions(supervisor, speed)
+
+    async def _limit_memory_between_sessions(self, supervisor: Supervisor) -> None:
+        """A worker computes on without a controller, when no heartbeat checks its memory."""
+        while True:
+            await asyncio.sleep(MEMORY_CHECK_SECONDS)
+            if self._session and not self._session.is_joined and supervisor.worker_id:
+                self._meter.measure_memory(supervisor.worker_id)
+                supervisor.enforce_memory_limit(self._session.join.node.memory_bytes)
 
     def _handle_termination(self, exit_node: Callable[[], object]) -> None:
         """Call `exit_node` after a handover, or at once if no controller can direct one."""

@@ -65,7 +65,7 @@ class Session:
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._has_stored_step = False
-        self._is_joined = False
+        self.is_joined = False
         self._exit_node: Callable[[], object] | None = None
         self._entry_counts: Counter[str] = Counter()
         self.node = self.join.node
@@ -106,12 +106,12 @@ class Session:
             progress_interval_seconds=welcome.heartbeat_seconds / 2,
         )
         heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
-        self._is_joined = True
+        self.is_joined = True
         try:
             while True:
                 self._dispatch_message(await self._receive_message(welcome.timeout_seconds))
         finally:
-            self._is_joined = False
+            self.is_joined = False
             if self._exit_node is not None:
                 self._exit_node()
             has_ended.set()
@@ -126,7 +126,7 @@ class Session:
 
         Return False, and do nothing, unless the session is joined and has not asked before.
         """
-        if not self._is_joined or self._exit_node is not None:
+        if not self.is_joined or self._exit_node is not None:
             return False
         self._exit_node = exit_node
         self._send_heartbeat()
