@@ -76,6 +76,11 @@ and no commits. A step has 8,192 tokens. The goal is 1.02. The pairs differ by m
 In `perf` samples of three layers of 135M, the checksums of activations take 3.6% of the kernels' time in float32, and about 6% in bfloat16. They take 2.0% for 1.1B in int8.
 These shares include waits for memory that the kernel would otherwise have itself. Row-wise kernels still sum [from the cache](fused-checksums.md#where-to-sum), not from registers.
 
+## Equality
+
+`python -m benchmarks.equality_matrix --precision int8` is still incomplete. On 6 cores of the overloaded machine, 27 of its 40 cases ran their 600 steps with the reference's digests:
+all 20 on 2 and 3 nodes, and 7 on 5 and 8. Three more reached the timeout of 600 s after 411 to 521 equal steps, with at most 2.3 s between commits. The other ten did not finish.
+
 ## What failed, or was left
 
 - The first tile lock was held across an expert's chains. With 32 threads on a loaded machine, that kernel then took 3.2 times its CPU time, because the others
