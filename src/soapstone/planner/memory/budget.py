@@ -21,8 +21,8 @@ from soapstone.spec.commit_streams import count_commit_streams
 
 _INSTRUCTION_BYTES, _PASS_BYTES = 300, 2000
 
-_PEER_BYTES = 32 << 10
-"""A bound on the objects of a peer's four connections (journal/scaling.md)."""
+_PEER_BYTES = 64 << 10
+"""A peer's four connections. Half of it fell short on 480 nodes (journal/large-clusters.md)."""
 
 _OWNED_CHUNK_BYTES = 4096
 
