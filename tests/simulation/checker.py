@@ -92,7 +92,10 @@ class Checker:
         require(is_intact, f"P1: a store deleted {key}, a link of one of {later}")
 
     def note_discard(self, request):
-        self._discard_disks[request.job_id, request.holding] = self._list_disks()
+        self._discard_disks[request.job_id, request.holding] = {
+            disk: disk.list_valid_chunks(request.job_id, request.holding.key)
+            for disk in self._list_disks()
+        }
 
     @contextmanager
     def check_discard(self, request, disk):
@@ -101,7 +104,8 @@ class Checker:
         Both remaining holders may have lost their disks since the request was sent.
         """
         job_id, key = request.job_id, request.holding.key
-        lost_disks = self._discard_disks[job_id, request.holding] - self._list_disks()
+        earlier_chunks = self._discard_disks[job_id, request.holding]
+        lost_disks = earlier_chunks.keys() - self._list_disks()
         needed = self.list_needed_keys(job_id)
         before = {other: disk.list_valid_chunks(job_id, other) for other in needed}
         yield
@@ -109,7 +113,8 @@ class Checker:
             for chunk in chunks - disk.list_valid_chunks(job_id, other):
                 require(other == key, f"P1: a store deleted {key}, a link of {other}")
                 copies = (item.list_valid_chunks(job_id, key) for item in self._list_disks())
-                is_safe = len(lost_disks) >= 2 or any(chunk in item for item in copies)
+                lost_count = sum(chunk in earlier_chunks[item] for item in lost_disks)
+                is_safe = lost_count >= 2 or any(chunk in item for item in copies)
                 require(is_safe, f"P1: a store deleted the last copy of chunk {chunk} of {key}")
 
     def check_job_deletion(self, job_id):

@@ -395,7 +395,7 @@ def test_a_reservation_does_not_reduce_the_turns_of_a_job_that_needs_all_nodes(n
         add_large_model(model, "b")
         wide = add_job(model, "a", node_count, node_count)
         fractions.append(measure_running_fraction(model, wide))
-    assert fractions[1] > fractions[0] - 0.02 > 0.28
+    assert 0.55 > fractions[1] > fractions[0] - 0.02 > 0.28
 
 
 def test_a_job_beyond_its_node_quota_delays_no_priority_of_another_user():
