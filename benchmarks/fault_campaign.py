@@ -5,7 +5,8 @@ Each seed is one cluster of 3 etcd members, 3 controllers and 3 to 6 nodes, with
 With --shared it has 8 to 12 nodes on 3 to 6 hosts, and two or three jobs at a time. With
 --corruption it also gets flipped bits and read errors, and --faults-per-cluster counts only those.
 With --slow and without --corruption, a node has a slow disk, one a slow CPU, and one slow links.
-Without --corruption, each seed ends with the loss of two hosts' disks at once.
+With --phases it has 8 nodes, and faults and one-way partitions strike at breakpoints of a step.
+Without --corruption and --phases, each seed ends with the loss of two hosts' disks at once.
 The files of a seed that fails stay in DIR. The last line of standard output is one JSON object.
 """
 
@@ -26,6 +27,7 @@ from tests.faults.campaign import run_campaign
 from tests.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_campaign
 from tests.faults.history import read_events
 from tests.faults.launcher import Launcher
+from tests.faults.phase_campaign import run_phase_campaign
 from tests.faults.shared_campaign import run_shared_campaign
 from tests.support.jobs import FAMILY_CONFIGS, TINY_CONFIGS
 
@@ -51,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_mutually_exclusive_group().add_argument
     add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
     add("--corruption", action="store_true", help="flipped bits, in both precisions and formats")
+    add("--phases", action="store_true", help="losses at breakpoints, on plans that keep work")
     return parser.parse_args()
 
 
@@ -72,6 +75,7 @@ def add_summaries(summaries: list[dict]) -> dict:
 def run_seed(options: argparse.Namespace, seed: int) -> dict:
     """Run one cluster's campaign, and return the summary of its records."""
     directory, error = options.directory.absolute() / f"seed{seed}", None
+    interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
     try:
         with Launcher() as launcher:
             if options.shared:
@@ -92,8 +96,9 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                     options.families,
                     options.precision,
                 )
+            elif options.phases:
+                run_phase_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
             else:
-                interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
                 run_campaign(
                     launcher,
                     directory,
