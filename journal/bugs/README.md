@@ -496,3 +496,4 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A replica was set aside twice](replica-set-aside-twice.md)
 - [A frozen controller woke in its restored term, and showed an old step](frozen-controller-in-restored-term.md)
 - [A rank ran the pieces of one micro-batch out of order](pieces-out-of-order.md)
+- [A lane was reused while an abandoned piece still had transfers](abandoned-piece-scratch.md)

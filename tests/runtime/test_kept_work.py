@@ -9,7 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
-from soapstone.planner.planning import plan_job
+from soapstone.planner.planning import build_plan, plan_job
+from soapstone.runtime.executor import Executor
 from soapstone.runtime.monitor import SuspendedError
 from soapstone.spec.errors import CorruptionError
 from tests.support.bit_flips import flip_random_bit
@@ -191,3 +192,24 @@ def test_a_flip_in_kept_sums_is_detected(tmp_path):
         flip_random_bit(list(generations.engines[name].sums.matrices.values()), random.Random(0))
         with pytest.raises(CorruptionError, match="does not match its checksum"):
             generations.run_plan(resize_to_nodes(job, plan, range(1, 4)))
+
+
+@pytest.mark.parametrize("strategy_name", ["fsdp", "tensor"])
+def test_no_piece_follows_an_abandoned_one_with_transfers(tmp_path, monkeypatch, strategy_name):
+    job, _ = build_pipeline(tmp_path, 1, 2)
+    strategy = plan_job(job, build_cluster(2), strategy_name).strategy
+    strategy = replace(strategy, micro_batch_tokens=job.max_sample_tokens)
+    plan = build_plan(job, build_cluster(2), strategy)
+    slots = tuple((2,) * len(stage.replicas) for stage in strategy.stages)
+    plan = replace(plan, schedule=replace(plan.schedule, slots=slots))
+    executors = []
+
+    def interrupt_piece(executor, lane, run):
+        executors.append(executor)
+        generations.continue_step()
+        raise SuspendedError
+
+    monkeypatch.setattr(Executor, "_continue_piece", interrupt_piece)
+    with closing(Generations(job)) as generations:
+        generations.run_plan(plan)
+    assert executors and len(executors) == len(set(executors))

@@ -108,6 +108,12 @@ class SlotTable:
         """Return the key that both ends give `transfer`."""
         return self._sequence, slot.micro_batch, transfer.channel
 
+    def has_scratch_transfers(self, lane: Lane) -> bool:
+        """Return whether the first piece of `lane` may send from or receive into its scratch."""
+        (slot, *_), _ = lane.queue[0]
+        stage = self._stages[slot.stage]
+        return stage.width > 1 or not stage.is_resident
+
     def handle_command(self, command: Command) -> None:
         """Carry out `command`, or queue it in its lane."""
         match command:
