@@ -139,6 +139,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [separate-machines](separate-machines.md) | Runs on clusters of separate machines |
 | [cluster-runs](cluster-runs.md) | The quality of int8, and the task executor on 32 machines |
 | [large-clusters](large-clusters.md) | Efficiency on 16 to 480 nodes, slow nodes, and PyTorch on the same machines |
+| [targets](targets.md) | Every speed and scale target of the fourth release, with its latest value |
 
 ## Bugs
 
