@@ -50,6 +50,22 @@ stores, which hash and encrypt what they serve, and seemed to use about as much 
 Not built: a low priority for the store's thread, which holds the GIL that commits need; and pacing writers to 2% of their node's cores. Pacing would bound
 the slowdown by construction, and is the next thing to try. It would stretch this backup beyond a minute, so it must end when further steps wait.
 
+## Slowdown without other load
+
+The same command on an AMD EPYC (Zen 3, AVX2, 32 cores), with `--python` for the single writer (ba4f14d7), in two alternating runs of one backup each.
+A second cluster ran at the same time on other cores, with `--nodes 8 --global-batch 16 --directory /dev/shm`. Nothing else ran.
+
+| | 2 nodes, one writer | 2 nodes, now | 8 nodes, one writer | 8 nodes, now |
+|---|---|---|---|---|
+| Steps during a backup are slower by | 52, 44% | 17, 9% | 31, 16% | -1, 6% |
+| Steps that overlap the backup | 2, 2 | 7, 10 | 4, 3 | 5, 6 |
+| Time lost to one backup | 2.5, 2.2 s | 2.7, 1.9 s | 2.4, 1.0 s | -0.1, 0.6 s |
+| The backup's time during training | 6.9, 6.3 s | 17.6, 21.7 s | 8.9, 6.6 s | 9.0, 9.3 s |
+| The same on idle nodes | 2.5, 2.9 s | 1.6, 1.9 s | 2.7, 2.6 s | 1.8, 1.8 s |
+
+Two nodes miss the 5% in both runs, so load does not explain the earlier miss. They lose as much time as before, spread over more steps.
+Eight nodes meet it in one run of two. Their normal step took 1.93 s in one run and 1.66 s in the other, so these samples cannot resolve 5%.
+
 ## Node count
 
 `--config benchmarks/models/llama_400m.json --sequence-length 16 --backup-every 0 --rounds 2 --strategy fsdp --directory /dev/shm`, on an idle AMD EPYC with AVX2

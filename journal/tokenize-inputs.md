@@ -38,6 +38,21 @@ Shards need an output directory. Sharding `--output a.bin` by size would have br
 
 ## Speed
 
-The aim was 90% of the tokenizers library's rate on 32 cores. At 400 MB the whole command reaches 69 to 77% for JSON Lines, 65 to 76% with gzip or
-Zstandard, 60 to 74% for tables and 52 to 62% with xz. Nothing was tuned yet. The likely causes are the start of 32 processes in a run of 10 s, and one
-process that decompresses, sends and writes everything. Neither was measured by itself, nor was memory at ten times the input.
+The aim was 90% of the tokenizers library's rate on 32 cores. At 400 MB, with GPT-2's tokenizer on Zen 5, the whole command reached 69 to 77% for JSON Lines,
+65 to 76% with gzip or Zstandard, 60 to 74% for tables and 52 to 62% with xz. In a profile, the library takes 94% of the workers' CPU time, and the parent process
+needs about 4 ms for each MB, or 20 ms with xz. That suggested fixed costs, so a larger input was timed.
+
+These runs use the functions of `benchmarks.tokenize_formats` and SmolLM2-135M's tokenizer, on an idle AMD EPYC (Zen 3, AVX2, 32 cores). The library encoded the
+2 GB at 58.7 MB/s. Each figure is from one run, the library's too, so differences of a few percent may be noise.
+
+| Format | MB/s at 200 MB | MB/s at 2 GB | Of the library's rate, at 2 GB | Peak MiB at 200 MB | Peak MiB at 2 GB |
+|---|---|---|---|---|---|
+| JSON Lines | 32.0 | 50.8 | 87% | 1,351 | 1,345 |
+| gzip | 39.4 | 53.5 | 91% | 1,354 | 1,346 |
+| Zstandard | 38.9 | 55.1 | 94% | 1,331 | 1,327 |
+| xz | 33.9 | 39.5 | 67% | 1,353 | 1,351 |
+| Parquet | 31.9 | 51.7 | 88% | 1,607 | 1,637 |
+| Arrow | 35.9 | 47.2 | 80% | 1,589 | 1,638 |
+
+Memory is flat. Two formats reach 90%, and four miss it. The two sizes fit a fixed cost of 1 to 3 s, which explains most of the gap on small inputs, but not
+xz's: its 25 ms for each MB are close to the parent's CPU time, so decompression in one process probably limits it. Arrow's miss was not investigated.

@@ -35,6 +35,12 @@ must equal the divisor that was used, which also proves that the loss saw each t
 The estimate of the rounding error used one token count for two things: how many blocks are rounded, and what divides
 their sum. With 5% of the targets unmasked, it would have been 4.5 times too small, so it now takes both counts.
 
+## The cost of a mask
+
+The aim was 98% of a plain job's input tokens/s. `measure_rate` of `benchmarks.mixed_sources`, with that benchmark's model, gave 2,225 tokens per CPU second without a mask
+and 2,212 with half of the targets masked, or 99.4%. That is one pair of 8-step runs on one core of an AMD EPYC (Zen 3), both equal to the reference.
+The variance is unknown, and one node does not pay the extra round trip, so the aim is not established for a cluster.
+
 ## A step without targets
 
 PyTorch gives NaN. A zero gradient would still apply momentum and weight decay, for no data. The step is skipped, exactly
