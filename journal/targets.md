@@ -38,7 +38,8 @@ Each value is the latest measured, not always on the final code. The linked entr
 | | At most 1% without faults | 0.07% of a worker's CPU time | Yes |
 | | An [independent check](kept-work-review.md) | No wrong digest; one bug, fixed | Yes |
 | Recipes | A second submission reads under 1%, within 20 s | 0.2%; 2.5% of 100,000 tiny files, in 16 to 19 s | Partly |
-| | `tokenize` at 90% of its library | See [its entry](tokenize-inputs.md#speed) | |
+| | `tokenize` at 90% of its library | [67 to 94%](tokenize-inputs.md#speed) at 2 GB, with flat memory | In two of six formats |
+| | Masked jobs keep 98% of the rate | 99.4%, in one pair of runs | Probably |
 | Operations | One `sbatch` through a killed task and a requeue | Tested against Slurm 22.05 | Yes |
-| | A backup gets faster with more nodes, and slows training by at most 5% | See [its entry](parallel-backups.md) | |
+| | A backup gets faster with more nodes, and slows training by at most 5% | 5.1 s on 4 nodes and 3.1 s on 16; [9 to 17% slower](parallel-backups.md) on 2 nodes, and -1 to 6% on 8 | No |
 | | [The queue](queue-leases.md) is no worse in the replay | 4,385 jobs against 4,356; shorter waits of light users; the worst share by demand 2.4% against 3.0%, by queued jobs 20.7% against 14.7% | Mostly |
