@@ -96,3 +96,10 @@ all 20 on 2 and 3 nodes, and 7 on 5 and 8. Three more reached the timeout of 600
   That explains most of the 1.16 s that [committing added](int8-kernels.md#where-the-time-goes) on 4 cores. Step 2 commits late because it is the first with a replay.
 - Sharing one quantized input among query, key and value would save 1.2% on 32 threads. But it would lie unguarded in the workspace between passes, which a recomputed slice also uses.
 - Non-temporal stores might save the quantizers a quarter of their traffic. Only an idle machine with VNNI can show that, so they were not tried.
+
+## The whole model afterwards
+
+With all these changes, the 1.1B model in int8 at batch 64 x 512 committed 1,197 tokens/s on 32 Zen 5 vCPUs, against 1,381 before. Commits came 13.3, 26.3, 32.8, 23.1 and 29.7 s
+apart, against 21.6 to 25.9 s before, and the digests are equal. Each figure is one run. A test run shared the machine for about the first 45 s of this one, and several GB
+had just been deleted from its disk. So the concurrent streams have shown no gain, and may have lost some. The first interval is near the predicted 12.8 s, which suggests
+that commits still bind; their time was not recorded. PyTorch in bfloat16, with eight processes and shared weights, reached 764 tokens/s in one timed step.

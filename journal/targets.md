@@ -19,7 +19,7 @@ Each value is the latest measured, not always on the final code. The linked entr
 | | The int8 equality matrix | 27 of 40 cases equal; the others did not finish | Incomplete |
 | | Checks cost at most 2% in float32 and 4% in int8 | 3.9%; about 3.3%, partly estimated | No |
 | | Within 2% of the first release | 0.99 to 1.01 times its CPU time, but 1.08 for 135M in bfloat16 | No |
-| | int8: 1.6 times the previous release, and 2.2 times PyTorch | 1.67 and 1.99 on 4 cores | No |
+| | int8: 1.6 times the previous release, and 2.2 times PyTorch | 1.67 and 1.99 on 4 cores; 1.57 times PyTorch on 32 | No |
 | | int8 sends 60% of bfloat16's bytes | 42 to 98%, by plan | No |
 | [Search](search-challenge.md) | Equals the four hand plans within 60 s | Three of four; 98 and 132 s at a context of 131,072 | No |
 | | No hand plan wins by over 2% in 30 cases | One wins by 3.1%, after tuning on those cases | No |
