@@ -27,12 +27,12 @@ from soapstone.planner.planning import plan_job
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.spec.job import Job
-from tests.simulation.training import build_job
 from tests.support.controllers import ControllerProcess
 from tests.support.ended_jobs import write_corpus, write_finished_jobs
 from tests.support.engines import build_cluster
 from tests.support.etcd import EtcdCluster
 from tests.support.history import generate_row, store_rows
+from tests.support.simulation.training import build_job
 
 JOBS_PER_YEAR = 12_600
 MEAN_STEP_COUNT = 650

@@ -22,13 +22,13 @@ from functools import partial
 from pathlib import Path
 
 from soapstone.spec.precision import Precision
-from tests.faults import checker
-from tests.faults.campaign import run_campaign
-from tests.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_campaign
-from tests.faults.history import read_events
-from tests.faults.launcher import Launcher
-from tests.faults.phase_campaign import run_phase_campaign
-from tests.faults.shared_campaign import run_shared_campaign
+from tests.support.faults import checker
+from tests.support.faults.campaign import run_campaign
+from tests.support.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_campaign
+from tests.support.faults.history import read_events
+from tests.support.faults.launcher import Launcher
+from tests.support.faults.phase_campaign import run_phase_campaign
+from tests.support.faults.shared_campaign import run_shared_campaign
 from tests.support.jobs import FAMILY_CONFIGS, TINY_CONFIGS
 
 

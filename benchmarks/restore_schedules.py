@@ -14,9 +14,9 @@ from multiprocessing import Pool
 
 import pytest
 
-from tests.simulation.events import ViolationError
-from tests.simulation.mutants import MUTANTS
-from tests.simulation.restore_schedule import run_schedule
+from tests.support.simulation.events import ViolationError
+from tests.support.simulation.mutants import MUTANTS
+from tests.support.simulation.restore_schedule import run_schedule
 
 
 def run_seed(seed: int, mutant_name: str | None = None) -> tuple[int, Counter[str], str | None]:

@@ -26,5 +26,5 @@ range of columns is a range of bytes, which holds only at the boundaries of scal
 Compiled kernels keep a boolean, because they specialize on it as a literal. Their Python entry points take `Precision`.
 `Precision` is a string enumeration with the job file's values, so stored jobs and their fingerprints are unchanged.
 
-`tests/graph/linear_gate.py` keeps a private tensor as bfloat16, and runs under random plans with the reference's digests.
+`tests/support/linear_gate.py` keeps a private tensor as bfloat16, and runs under random plans with the reference's digests.
 Partial sums must be float32, and lowering refuses others.

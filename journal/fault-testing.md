@@ -252,7 +252,7 @@ I expected a bug in `yield_ticket`, and found none by reading. The reference gav
 
 | Change | Verdict |
 |---|---|
-| The simulated disk and checker, and `tests/faults/disks.py`, follow a link to an earlier generation | As strict. The simulated gradient names its previous state apart from the ledger, and real files are replayed to their hashes. Deletions are now checked across generations too |
+| The simulated disk and checker, and `tests/support/faults/disks.py`, follow a link to an earlier generation | As strict. The simulated gradient names its previous state apart from the ledger, and real files are replayed to their hashes. Deletions are now checked across generations too |
 | The simulated worker writes a segment for each group | As strict: it awaits each, and a crash can now fall between them |
 | Mutants follow renamed functions; one is new | The simulator catches each |
 | Concurrent recorders, hosts and kept steps (3c11910) | Stricter, with the same limits and draws. A seed's later jobs now have other search seeds. Cancellations follow the last fault, so the campaign does not show that they are durable |

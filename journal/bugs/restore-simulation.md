@@ -12,7 +12,7 @@ proved wrong in the comparison. Resumed jobs were exempt from the digest check, 
 
 ## Fix
 
-`tests/simulation/restore_schedule.py` keeps its own model of what was acknowledged, by the rule that the API uses: submissions, resumed jobs, pauses,
+`tests/support/simulation/restore_schedule.py` keeps its own model of what was acknowledged, by the rule that the API uses: submissions, resumed jobs, pauses,
 cancellations, resumes, updates, pins, deletions, tokens, verifications and wrong steps. It restores any earlier snapshot or nothing, possibly
 right after an acknowledgement. Nodes join in any order: one may be stale, empty or without manifests, any may answer late, and the controller may fail in
 the middle. It compares as soon as a request would be answered, and again when all have joined. At the end it checks kept steps, copies, and every digest of

@@ -7,7 +7,7 @@ from soapstone.client import Client
 from soapstone.protocol.api import BackupDescription, Specification
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InitialState, InputFile
-from tests.simulation.training import build_job
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 

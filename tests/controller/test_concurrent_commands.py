@@ -13,8 +13,8 @@ from soapstone.protocol.api import Planning
 from soapstone.protocol.registry import Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.training import build_job
 from tests.support.controllers import TOKEN, ControllerProcess
+from tests.support.simulation.training import build_job
 
 pytestmark = pytest.mark.process
 

@@ -17,9 +17,9 @@ from soapstone.protocol.record import InactiveState, Recomputation
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
-from tests.simulation.training import build_job
 from tests.support.commands import wait_until
 from tests.support.history import generate_row, store_rows
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 

@@ -22,8 +22,8 @@ from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import InputFile, TokenFile
 from tests.controller.metadata.test_metadata import begin_term, build_change, build_creation
-from tests.simulation.training import build_job
 from tests.support.history import generate_row, store_rows
+from tests.support.simulation.training import build_job
 
 
 @pytest.fixture

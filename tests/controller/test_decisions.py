@@ -17,8 +17,8 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.spec import checkpoint_steps
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Checkpoint, InputFile, Resources
-from tests.simulation.training import build_job
-from tests.simulation.world import build_node
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import build_node
 
 
 def allocate_names(*demands):

@@ -7,7 +7,7 @@ from soapstone.jobs.compare import list_changes
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
-from tests.simulation.training import build_job
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 

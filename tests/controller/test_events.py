@@ -7,9 +7,9 @@ import pytest
 
 from soapstone.controller.events import index
 from soapstone.controller.events.log import EVENT_PREFIX
-from tests.simulation.training import build_job
 from tests.support.commands import BackgroundCommand, get_refusal, run_command, wait_until
 from tests.support.controllers import TOKEN
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 from tests.support.witnessed_cluster import WitnessedCluster
 

@@ -9,8 +9,8 @@ from soapstone.controller.archive import archiver, takeover
 from soapstone.controller.metadata.store import Transaction
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.job import Ancestor
-from tests.simulation.training import build_job
 from tests.support.ended_jobs import write_finished_jobs
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 

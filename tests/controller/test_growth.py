@@ -2,7 +2,7 @@
 
 from soapstone.controller.job.growth import GrowthSelector
 from soapstone.spec.cluster import Cluster
-from tests.simulation.world import build_node
+from tests.support.simulation.world import build_node
 
 COST_NODE_SECONDS = 20.0
 

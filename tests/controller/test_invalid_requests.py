@@ -11,7 +11,7 @@ from soapstone.data.roots import is_under_roots, list_backups
 from soapstone.spec.attachments import BLOCK_BYTES, decompress_block, hash_block
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile
-from tests.simulation.training import build_job
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 

@@ -20,9 +20,9 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, EpochOrder, InputFile, Mixture, SampleSource
 from tests.controller.metadata.test_metadata import build_creation
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World
 from tests.support.commands import wait_until
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 from tests.support.stores import build_retain
 from tests.support.threaded_controller import ThreadedController
 

@@ -9,8 +9,8 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.options import ControllerOptions
 from soapstone.protocol import api
-from tests.simulation.training import build_job
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN
+from tests.support.simulation.training import build_job
 
 
 async def raise_error(request):

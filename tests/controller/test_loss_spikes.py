@@ -9,7 +9,7 @@ from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from soapstone.spec import job as job_spec
 from soapstone.spec.metrics import StepMetrics
-from tests.simulation.training import build_job
+from tests.support.simulation.training import build_job
 
 
 def commit_losses(losses, step_seconds=1.0, has_disk=True, last_step=10**6, **checkpoint):

@@ -20,8 +20,8 @@ from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.plan import Plan
 from soapstone.transport.frames import encode_frame
-from tests.simulation.world import build_node
 from tests.support.jobs import build_tiny_job
+from tests.support.simulation.world import build_node
 
 pytestmark = pytest.mark.process
 

@@ -13,8 +13,8 @@ from soapstone.protocol.api import BackupDescription
 from soapstone.spec.attachments import split_files
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InitialState, InputFile
-from tests.simulation.training import build_job
 from tests.support.controllers import TOKEN
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 

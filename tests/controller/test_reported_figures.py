@@ -10,8 +10,8 @@ from soapstone.controller.recomputation_commands import verify_job
 from soapstone.protocol.api import VerifyRequest
 from tests.simulation.test_archive import archive_jobs
 from tests.simulation.test_recomputation import wait_for_recomputed_step
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 def test_the_summary_lists_every_job_without_a_copy(monkeypatch):

@@ -13,8 +13,8 @@ from soapstone.client import Client, ClusterUnavailableError, UpdateConflictErro
 from soapstone.protocol.registry import Limits
 from soapstone.protocol.request_order import RECENT_ID_COUNT
 from soapstone.spec.errors import InputError
-from tests.simulation.training import build_job
 from tests.support.controllers import TOKEN
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 fetch_response = client_module._fetch_response

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from soapstone.controller import root_checker
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
-from tests.simulation.training import build_job
 from tests.support.controllers import ControllerProcess
+from tests.support.simulation.training import build_job
 
 pytestmark = pytest.mark.process
 

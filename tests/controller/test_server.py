@@ -17,11 +17,11 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
 from soapstone.transport.channel import open_channel
 from soapstone.transport.connection import open_connection
-from tests.simulation.training import build_job
-from tests.simulation.world import build_node
 from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TOKEN, ControllerProcess
 from tests.support.etcd import write_certificate
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import build_node
 
 pytestmark = pytest.mark.process
 

@@ -17,8 +17,8 @@ from soapstone.protocol.api import Specification
 from soapstone.spec.checkpoint_steps import count_required_checkpoints
 from soapstone.spec.job import Checkpoint, Resources
 from tests.jobs.test_sources import PLAIN_DATA, resolve_recipe
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 @pytest.mark.parametrize("interval", [3, 40, 500])

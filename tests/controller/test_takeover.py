@@ -15,9 +15,9 @@ from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
 from soapstone.protocol.api import Specification, Submission
-from tests.simulation.training import build_job
 from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN
+from tests.support.simulation.training import build_job
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from soapstone.data import roots
 from soapstone.spec.errors import DataUnavailableError, InputError
 from soapstone.spec.job import InputFile
 from soapstone.spec.redaction import redact_urls
-from tests.simulation.training import build_job
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 ROOT = "https://files.invalid/"

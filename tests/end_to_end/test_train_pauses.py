@@ -8,8 +8,8 @@ import pytest
 from soapstone.cli.export import run_export
 from soapstone.cli.train_monitor import TrainMonitor
 from soapstone.spec.errors import SoapstoneError
-from tests.faults.disks import flip_byte
 from tests.support.commands import BackgroundCommand, read_tree, run_command, write_job_file
+from tests.support.faults.disks import flip_byte
 
 NODES = ("--nodes", 2, "--cores-per-node", 1)
 

@@ -14,9 +14,9 @@ from soapstone.cli import options
 from soapstone.cli.connection import TOKEN_VARIABLE, create_client
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.plan import Plan
-from tests.faults import checker
-from tests.faults.history import read_events
-from tests.faults.recorder import Recorder
+from tests.support.faults import checker
+from tests.support.faults.history import read_events
+from tests.support.faults.recorder import Recorder
 
 MAX_PRINTED_VIOLATIONS = 20
 

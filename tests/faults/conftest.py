@@ -2,8 +2,8 @@ import contextlib
 
 import pytest
 
-from tests.faults.launcher import Launcher
-from tests.faults.scenario import REDO_LOG_INTERVAL, start_scenario
+from tests.support.faults.launcher import Launcher
+from tests.support.faults.scenario import REDO_LOG_INTERVAL, start_scenario
 
 
 @pytest.fixture(scope="session")

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from soapstone.spec.job import Checkpoint
-from tests.faults.scenario import ENDLESS_STEP_COUNT
+from tests.support.faults.scenario import ENDLESS_STEP_COUNT
 from tests.support.jobs import build_tiny_job
 
 FAULTS = [("agent", "before_fsync"), ("controller", "before_commit")]

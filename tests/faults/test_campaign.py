@@ -1,7 +1,7 @@
 """A short random campaign. benchmarks/fault_campaign.py runs long ones."""
 
-from tests.faults.campaign import run_campaign
-from tests.faults.scenario import in_both_formats
+from tests.support.faults.campaign import run_campaign
+from tests.support.faults.scenario import in_both_formats
 from tests.support.jobs import SPARSE_FAMILIES
 
 

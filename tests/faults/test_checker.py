@@ -8,8 +8,8 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.registry import Quarantine
 from soapstone.spec.job import Checkpoint
 from soapstone.spec.metrics import StepMetrics
-from tests.faults import checker
-from tests.faults.history import (
+from tests.support.faults import checker
+from tests.support.faults.history import (
     FINAL_CLIENT,
     End,
     Exported,

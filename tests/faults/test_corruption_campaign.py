@@ -1,6 +1,6 @@
 """A short campaign of flipped bits. `benchmarks/fault_campaign.py --corruption` runs long ones."""
 
-from tests.faults.corruption_campaign import run_corruption_campaign
+from tests.support.faults.corruption_campaign import run_corruption_campaign
 
 RELAYS_BF16_REDO_LOG_SEED = 27
 

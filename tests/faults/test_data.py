@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults.scenario import check_recorded_run
+from tests.support.faults.scenario import check_recorded_run
 
 
 def get_token_path(scenario):

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from tests.faults import disks
-from tests.faults.scenario import in_both_formats
+from tests.support.faults import disks
+from tests.support.faults.scenario import in_both_formats
 
 pytestmark = in_both_formats
 

@@ -9,10 +9,10 @@ from soapstone.client import Client
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import Transaction
 from soapstone.local import etcd
-from tests.faults.cluster import TOKEN, Cluster
-from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
 from tests.support.commands import wait_until
 from tests.support.etcd import call_until_available
+from tests.support.faults.cluster import TOKEN, Cluster
+from tests.support.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
 from tests.support.jobs import build_tiny_job
 
 ALARM_TIMEOUT_SECONDS = 25

@@ -15,9 +15,9 @@ from soapstone.protocol.identity import CLUSTER_FILE_NAME
 from soapstone.storage import cluster_identity
 from soapstone.storage.replica import Replica
 from tests.controller.test_attachments import build_job_with_tokenizer
-from tests.faults.cluster import TOKEN, Cluster
-from tests.faults.patches import wrap_function
 from tests.support.commands import wait_until
+from tests.support.faults.cluster import TOKEN, Cluster
+from tests.support.faults.patches import wrap_function
 
 
 def refuse_writes(flag_path, pattern):

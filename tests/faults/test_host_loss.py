@@ -6,8 +6,8 @@ import random
 import pytest
 
 from soapstone.spec.job import Checkpoint
-from tests.faults import disks
-from tests.faults.host_loss import check_host_loss
+from tests.support.faults import disks
+from tests.support.faults.host_loss import check_host_loss
 from tests.support.jobs import build_tiny_job
 
 

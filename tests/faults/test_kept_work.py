@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults.scenario import ENDLESS_STEP_COUNT, REDO_LOG_INTERVAL
+from tests.support.faults.scenario import ENDLESS_STEP_COUNT, REDO_LOG_INTERVAL
 from tests.support.generations import build_pipeline
 
 

@@ -8,10 +8,14 @@ import psutil
 import pytest
 
 from soapstone.spec.job import Checkpoint
-from tests.faults.cluster import kill_processes
-from tests.faults.recorder import Recorder
-from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS, check_recorded_run
 from tests.support.commands import BackgroundCommand, kill_member, read_json, wait_until
+from tests.support.faults.cluster import kill_processes
+from tests.support.faults.recorder import Recorder
+from tests.support.faults.scenario import (
+    ENDLESS_STEP_COUNT,
+    RECOVERY_LIMIT_SECONDS,
+    check_recorded_run,
+)
 from tests.support.jobs import build_tiny_job
 
 

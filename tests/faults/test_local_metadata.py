@@ -8,7 +8,6 @@ import psutil
 
 from soapstone.client import Client
 from soapstone.spec.job import Checkpoint
-from tests.faults.cluster import kill_processes
 from tests.support.commands import (
     BackgroundCommand,
     kill_member,
@@ -17,6 +16,7 @@ from tests.support.commands import (
     wait_until,
 )
 from tests.support.etcd import flip_database_byte
+from tests.support.faults.cluster import kill_processes
 from tests.support.jobs import build_tiny_job
 
 

@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from tests.faults import checker, history, mutations
-from tests.faults.patches import get_disk_fault_path
-from tests.faults.scenario import check_recorded_run
+from tests.support.faults import checker, history, mutations
+from tests.support.faults.patches import get_disk_fault_path
+from tests.support.faults.scenario import check_recorded_run
 
 PAUSED_TIMEOUT_SECONDS = 2
 

@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from tests.faults import checker, disks, history
-from tests.faults.scenario import in_both_formats
+from tests.support.faults import checker, disks, history
+from tests.support.faults.scenario import in_both_formats
 
 CRASH_INTERVAL_SECONDS = 2
 

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from soapstone.spec.job import Checkpoint
-from tests.faults.scenario import ENDLESS_STEP_COUNT, FULL_STATE_INTERVAL, REDO_LOG_INTERVAL
+from tests.support.faults.scenario import ENDLESS_STEP_COUNT, FULL_STATE_INTERVAL, REDO_LOG_INTERVAL
 from tests.support.jobs import build_tiny_job
 
 PHASE_GROUPS = {

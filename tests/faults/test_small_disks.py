@@ -7,11 +7,11 @@ import pytest
 
 from soapstone.models.build import build_graph
 from soapstone.spec.job import Checkpoint, Resources
-from tests.faults import checker, disks
-from tests.faults.cluster import Cluster
-from tests.faults.patches import limit_disks
-from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
 from tests.support import commands
+from tests.support.faults import checker, disks
+from tests.support.faults.cluster import Cluster
+from tests.support.faults.patches import limit_disks
+from tests.support.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
 from tests.support.jobs import build_tiny_job
 
 OWNER_COUNT = 8

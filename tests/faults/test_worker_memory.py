@@ -5,8 +5,8 @@ import functools
 import random
 
 from soapstone.failpoints import set_failpoint
-from tests.faults.scenario import REDO_LOG_INTERVAL, in_both_formats
 from tests.support.bit_flips import flip_random_bit
+from tests.support.faults.scenario import REDO_LOG_INTERVAL, in_both_formats
 
 # The failpoint, the memory or the part of a frame, and the reason that the worker must report.
 STATE_FLIPS = [

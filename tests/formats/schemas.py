@@ -9,7 +9,7 @@ import msgspec
 from msgspec import inspect
 
 from soapstone.protocol.versions import PROTOCOL_VERSION
-from tests.formats.fixture_job import get_current_versions
+from tests.support.fixture_job import get_current_versions
 
 SCHEMAS_PATH = Path(__file__).parent / "recorded_schemas"
 RELEASED_VERSIONS = {

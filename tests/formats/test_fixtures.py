@@ -18,10 +18,10 @@ from soapstone.protocol.messages import Fence
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.plan import Plan
 from soapstone.storage.store import ChunkStore
-from tests.formats import fixture_job
-from tests.formats.fixture_job import NODE_OPTIONS, SNAPSHOT_INTERVALS
+from tests.support import fixture_job
 from tests.support.commands import get_refusal, read_json, read_steps, run_command
 from tests.support.commit_gate import get_metadata_path
+from tests.support.fixture_job import NODE_OPTIONS, SNAPSHOT_INTERVALS
 
 pytestmark = pytest.mark.process
 

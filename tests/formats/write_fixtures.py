@@ -13,8 +13,7 @@ from soapstone.cli.connection import open_job
 from soapstone.controller.metadata.history import BLOCK_SUFFIX
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.protocol.registry import Limits
-from tests.formats import fixture_job
-from tests.support import commands
+from tests.support import commands, fixture_job
 from tests.support.commit_gate import block_commit, get_metadata_path
 
 # The history has a packed block and single rows, and redo chains of two lengths end in the stores.

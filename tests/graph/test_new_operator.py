@@ -10,9 +10,9 @@ from soapstone.models import build
 from soapstone.models.families.llama import Llama
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
-from tests.graph.linear_gate import LinearGate
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
+from tests.support.linear_gate import LinearGate
 
 RANDOM_PLAN_COUNT = 10
 

@@ -12,8 +12,8 @@ from soapstone.client import ClusterUnavailableError
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError, InputWarning
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, InitialState
-from tests.simulation.training import build_job
 from tests.support.controllers import TOKEN
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.kernels.processes import run_python
+from tests.support.kernel_processes import run_python
 
 COPY_PROGRAM = """
 import numpy as np

@@ -7,7 +7,7 @@ import pytest
 from soapstone.kernels import self_test
 from soapstone.kernels.jit.cache import get_cache_directory, has_cpu_feature
 from soapstone.kernels.simd import paths
-from tests.kernels.processes import run_python
+from tests.support.kernel_processes import run_python
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="these are x86-64 targets")
 

@@ -7,7 +7,7 @@ import pytest
 from soapstone.kernels import self_test
 from soapstone.kernels.matmul import products as matmul
 from soapstone.kernels.threadpool import pool
-from tests.kernels.processes import AVX2_ENVIRONMENT, run_python
+from tests.support.kernel_processes import AVX2_ENVIRONMENT, run_python
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])

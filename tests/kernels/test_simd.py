@@ -9,7 +9,7 @@ from soapstone.kernels import simd
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.jit.compiler import Float32Array, Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.threadpool.pool import kernel
-from tests.kernels.processes import AVX2_ENVIRONMENT, run_python
+from tests.support.kernel_processes import AVX2_ENVIRONMENT, run_python
 
 
 @kernel

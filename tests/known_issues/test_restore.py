@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.simulation.events import ViolationError
-from tests.simulation.history import History, list_cases
+from tests.support.simulation.events import ViolationError
+from tests.support.simulation.history import History, list_cases
 
 PAUSED_JOB = "submit; train 3; pause; wait 5; snapshot; save_disks"
 LIMITS = {

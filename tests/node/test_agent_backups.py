@@ -19,8 +19,8 @@ from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.errors import StoreError
-from tests.faults.recorder import compute_backup_digest
 from tests.support import stores
+from tests.support.faults.recorder import compute_backup_digest
 from tests.support.jobs import build_tiny_job
 
 KEY = StateKey(3, 1)

@@ -24,10 +24,10 @@ from soapstone.protocol.messages import BackupHelper, WriteBackup
 from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.job import Job
 from soapstone.storage.errors import StoreError
-from tests.faults.recorder import compute_backup_digest
 from tests.node.test_agent_backups import run_backup_in_process
 from tests.support import stores
 from tests.support.commands import wait_until
+from tests.support.faults.recorder import compute_backup_digest
 from tests.support.jobs import build_tiny_job
 from tests.support.s3 import serve_s3
 

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from soapstone.data import roots
 from soapstone.node import backup_cleanup, backup_destination
 from soapstone.spec.errors import InputError
-from tests.faults.recorder import compute_backup_digest
 from tests.node.test_agent_backups import (  # noqa: F401
     backup_request,
     run_backup,
     run_backup_in_process,
     store,
 )
+from tests.support.faults.recorder import compute_backup_digest
 
 JOB_ID = "job-0123456789ab"
 

@@ -13,9 +13,9 @@ from soapstone.node.options import NodeOptions
 from soapstone.protocol import messages
 from soapstone.spec.errors import InputError
 from soapstone.storage.store import ChunkStore
-from tests.simulation.world import World
 from tests.support.commands import wait_until
 from tests.support.scripted_controller import ScriptedController
+from tests.support.simulation.world import World
 
 # The disk is full for as long as the file exists.
 PRELUDE = """

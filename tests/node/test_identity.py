@@ -11,7 +11,7 @@ from soapstone.node import host
 from soapstone.protocol.messages import Join
 from soapstone.protocol.versions import VERSIONS
 from soapstone.storage.cluster_identity import ClusterFile
-from tests.simulation.world import World, build_node
+from tests.support.simulation.world import World, build_node
 
 
 def build_join(name, host_name=None, **fields):

@@ -16,7 +16,7 @@ from soapstone.operations.doctor import (
 from soapstone.operations.etcd_checks import MemberStatus, judge_members
 from soapstone.protocol.api import ControllerStatus, LogStatus, NodeStatus, WitnessStatus
 from soapstone.protocol.versions import VERSIONS
-from tests.simulation.world import build_node
+from tests.support.simulation.world import build_node
 
 
 def describe_findings(findings):

@@ -7,7 +7,7 @@ import pytest
 from soapstone.outputs.follow import JobFollower
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_backup_visibility import finish_job, start_job, update_checkpoint
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])

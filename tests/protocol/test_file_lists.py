@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from soapstone.protocol.api import Specification, Submission
 from soapstone.protocol.file_lists import decode_specification, decode_submission
 from soapstone.spec.job import InputFile, TokenFile
-from tests.simulation.training import build_job
+from tests.support.simulation.training import build_job
 
 FILES = tuple(TokenFile(InputFile(f"/{index}.bin", 8, "0"), "uint16", 0, 4) for index in range(200))
 DATA = replace(build_job().data, files=FILES)

@@ -6,10 +6,10 @@ from soapstone.controller import commands
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.spec.job import Resources
-from tests.simulation.actions import fail_over
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.actions import fail_over
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 def list_workers(world):

@@ -16,12 +16,12 @@ from soapstone.protocol.record import Origin, Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, InputFile, Resources, TokenFile
-from tests.simulation.actions import retire_absent_nodes
-from tests.simulation.schedules import Schedule
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import corrupt_chunk, list_holders, list_stored_steps
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.schedules import Schedule
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 @pytest.fixture(autouse=True)

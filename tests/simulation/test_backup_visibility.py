@@ -13,10 +13,10 @@ from soapstone.protocol.messages import Heartbeat, WriteBackup
 from soapstone.protocol.registry import Quarantine
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import drop_messages, finish_job, retire_absent_nodes
 from tests.simulation.test_copies import list_backup_steps, update_checkpoint
 from tests.simulation.test_scenarios import start_job
-from tests.simulation.world import World
+from tests.support.simulation.actions import drop_messages, finish_job, retire_absent_nodes
+from tests.support.simulation.world import World
 
 
 def run_job(node_count, unmounted_names, backup_url="/backups"):

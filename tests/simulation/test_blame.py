@@ -12,7 +12,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 def list_problems(world):

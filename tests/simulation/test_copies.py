@@ -13,7 +13,6 @@ from soapstone.protocol import api, messages
 from soapstone.protocol.storage_notes import describe_lost_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.holders import list_host_sets
 from tests.simulation.test_scenarios import (
     corrupt_chunk,
     finish_job,
@@ -23,8 +22,9 @@ from tests.simulation.test_scenarios import (
     list_stored_steps,
     start_job,
 )
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.holders import list_host_sets
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])

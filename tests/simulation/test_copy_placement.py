@@ -15,8 +15,6 @@ from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import messages
 from soapstone.protocol.ranges import count_chunks
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation import training
-from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_archive import wait_for_archive
 from tests.simulation.test_scenarios import (
     finish_job,
@@ -25,8 +23,10 @@ from tests.simulation.test_scenarios import (
     list_holders,
     start_job,
 )
-from tests.simulation.training import CHUNK_COUNT
-from tests.simulation.world import World, build_node
+from tests.support.simulation import training
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.training import CHUNK_COUNT
+from tests.support.simulation.world import World, build_node
 
 STATE_BYTES = 1000
 

@@ -12,9 +12,6 @@ from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation import schedules
-from tests.simulation.actions import retire_absent_nodes
-from tests.simulation.outcome import wait_for_service
 from tests.simulation.test_archive import ArchiveSchedule
 from tests.simulation.test_recomputation import (
     replace_nodes,
@@ -22,8 +19,11 @@ from tests.simulation.test_recomputation import (
     wait_for_result,
 )
 from tests.simulation.test_scenarios import finish_job, list_stored_steps, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation import schedules
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.outcome import wait_for_service
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 
 def lower_keep_latest(machine):

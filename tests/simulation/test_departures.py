@@ -4,8 +4,8 @@ import pytest
 
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 def terminate_nodes(world, names):

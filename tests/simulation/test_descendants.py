@@ -16,10 +16,10 @@ from soapstone.protocol.messages import StepWork, WorkerFailed
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import InitialState, InputFile
-from tests.simulation.actions import finish_job
 from tests.simulation.test_suspect_steps import quarantine_node, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation.actions import finish_job
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
 """A node that returns is used again, unless it disconnects far more often than the others."""
 
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 def list_excluded_nodes(world):

@@ -10,7 +10,7 @@ from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 @pytest.fixture

@@ -13,11 +13,11 @@ from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Shard
 from soapstone.protocol.ranges import build_ranges, iterate_chunks, subtract_ranges
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation import training
 from tests.simulation.test_copy_placement import STATE_BYTES
 from tests.simulation.test_scenarios import finish_job, get_latest_key, hold_job, start_job
-from tests.simulation.training import CHUNK_COUNT
-from tests.simulation.world import World, build_node
+from tests.support.simulation import training
+from tests.support.simulation.training import CHUNK_COUNT
+from tests.support.simulation.world import World, build_node
 
 CHUNK_BYTES = STATE_BYTES / CHUNK_COUNT
 

@@ -3,9 +3,9 @@
 import pytest
 
 from soapstone.protocol import messages
-from tests.simulation.actions import drop_messages, fail_over
 from tests.simulation.test_scenarios import start_job
-from tests.simulation.world import World
+from tests.support.simulation.actions import drop_messages, fail_over
+from tests.support.simulation.world import World
 
 
 def test_nodes_that_the_predecessor_releases_late_pause_no_job():

@@ -3,7 +3,7 @@
 import pytest
 
 from soapstone.protocol import registry
-from tests.simulation.history import History, list_cases
+from tests.support.simulation.history import History, list_cases
 
 PAUSED_JOB = (
     "nodes 3; drain 2; submit; train 3; (cancel; archive|wait 0); snapshot; resume; train 20; "

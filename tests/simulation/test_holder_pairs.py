@@ -13,7 +13,6 @@ from soapstone.controller.replication.trimming import plan_trim
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Shard
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.holders import list_host_sets
 from tests.simulation.test_copy_placement import STATE_BYTES, count_racks
 from tests.simulation.test_full_disk_recovery import LimitedDisk
 from tests.simulation.test_scenarios import (
@@ -23,8 +22,9 @@ from tests.simulation.test_scenarios import (
     list_holders,
     start_job,
 )
-from tests.simulation.training import CHUNK_COUNT
-from tests.simulation.world import World, build_node
+from tests.support.simulation.holders import list_host_sets
+from tests.support.simulation.training import CHUNK_COUNT
+from tests.support.simulation.world import World, build_node
 
 KEPT_INTERVAL = 40
 

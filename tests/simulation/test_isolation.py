@@ -11,7 +11,7 @@ from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import finish_job
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 def start_two_jobs(world):

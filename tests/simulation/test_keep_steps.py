@@ -7,8 +7,8 @@ from soapstone.controller.replication.retention import check_listed_steps
 from soapstone.spec.checkpoint_steps import is_checkpoint_step
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 @pytest.mark.parametrize("snapshot_interval", [1, 4])

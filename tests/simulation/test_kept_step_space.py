@@ -6,7 +6,7 @@ from soapstone.protocol import messages
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_copy_placement import STATE_BYTES
 from tests.simulation.test_scenarios import start_job
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 def test_kept_steps_count_against_the_free_space_of_an_older_measurement():

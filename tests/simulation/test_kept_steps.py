@@ -15,8 +15,8 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_copies import list_backup_steps, update_checkpoint
 from tests.simulation.test_scenarios import finish_job, hold_job, list_stored_steps, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])

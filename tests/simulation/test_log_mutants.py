@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.simulation import mutants
-from tests.simulation.events import ViolationError
-from tests.simulation.history import History
+from tests.support.simulation import mutants
+from tests.support.simulation.events import ViolationError
+from tests.support.simulation.history import History
 
 PAUSED_JOB = "submit; train 3; pause; wait 5; snapshot"
 STALE_PAIR = f"nodes 4; {PAUSED_JOB}; pin a; wait 1; kill 0 1; pin b; kill 2 3"

@@ -7,10 +7,10 @@ from soapstone.controller import commands
 from soapstone.controller.metadata.legacy_values import LegacyRecord, LegacyRegistry, convert_record
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import drop_messages, fail_over, finish_job
 from tests.simulation.test_copies import list_backup_steps, update_checkpoint
 from tests.simulation.test_scenarios import hold_job, start_job
-from tests.simulation.world import World
+from tests.support.simulation.actions import drop_messages, fail_over, finish_job
+from tests.support.simulation.world import World
 
 
 def prepare_job(node_count=3, stop_job=finish_job, backup_every=5):

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
-from tests.simulation.actions import finish_job
 from tests.simulation.test_descendants import build_child, train_parent
-from tests.simulation.training import compute_reference_digest
-from tests.simulation.world import World
+from tests.support.simulation.actions import finish_job
+from tests.support.simulation.training import compute_reference_digest
+from tests.support.simulation.world import World
 
 
 def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other():

@@ -6,8 +6,8 @@ from soapstone.models.config_keys import NEUTRAL_VALUES
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 def test_a_resume_by_id_changes_only_the_rope_settings(monkeypatch):

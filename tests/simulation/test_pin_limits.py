@@ -8,8 +8,8 @@ from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_queue import submit_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 def test_kept_steps_origins_and_requested_pins_have_separate_limits():

@@ -15,10 +15,10 @@ from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
-from tests.simulation.outcome import wait_for_service
-from tests.simulation.schedules import Schedule
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation.outcome import wait_for_service
+from tests.support.simulation.schedules import Schedule
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 
 def submit_job(world, user, key="job", last_step=200, sizing=None, **overrides):

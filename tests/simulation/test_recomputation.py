@@ -8,12 +8,12 @@ from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.actions import retire_absent_nodes
-from tests.simulation.schedules import Schedule
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import finish_job, hold_job, list_stored_steps, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.schedules import Schedule
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])

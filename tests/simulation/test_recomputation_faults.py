@@ -8,7 +8,6 @@ from soapstone.protocol.api import VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.actions import retire_absent_nodes
 from tests.simulation.test_recomputation import (
     replace_nodes,
     start_child,
@@ -16,8 +15,9 @@ from tests.simulation.test_recomputation import (
     wait_for_result,
 )
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 
 @pytest.fixture

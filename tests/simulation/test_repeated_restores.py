@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from tests.simulation.history import History
 from tests.simulation.test_histories import TWO_TIMELINES
 from tests.simulation.test_scenarios import list_stored_steps
+from tests.support.simulation.history import History
 
 
 def draw_start_order(generator, node_count):

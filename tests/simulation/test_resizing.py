@@ -2,8 +2,8 @@
 
 from soapstone.spec.job import Resources
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 
 def record_plan_requests(world):

@@ -6,7 +6,7 @@ from soapstone.controller import commands
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol.record import PROGRESS_PIN
-from tests.simulation.history import History
+from tests.support.simulation.history import History
 
 with_each_restore = pytest.mark.parametrize("restore", ["restore", "lose_metadata"])
 

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.restore_schedule import run_schedule
+from tests.support.simulation.restore_schedule import run_schedule
 
 SCHEDULE_COUNT = 200
 BATCH_SIZE = 20

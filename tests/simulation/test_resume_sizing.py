@@ -13,7 +13,7 @@ from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from tests.simulation.test_queue import submit_job
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 def test_a_resume_passes_a_lowered_node_quota_if_the_job_now_fits(monkeypatch):

@@ -13,9 +13,9 @@ from soapstone.protocol.record import Origin
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Model, Resources
-from tests.simulation.disk import CORRUPT
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation.disk import CORRUPT
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])

@@ -14,11 +14,11 @@ from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol.messages import Retain
 from soapstone.storage.ledger import Ledger
 from soapstone.storage.snapshots import SnapshotSchedule
-from tests.simulation.controller import SimulatedController
-from tests.simulation.disk import Store
-from tests.simulation.events import ViolationError
-from tests.simulation.metadata_store import MemoryStore
-from tests.simulation.schedules import Schedule
+from tests.support.simulation.controller import SimulatedController
+from tests.support.simulation.disk import Store
+from tests.support.simulation.events import ViolationError
+from tests.support.simulation.metadata_store import MemoryStore
+from tests.support.simulation.schedules import Schedule
 
 SCHEDULE_COUNT = 2000
 BATCH_SIZE = 100

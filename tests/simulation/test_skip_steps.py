@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from soapstone.controller import commands
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.errors import InputError
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 def update_skip_steps(world, job_id, *steps):

@@ -14,7 +14,7 @@ from soapstone.spec.job import Checkpoint, Model
 from tests.simulation.test_copies import update_checkpoint
 from tests.simulation.test_queue import submit_job
 from tests.simulation.test_scenarios import finish_job, hold_job
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 STEP_BYTES = 2000
 SIZING = Sizing(1, None, 1000, 4.0)

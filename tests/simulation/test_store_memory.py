@@ -7,9 +7,9 @@ from soapstone.controller import commands
 from soapstone.protocol import api, messages
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES, DEFAULT_IDLE_MEMORY_BYTES
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation import training
 from tests.simulation.test_scenarios import start_job
-from tests.simulation.world import World
+from tests.support.simulation import training
+from tests.support.simulation.world import World
 
 
 @pytest.fixture

@@ -9,9 +9,9 @@ from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.stragglers import adaptation
 from soapstone.protocol import messages
 from soapstone.spec.job import Resources
-from tests.simulation.schedules import Schedule
 from tests.simulation.test_scenarios import start_job
-from tests.simulation.world import World
+from tests.support.simulation.schedules import Schedule
+from tests.support.simulation.world import World
 
 
 def test_schedules_with_stragglers_keep_the_promises(monkeypatch):

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from soapstone.controller import commands, recomputation_commands
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import finish_job, kill_nodes
-from tests.simulation.outcome import wait_for_service
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.test_suspect_steps import quarantine_node
-from tests.simulation.witness import ReplicaFile
-from tests.simulation.world import World
+from tests.support.simulation.actions import finish_job, kill_nodes
+from tests.support.simulation.outcome import wait_for_service
+from tests.support.simulation.witness import ReplicaFile
+from tests.support.simulation.world import World
 
 
 @pytest.fixture

@@ -18,8 +18,8 @@ from tests.simulation.test_recomputation import (
     wait_for_recomputed_step,
 )
 from tests.simulation.test_scenarios import finish_job, hold_job
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from soapstone.controller import commands
 from soapstone.spec.job import Resources
 from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.world import World
+from tests.support.simulation.world import World
 
 
 def update_job(world, job_id, **changes):

@@ -5,12 +5,12 @@ import pytest
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.protocol.record import Origin
 from soapstone.spec.job import Checkpoint
-from tests.simulation.actions import kill_nodes, restart_nodes
 from tests.simulation.test_descendants import delete_job, train_parent
 from tests.simulation.test_recomputation import wait_for_recomputed_step
 from tests.simulation.test_suspect_steps import quarantine_node
-from tests.simulation.training import build_job
-from tests.simulation.world import World, build_node
+from tests.support.simulation.actions import kill_nodes, restart_nodes
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
 
 HOLDERS = ("node1", "node2")
 

@@ -5,10 +5,10 @@ import pytest
 from soapstone.controller.recomputation_commands import verify_job
 from soapstone.protocol.api import VerifyRequest
 from soapstone.spec.errors import InputError
-from tests.simulation.actions import finish_job
 from tests.simulation.test_recomputation import run_verification
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.actions import finish_job
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 
 def remove_history_rows(world, steps):

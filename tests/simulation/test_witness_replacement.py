@@ -1,8 +1,8 @@
 """A takeover replaces a witness whose disk is new, before the coordinator runs."""
 
-from tests.simulation.actions import finish_job
 from tests.simulation.test_scenarios import start_job
-from tests.simulation.world import World
+from tests.support.simulation.actions import finish_job
+from tests.support.simulation.world import World
 
 
 def test_a_takeover_replaces_the_only_witness_of_one_of_two_hosts():

@@ -6,7 +6,7 @@ import pytest
 
 from soapstone.spec.job import Checkpoint
 from soapstone.storage.snapshots import SnapshotSchedule
-from tests.simulation.training import build_job
+from tests.support.simulation.training import build_job
 
 SIZES = {3: 30, 4: 10, 5: 20, 8: 15, 9: 15, 20: 30}
 

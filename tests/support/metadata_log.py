@@ -14,7 +14,7 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.witness import ReadPage, WitnessHello
 from soapstone.storage.replica import Replica
-from tests.simulation.metadata_store import MemoryStore
+from tests.support.simulation.metadata_store import MemoryStore
 
 TICK_SECONDS = 0.01
 

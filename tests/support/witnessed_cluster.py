@@ -15,10 +15,10 @@ from soapstone.spec.job import Resources
 from soapstone.storage.replica import Replica
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.channel import open_channel, serve_channels
-from tests.simulation.training import build_job
-from tests.simulation.world import build_node
 from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TIMEOUTS
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import build_node
 from tests.support.threaded_controller import ThreadedController
 
 # It asks for more nodes than exist, so the controller requests no plan.

@@ -23,12 +23,12 @@ from soapstone.protocol.messages import Heartbeat
 from soapstone.spec.job import Resources
 from tests.controller.dashboard.conftest import issue_trusted_certificate, open_page, sign_in
 from tests.end_to_end.test_cluster_commands import Session
-from tests.simulation.training import build_job
-from tests.simulation.world import build_node
 from tests.support.commands import BackgroundCommand, kill_member, wait_until, write_job_file
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.ended_jobs import write_finished_jobs
 from tests.support.etcd import EtcdCluster
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import build_node
 from tests.support.stub_nodes import run_stub_nodes
 
 pytestmark = pytest.mark.exclusive

@@ -24,11 +24,11 @@ from soapstone.protocol.messages import Heartbeat
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from tests.controller.dashboard.conftest import sign_in
 from tests.end_to_end.test_cluster_commands import start_local
-from tests.simulation.world import build_node
 from tests.support.commands import wait_until, write_job_file
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.history import generate_row, store_rows
 from tests.support.jobs import build_tiny_job
+from tests.support.simulation.world import build_node
 from tests.support.stub_nodes import run_stub_nodes
 
 pytestmark = pytest.mark.exclusive

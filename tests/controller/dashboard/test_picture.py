@@ -8,8 +8,8 @@ from soapstone.controller.dashboard.picture import draw_job_plan, draw_plan, tim
 from soapstone.planner.planning import plan_job
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.plan import Plan, Prediction, Schedule, Split, Stage, Strategy
-from tests.simulation.world import build_node
 from tests.support.jobs import build_tiny_job
+from tests.support.simulation.world import build_node
 
 
 def count_boxes(svg):

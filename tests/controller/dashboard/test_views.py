@@ -20,9 +20,9 @@ from soapstone.protocol.events import SEVERITIES, Event
 from soapstone.protocol.registry import Quarantine
 from soapstone.protocol.speed import Speed
 from soapstone.spec.cluster import Cluster
-from tests.simulation.world import build_node
 from tests.support.history import generate_row
 from tests.support.jobs import build_tiny_job
+from tests.support.simulation.world import build_node
 
 pytestmark = pytest.mark.process
 

@@ -7,8 +7,8 @@ import pytest
 
 from soapstone.controller.log.batching import MAX_BATCH_BYTES, Request, select_batch
 from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
-from tests.simulation.metadata_store import MemoryStore
 from tests.support.metadata_log import LogCluster
+from tests.support.simulation.metadata_store import MemoryStore
 
 KEYS = ("a/1", "a/2", "b/1", "b/2", "c")
 

@@ -15,10 +15,10 @@ from soapstone.controller.metadata.store import (
 )
 from soapstone.controller.options import EtcdOptions
 from soapstone.spec.errors import InputError
-from tests.simulation.training import build_job
 from tests.support.commands import wait_until
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.etcd import EtcdCluster, call_until_available
+from tests.support.simulation.training import build_job
 
 pytestmark = pytest.mark.process
 

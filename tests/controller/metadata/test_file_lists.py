@@ -24,8 +24,8 @@ from soapstone.protocol.specification_blobs import (
 )
 from soapstone.spec.job import InputFile, TokenFile
 from tests.controller.metadata.test_metadata import build_creation
-from tests.simulation.training import build_job
 from tests.support.commands import wait_until
+from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
 PREFIXES = ["blobs/", "file-list"]

@@ -13,7 +13,7 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.metrics import StepMetrics
-from tests.simulation.world import build_node
+from tests.support.simulation.world import build_node
 
 
 @pytest.fixture

@@ -26,9 +26,9 @@ from soapstone.protocol.registry import Quarantine
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.witness import ReplicaStatus, WitnessHello
 from soapstone.spec.job import Ancestor
-from tests.simulation.training import build_job
-from tests.simulation.world import build_node
 from tests.support.history import generate_row
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import build_node
 
 NODE_NAMES = ("node0", "node1", "node2", "node3")
 LINEAGE = ((0, 0), (50, 52))

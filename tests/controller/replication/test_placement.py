@@ -19,7 +19,7 @@ from soapstone.protocol.checkpoint import Shard
 from soapstone.protocol.messages import Heartbeat, Join
 from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunks, merge_ranges
 from soapstone.protocol.versions import VERSIONS
-from tests.simulation.world import build_node
+from tests.support.simulation.world import build_node
 
 
 def build_member(name, host=None, rack=None, draining=False):

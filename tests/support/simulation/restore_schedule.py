@@ -27,13 +27,13 @@ from soapstone.protocol.witness import MAX_PAGE_BYTES, Append
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import replica
-from tests.simulation.client import PIN_PREFIX, Client
-from tests.simulation.events import require
-from tests.simulation.outcome import TIMEOUT_SECONDS, check_outcome, wait_for_service
-from tests.simulation.schedules import ProcessFaults
-from tests.simulation.training import build_job
-from tests.simulation.witness import ReplicaFile
-from tests.simulation.world import World, build_node
+from tests.support.simulation.client import PIN_PREFIX, Client
+from tests.support.simulation.events import require
+from tests.support.simulation.outcome import TIMEOUT_SECONDS, check_outcome, wait_for_service
+from tests.support.simulation.schedules import ProcessFaults
+from tests.support.simulation.training import build_job
+from tests.support.simulation.witness import ReplicaFile
+from tests.support.simulation.world import World, build_node
 
 FAULT_SECONDS = 45.0
 OVERRIDE_SECONDS = 40.0

@@ -11,12 +11,12 @@ from soapstone.planner.planning import build_plan, plan_job
 from soapstone.planner.problem import Problem
 from soapstone.protocol.api import Planning
 from soapstone.spec.job import Checkpoint, Resources
-from tests.faults import checker
-from tests.faults.campaign import STRATEGIES, Campaign
-from tests.faults.cluster import TOKEN, Cluster
-from tests.faults.host_loss import check_host_loss
-from tests.faults.recorder import Recorder, compute_backup_digest
-from tests.faults.scenario import Scenario
+from tests.support.faults import checker
+from tests.support.faults.campaign import STRATEGIES, Campaign
+from tests.support.faults.cluster import TOKEN, Cluster
+from tests.support.faults.host_loss import check_host_loss
+from tests.support.faults.recorder import Recorder, compute_backup_digest
+from tests.support.faults.scenario import Scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 from tests.support.planning import describe_cluster
 

@@ -11,7 +11,7 @@ import msgspec
 
 from soapstone.outputs.step_log import StepLine
 from soapstone.spec.metrics import StepMetrics
-from tests.faults import history
+from tests.support.faults import history
 from tests.support.sample_order import list_sample_ids
 
 RECOVERY_LIMIT_SECONDS = 600.0

@@ -18,13 +18,13 @@ from soapstone.runtime.kept_work import KeptWork
 from soapstone.runtime.parameters import Parameters
 from soapstone.spec.job import Checkpoint
 from soapstone.spec.plan import Split, Stage, Strategy
-from tests.faults import launcher as launcher_module
-from tests.faults import patches
-from tests.faults.cluster import send_signal
-from tests.faults.partitions import PARTITION_KINDS, install_partitions
-from tests.faults.scenario import ENDLESS_STEP_COUNT, start_scenario
 from tests.support.commands import wait_until
 from tests.support.engines import build_cluster
+from tests.support.faults import launcher as launcher_module
+from tests.support.faults import patches
+from tests.support.faults.cluster import send_signal
+from tests.support.faults.partitions import PARTITION_KINDS, install_partitions
+from tests.support.faults.scenario import ENDLESS_STEP_COUNT, start_scenario
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import LARGE_CONFIG
 

@@ -10,7 +10,7 @@ from soapstone.jobs.backup import Manifest
 from soapstone.protocol import versions
 from soapstone.spec.plan import Plan
 
-FIXTURES_PATH = Path(__file__).parent / "fixtures"
+FIXTURES_PATH = Path(__file__).parents[1] / "formats/fixtures"
 SNAPSHOT_INTERVALS = {"full_state": 1, "redo_log": 4}
 NODE_OPTIONS = ("--nodes", 2, "--cores-per-node", 1)
 USER_NAME = "ada"

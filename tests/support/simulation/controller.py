@@ -12,9 +12,9 @@ from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol import messages
 from soapstone.spec.cluster import Cluster
-from tests.simulation import training
-from tests.simulation.events import Process
-from tests.simulation.log_driver import LogDriver
+from tests.support.simulation import training
+from tests.support.simulation.events import Process
+from tests.support.simulation.log_driver import LogDriver
 
 TICK_SECONDS = 0.4
 PULSE_SECONDS = 2.0

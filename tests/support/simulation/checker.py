@@ -7,11 +7,11 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.values import decode_stored
 from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.protocol.record import JobRecord
-from tests.simulation.disk import Gradient
-from tests.simulation.events import require
-from tests.simulation.kept_work import MICRO_BATCH_COUNT
-from tests.simulation.log_checker import LogChecker
-from tests.simulation.training import CHUNK_COUNT, compute_digest, compute_reference_digest
+from tests.support.simulation.disk import Gradient
+from tests.support.simulation.events import require
+from tests.support.simulation.kept_work import MICRO_BATCH_COUNT
+from tests.support.simulation.log_checker import LogChecker
+from tests.support.simulation.training import CHUNK_COUNT, compute_digest, compute_reference_digest
 
 
 class Checker:

@@ -21,8 +21,8 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.failpoints import set_failpoint
-from tests.faults.patches import wrap_function
 from tests.support.bit_flips import flip_random_bit
+from tests.support.faults.patches import wrap_function
 
 logger = logging.getLogger(__name__)
 

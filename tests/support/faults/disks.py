@@ -15,7 +15,7 @@ from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.storage.errors import CorruptDataError
 from soapstone.storage.packed_gradients import read_gradient
 from soapstone.storage.segment import ChunkEntry, read_index
-from tests.faults.patches import get_fsync_log_path
+from tests.support.faults.patches import get_fsync_log_path
 
 
 class Copy(NamedTuple):

@@ -10,7 +10,7 @@ from msgspec.msgpack import decode
 
 from soapstone.controller.log.stored_log import HEAD_KEY, UNREPLICATED_KEYS, Head, read_head
 from soapstone.protocol.witness import LogState, Position
-from tests.simulation.events import require
+from tests.support.simulation.events import require
 
 
 class Version(NamedTuple):

@@ -13,7 +13,7 @@ from soapstone.controller.log.service import LogService
 from soapstone.controller.metadata.store import DeposedError
 from soapstone.data.schedule import SampleSchedule
 from soapstone.storage.ledger import Ledger
-from tests.faults.patches import wrap_function
+from tests.support.faults.patches import wrap_function
 
 DEPOSITION_DELAY_SECONDS = 3.0
 

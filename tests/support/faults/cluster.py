@@ -14,8 +14,8 @@ from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.local.etcd import build_etcd_command, try_replace_member
 from soapstone.node.options import NodeOptions
 from soapstone.node.processes import REPLAYER_PROCESS_NAME
-from tests.faults.launcher import run_patched_controller, run_patched_node, run_program
 from tests.support.commands import wait_until, wait_until_ended
+from tests.support.faults.launcher import run_patched_controller, run_patched_node, run_program
 
 SECRET, TOKEN = "s" * 32, "t" * 32
 NODE_MEMORY_BYTES = 2 << 30

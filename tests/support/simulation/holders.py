@@ -1,6 +1,6 @@
 """Where the simulated disks have a stored step."""
 
-from tests.simulation.training import CHUNK_COUNT
+from tests.support.simulation.training import CHUNK_COUNT
 
 
 def list_host_sets(world, job_id, stored):

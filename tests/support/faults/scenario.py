@@ -6,13 +6,13 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from tests.faults import checker, disks
-from tests.faults.cluster import TOKEN, Cluster, kill_processes, send_signal, stop_processes
-from tests.faults.history import read_events
-from tests.faults.patches import get_disk_fault_path
-from tests.faults.recorder import Recorder
-from tests.faults.sample_log import read_computed_samples
 from tests.support.commands import wait_until
+from tests.support.faults import checker, disks
+from tests.support.faults.cluster import TOKEN, Cluster, kill_processes, send_signal, stop_processes
+from tests.support.faults.history import read_events
+from tests.support.faults.patches import get_disk_fault_path
+from tests.support.faults.recorder import Recorder
+from tests.support.faults.sample_log import read_computed_samples
 from tests.support.jobs import build_tiny_job
 
 # A hang, also on an overloaded machine. Recovery times are measured in benchmarks/recovery.py.

@@ -9,8 +9,8 @@ from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
-from tests.simulation.training import apply_gradient
-from tests.simulation.witness import ReplicaFile
+from tests.support.simulation.training import apply_gradient
+from tests.support.simulation.witness import ReplicaFile
 
 CORRUPT = None
 

@@ -10,11 +10,11 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
-from tests.simulation import training
-from tests.simulation.disk import Gradient, Store
-from tests.simulation.events import Process, Session
-from tests.simulation.kept_work import WorkGroup
-from tests.simulation.witness import WitnessService
+from tests.support.simulation import training
+from tests.support.simulation.disk import Gradient, Store
+from tests.support.simulation.events import Process, Session
+from tests.support.simulation.kept_work import WorkGroup
+from tests.support.simulation.witness import WitnessService
 
 COMPUTE_SECONDS = 0.5
 

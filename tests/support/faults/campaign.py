@@ -7,10 +7,10 @@ import sys
 import time
 
 from soapstone.spec.job import Checkpoint
-from tests.faults import disks
-from tests.faults.host_loss import check_host_loss
-from tests.faults.patches import SLOWDOWNS, get_disk_fault_path
-from tests.faults.scenario import start_scenario
+from tests.support.faults import disks
+from tests.support.faults.host_loss import check_host_loss
+from tests.support.faults.patches import SLOWDOWNS, get_disk_fault_path
+from tests.support.faults.scenario import start_scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 
 JOB_STEP_COUNT = 40

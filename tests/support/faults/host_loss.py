@@ -10,9 +10,9 @@ from soapstone.client import Client
 from soapstone.optimizer.state import format_digest
 from soapstone.outputs.export import PinnedStep
 from soapstone.spec.errors import SoapstoneError
-from tests.faults import checker, disks
-from tests.faults.cluster import TOKEN
-from tests.faults.recorder import REQUEST_TIMEOUT_SECONDS, compute_backup_digest
+from tests.support.faults import checker, disks
+from tests.support.faults.cluster import TOKEN
+from tests.support.faults.recorder import REQUEST_TIMEOUT_SECONDS, compute_backup_digest
 
 
 def check_host_loss(scenario, generator, hosts=None):

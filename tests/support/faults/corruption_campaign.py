@@ -11,15 +11,15 @@ from msgspec.structs import replace
 from soapstone.controller.metadata.checksummed_store import ALL_KEYS
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.spec.job import Checkpoint, Resources
-from tests.faults import injector as kinds
-from tests.faults.campaign import STRATEGIES, Campaign
-from tests.faults.cluster import TOKEN, Cluster
-from tests.faults.injector import Injector
-from tests.faults.patches import get_disk_fault_path
-from tests.faults.recorder import Recorder
-from tests.faults.scenario import Scenario
-from tests.faults.shared_campaign import build_relay_plan, check_backups
 from tests.support.etcd import call_until_available, flip_database_byte
+from tests.support.faults import injector as kinds
+from tests.support.faults.campaign import STRATEGIES, Campaign
+from tests.support.faults.cluster import TOKEN, Cluster
+from tests.support.faults.injector import Injector
+from tests.support.faults.patches import get_disk_fault_path
+from tests.support.faults.recorder import Recorder
+from tests.support.faults.scenario import Scenario
+from tests.support.faults.shared_campaign import build_relay_plan, check_backups
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 from tests.support.large_gradients import LARGE_CONFIG
 

@@ -12,12 +12,12 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import api
 from soapstone.protocol.identity import derive_job_id, get_timeline, replace_timeline
 from soapstone.spec.cluster import Node
-from tests.simulation.agent import Agent
-from tests.simulation.checker import Checker
-from tests.simulation.controller import SimulatedController
-from tests.simulation.disk import Disk
-from tests.simulation.events import EventQueue, Network, require
-from tests.simulation.metadata_store import MemoryStore
+from tests.support.simulation.agent import Agent
+from tests.support.simulation.checker import Checker
+from tests.support.simulation.controller import SimulatedController
+from tests.support.simulation.disk import Disk
+from tests.support.simulation.events import EventQueue, Network, require
+from tests.support.simulation.metadata_store import MemoryStore
 
 TIMEOUTS = Timeouts(
     heartbeat_seconds=0.8, silence_seconds=3, stall_seconds=4, exclusion_seconds=5, repair_seconds=2

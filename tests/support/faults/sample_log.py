@@ -11,7 +11,7 @@ import msgspec
 from soapstone.runtime.kept_work import KeptWork
 from soapstone.runtime.step_ledger import StepLedger
 from soapstone.runtime.worker import _Worker
-from tests.faults.patches import wrap_function
+from tests.support.faults.patches import wrap_function
 
 
 class LoggedSums(msgspec.Struct, array_like=True):

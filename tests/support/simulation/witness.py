@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.witness import ReadPage, ReadStatus, WitnessHello
 from soapstone.storage.replica import Replica
-from tests.simulation.events import Session
+from tests.support.simulation.events import Session
 
 
 class ReplicaFile:

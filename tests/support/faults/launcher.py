@@ -17,10 +17,10 @@ from soapstone.local.roles import configure_logging
 from soapstone.node.agent import run_node
 from soapstone.node.processes import fork_child
 from soapstone.node.zygote import prepare_kernels
-from tests.faults import patches
-from tests.faults.sample_log import install_sample_log
+from tests.support.faults import patches
+from tests.support.faults.sample_log import install_sample_log
 
-REPOSITORY_PATH = Path(__file__).parents[2]
+REPOSITORY_PATH = Path(__file__).parents[3]
 
 
 class Launcher:

@@ -31,12 +31,17 @@ from soapstone.protocol.registry import Account, Reservation
 from soapstone.protocol.witness import Append
 from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import replica
-from tests.simulation.client import PIN_PREFIX, Client
-from tests.simulation.events import require
-from tests.simulation.outcome import check_commands, check_outcome, load_job, wait_for_service
-from tests.simulation.training import build_job
-from tests.simulation.witness import ReplicaFile
-from tests.simulation.world import World, build_node
+from tests.support.simulation.client import PIN_PREFIX, Client
+from tests.support.simulation.events import require
+from tests.support.simulation.outcome import (
+    check_commands,
+    check_outcome,
+    load_job,
+    wait_for_service,
+)
+from tests.support.simulation.training import build_job
+from tests.support.simulation.witness import ReplicaFile
+from tests.support.simulation.world import World, build_node
 
 REFUSAL_SECONDS = 40.0
 SERVICE_SECONDS = 60.0

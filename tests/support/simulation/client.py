@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from soapstone.controller.status import is_served
 from soapstone.protocol.record import FINAL_STATES
-from tests.simulation.events import require
+from tests.support.simulation.events import require
 
 REGISTRY = "registry"
 PIN_PREFIX = "user-"

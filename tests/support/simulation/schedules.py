@@ -10,9 +10,9 @@ from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.disk import CORRUPT
-from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.support.simulation.disk import CORRUPT
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World
 
 FAULT_SECONDS = 20.0
 FINISH_SECONDS = 300.0

@@ -12,7 +12,7 @@ from pathlib import Path
 from soapstone.transport.channel import Channel
 from soapstone.transport.connection import Connection
 from soapstone.transport.mesh import Mesh
-from tests.faults.patches import get_disk_fault_path, wrap_function
+from tests.support.faults.patches import get_disk_fault_path, wrap_function
 
 POLL_SECONDS = 0.05
 PARTITION_KINDS = ("to-peers", "to-odd-peers", "to-stores", "to-controller", "from-controller")

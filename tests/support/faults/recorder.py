@@ -18,8 +18,8 @@ from soapstone.models.weights import load_initial_state
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.outputs.export import PinnedStep
 from soapstone.outputs.step_log import build_step_lines
-from tests.faults import history
-from tests.faults.checker import list_kept_steps
+from tests.support.faults import history
+from tests.support.faults.checker import list_kept_steps
 
 POLL_SECONDS = 0.1
 HISTORY_SECONDS = 0.5

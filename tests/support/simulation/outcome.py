@@ -10,7 +10,7 @@ from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.controller.status import is_served
 from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.spec.errors import InputError
-from tests.simulation.events import require
+from tests.support.simulation.events import require
 
 TIMEOUT_SECONDS = 600.0
 
