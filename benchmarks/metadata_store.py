@@ -12,9 +12,9 @@ from contextlib import closing
 from pathlib import Path
 
 from soapstone.controller.metadata.etcd_store import EtcdStore
-from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import Transaction
+from soapstone.controller.upgrade.migration import upgrade_store
 from tests.support.etcd import EtcdCluster
 
 CALL_COUNT = 500

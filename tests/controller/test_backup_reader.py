@@ -4,7 +4,11 @@ import asyncio
 
 import pytest
 
-from soapstone.controller.backup_reader import MAX_PROCESSES_PER_USER, TIMEOUT_SECONDS, BackupReader
+from soapstone.controller.services.backup_reader import (
+    MAX_PROCESSES_PER_USER,
+    TIMEOUT_SECONDS,
+    BackupReader,
+)
 from soapstone.spec.errors import InputError
 
 READ_COUNT = 10 * MAX_PROCESSES_PER_USER

@@ -2,9 +2,9 @@
 
 import time
 
-from soapstone.controller import maintenance
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.services import maintenance
 from tests.support.threaded_controller import ThreadedController
 
 BLOCK_ID = "0" * 32

@@ -5,10 +5,10 @@ import shutil
 
 import pytest
 
-from soapstone.controller.election import Controller
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.options import ControllerOptions
+from soapstone.controller.term.election import Controller
 from soapstone.controller.timeouts import Timeouts
 from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TOKEN, ControllerProcess

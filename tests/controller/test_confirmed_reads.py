@@ -8,10 +8,9 @@ import msgspec
 import pytest
 
 from soapstone.client import Client
-from soapstone.controller import commands
+from soapstone.controller.commands import accounts, job_commands
 from soapstone.controller.http import application, routes
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.queue import accounts
 from soapstone.protocol import api
 from soapstone.protocol.record import InactiveState, Recomputation
 from soapstone.protocol.registry import Account, Limits
@@ -87,7 +86,7 @@ def test_an_update_is_not_shown_before_it_is_durable(controller, monkeypatch):
     job_id = controller.client.submit_job(build_job())
     controller.store.blocked_prefix = "jobs/"
     renamed = api.Specification(build_job(name="renamed", resources=Resources(priority=1)))
-    controller.call_in_loop(lambda a: commands.update_job(a.coordinator.jobs[job_id], renamed))
+    controller.call_in_loop(lambda a: job_commands.update_job(a.coordinator.jobs[job_id], renamed))
     for status in (controller.client.get_status(job_id), *controller.client.list_jobs()):
         assert (status.name, status.priority) == (build_job().name, 0)
     monkeypatch.setattr(application, "RESPONSE_TIMEOUT_SECONDS", 0.3)

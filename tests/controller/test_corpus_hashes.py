@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import corpus_hashes
+from soapstone.controller.services import corpus_hashes
 from soapstone.data import dataset, fingerprints
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import DataChangedError

@@ -7,8 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.archive.entries import build_tombstone
-from soapstone.controller.archive.requests import ArchiveJobs, RestoreJobs
-from soapstone.controller.environment import RecordWrite
+from soapstone.controller.environment import ArchiveJobs, RecordWrite, RestoreJobs
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.blobs import read_blobs

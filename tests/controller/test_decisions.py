@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.membership import Member, Membership
-from soapstone.controller.queue.admission import DiskDemand, find_disk_shortages
+from soapstone.controller.nodes.membership import Member, Membership
 from soapstone.controller.queue.claims import Demand
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.controller.replication import retention
+from soapstone.controller.resident.admission import DiskDemand, find_disk_shortages
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.messages import Heartbeat, Join
 from soapstone.protocol.registry import Registry

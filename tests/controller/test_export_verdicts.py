@@ -4,9 +4,9 @@ import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from soapstone.controller import verdicts
 from soapstone.controller.archive import archiver, takeover
 from soapstone.controller.metadata.store import Transaction
+from soapstone.controller.verdicts import tracker
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.job import Ancestor
 from tests.support.ended_jobs import write_finished_jobs
@@ -30,7 +30,7 @@ def test_a_pin_has_the_verdict_of_an_archived_ancestor(tmp_path, monkeypatch, ch
         update_stored_record(controller.store, child_id, start_step=5, ancestors=ancestors)
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
     monkeypatch.setattr(takeover, "MAX_SURPLUS_JOBS", 0)
-    monkeypatch.setattr(verdicts, "ENTRIES_PER_ADVANCE", 0)
+    monkeypatch.setattr(tracker, "ENTRIES_PER_ADVANCE", 0)
     with ThreadedController(tmp_path) as controller:
         assert controller.client.get_status(child_id).state == "finished"
         status, body = controller.send_request("PUT", f"/jobs/{child_id}/pins/export", b"{}")

@@ -7,11 +7,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import maintenance
 from soapstone.controller.environment import SizingRequest
 from soapstone.controller.http import admission, routes
-from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.planning.estimates import Estimates
+from soapstone.controller.records.writer import RecordWriter
+from soapstone.controller.services import maintenance
 from soapstone.protocol import api, messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import Pin, StoredCheckpoint

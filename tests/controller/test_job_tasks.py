@@ -3,11 +3,11 @@
 import asyncio
 from types import SimpleNamespace
 
-from soapstone.controller import commands
-from soapstone.controller.election import Controller
+from soapstone.controller.commands import job_commands
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.options import ControllerOptions
+from soapstone.controller.term.election import Controller
 from soapstone.protocol import api
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN
 from tests.support.simulation.training import build_job
@@ -28,7 +28,7 @@ def test_an_exception_while_planning_fails_only_its_job(tmp_path):
             while (active := controller.active) is None:
                 await asyncio.sleep(0.01)
             submissions = [api.Submission(api.Specification(build_job()), key) for key in "ab"]
-            failing, other = [commands.submit_job(active.coordinator, s) for s in submissions]
+            failing, other = [job_commands.submit_job(active.coordinator, s) for s in submissions]
             active.request_plan(SimpleNamespace(job_id=failing.record.job_id, is_background=False))
             await active.wait_until(lambda: not failing.is_active)
             await active.confirm_changes(failing.writer)

@@ -3,14 +3,14 @@
 import asyncio
 from contextlib import closing
 
-from soapstone.controller import prefetch
-from soapstone.controller.election import Controller
-from soapstone.controller.job import specification
 from soapstone.controller.log.stored_log import StoredLog
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.options import ControllerOptions, EtcdOptions
+from soapstone.controller.records import specification
+from soapstone.controller.term import prefetch
+from soapstone.controller.term.election import Controller
+from soapstone.controller.upgrade.migration import upgrade_store
 from soapstone.protocol.identity import hash_bytes
 from tests.controller.metadata.test_file_lists import build_blob, build_sweep_job, build_write
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.cli.origin import OriginOptions
 from soapstone.client import Client
-from soapstone.controller.backup_reader import BackupReader
+from soapstone.controller.services.backup_reader import BackupReader
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.attachments import split_files
 from soapstone.spec.errors import InputError

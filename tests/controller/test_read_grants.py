@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from soapstone.controller.read_grants import ReadGrants
+from soapstone.controller.services.read_grants import ReadGrants
 from soapstone.protocol.messages import GrantsSet
 from soapstone.protocol.registry import Account, Registry
 

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from soapstone.controller.idempotency import check_repetition, hash_submission
+from soapstone.controller.commands.idempotency import check_repetition, hash_submission
 from soapstone.data import dataset, fingerprints
 from soapstone.jobs.resolve import resolve_job
 from soapstone.protocol.api import Specification, Submission

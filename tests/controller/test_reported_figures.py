@@ -2,11 +2,12 @@
 
 import msgspec
 
-from soapstone.controller import commands, listing
 from soapstone.controller.archive import archiver
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.controller.dashboard.metrics import format_metrics
-from soapstone.controller.listing_cache import ListingCache
-from soapstone.controller.recomputation_commands import verify_job
+from soapstone.controller.reports import listing
+from soapstone.controller.reports.listing_cache import ListingCache
 from soapstone.protocol.api import VerifyRequest
 from tests.simulation.test_archive import archive_jobs
 from tests.simulation.test_recomputation import wait_for_recomputed_step
@@ -59,7 +60,7 @@ def test_a_job_that_does_not_train_has_no_speed():
         None,
         None,
     )
-    world.run_command(commands.pause_job, job_id)
+    world.run_command(job_commands.pause_job, job_id)
     status = world.wait_for_status(job_id, "paused")
     text = format_metrics(world.controllers[-1].listing.build_summary(), [status], []).decode()
     (line,) = (item for item in text.splitlines() if item.startswith("soapstone_job_tokens_per"))

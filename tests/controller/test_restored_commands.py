@@ -14,7 +14,7 @@ from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller.archive import archiver
 from soapstone.controller.metadata.checksums import append_checksum, verify_checksum
 from soapstone.controller.metadata.values import decode_stored, encode_stored
-from soapstone.controller.quarantine import quarantine_node
+from soapstone.controller.verdicts.quarantine import quarantine_node
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.identity import hash_token

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import backup_reader
+from soapstone.controller.services import backup_reader
 from soapstone.data.roots import iterate_job_urls
 from soapstone.jobs.backup import read_backup
 from soapstone.jobs.continuation import is_continuation

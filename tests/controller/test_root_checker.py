@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import root_checker
+from soapstone.controller.services import root_checker
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 from tests.support.controllers import ControllerProcess

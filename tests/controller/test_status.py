@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
 from soapstone.controller.job.throughput import (
     MAX_WINDOW_STEPS,
     StepTotals,
@@ -54,8 +54,8 @@ def test_an_ended_job_has_the_rate_of_all_its_steps():
     world = World(seed=1, node_count=2)
     job_id = world.submit_job(build_job(70))
     world.wait_for_status(job_id, "running", min_step=5)
-    world.run_command(commands.pause_job, job_id)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.pause_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     status = world.wait_for_status(job_id, "finished")
     rows = Metadata(world.store).read_history(job_id, 0, 200)
     expected = sum(row.metrics.input_tokens for row in rows) / sum(r.step_seconds for r in rows)
@@ -66,7 +66,7 @@ def test_an_ended_job_has_the_rate_of_all_its_steps():
 def test_the_kept_steps_of_an_earlier_interval_need_disk():
     def update_job(**changes):
         specification = Specification(replace(job, **changes))
-        world.run_command(commands.update_job, job_id, specification)
+        world.run_command(job_commands.update_job, job_id, specification)
         return count_required_checkpoints(world.coordinator.jobs[job_id].job)
 
     world = World(seed=1, node_count=2)

@@ -7,13 +7,13 @@ import threading
 
 import pytest
 
-from soapstone.controller import commands
-from soapstone.controller.active import ActiveController
-from soapstone.controller.election import Controller
+from soapstone.controller.commands import job_commands
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
+from soapstone.controller.term.active import ActiveController
+from soapstone.controller.term.election import Controller
 from soapstone.protocol.api import Specification, Submission
 from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN
@@ -68,7 +68,7 @@ def test_pulse_continues_while_every_record_write_is_blocked(controller, metadat
                 await asyncio.sleep(0.01)
             for index in range(100):
                 submission = Submission(Specification(build_job()), str(index))
-                commands.submit_job(controller.active.coordinator, submission).writer.flush()
+                job_commands.submit_job(controller.active.coordinator, submission).writer.flush()
             try:
                 await asyncio.to_thread(wait_until, has_seen_three_pulses, 30)
             finally:

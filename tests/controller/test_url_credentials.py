@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.client import Client
-from soapstone.controller import status
+from soapstone.controller.job import status
 from soapstone.data import roots
 from soapstone.spec.errors import DataUnavailableError, InputError
 from soapstone.spec.job import InputFile

@@ -12,8 +12,8 @@ import msgspec
 import pytest
 
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
+from soapstone.controller.upgrade.migration import upgrade_store
 from soapstone.protocol.messages import Fence
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.plan import Plan

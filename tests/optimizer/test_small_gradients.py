@@ -7,7 +7,7 @@ import torch
 import transformers
 from msgspec.structs import replace
 
-from soapstone.controller.idempotency import check_repetition, hash_submission
+from soapstone.controller.commands.idempotency import check_repetition, hash_submission
 from soapstone.jobs.backup import Manifest, read_backup, write_backup
 from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.planning import plan_job

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.stragglers.speeds import scale_cluster
+from soapstone.controller.nodes.speeds import scale_cluster
 from soapstone.planner.planning import (
     build_plan,
     plan_job,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.spec.job import Resources
@@ -120,7 +120,7 @@ def test_the_worker_of_a_node_that_was_cut_off_is_stopped_when_it_joins():
     agent.join_controller = lambda: None
     agent.close_session()
     world.queue.run_for(1)
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     world.queue.run_for(1)
     agent.store.disk.records.clear()  # So it gets no `Fence`.
     assert agent.worker is not None

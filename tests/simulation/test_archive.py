@@ -6,11 +6,11 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
 from soapstone.controller.archive import archiver, takeover
+from soapstone.controller.commands import accounts, job_commands, reservations
 from soapstone.controller.metadata import archive
 from soapstone.controller.metadata.compaction import compact_next_job
-from soapstone.controller.queue import accounts, reports, reservations
+from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages, specification_blobs
 from soapstone.protocol.record import Origin, Sizing
 from soapstone.protocol.registry import Account, Limits
@@ -137,11 +137,11 @@ def test_a_store_that_restarts_during_a_compaction_gets_the_retained_steps(world
 
 def test_archived_and_resident_jobs_are_ordered_by_their_ends(world):
     old_id = submit_job(world, "operator", "old", 10_000)
-    world.run_command(commands.cancel_job, old_id)
+    world.run_command(job_commands.cancel_job, old_id)
     job_ids = archive_jobs(world)
     load_job(world, old_id)
     world.step_errors[1] = "input"
-    world.run_command(commands.resume_job, old_id)
+    world.run_command(job_commands.resume_job, old_id)
     world.wait_for_status(old_id, "failed")
     for _ in range(2):  # The failed job is first resident, and then archived.
         listing = world.controllers[-1].listing
@@ -231,7 +231,9 @@ def test_a_drain_waits_for_archived_jobs(world):
     fail_over(world)
     names = ["node0", "node1", "node2"]
     reservations.set_drained(world.coordinator, names, True)
-    world.run_until(lambda: all(reports.is_drained(world.coordinator, name) for name in names))
+    world.run_until(
+        lambda: all(queue_reports.is_drained(world.coordinator, name) for name in names)
+    )
     for name in names:
         world.agents.pop(name).kill()
     assert count_copies(world, job_ids) == {2}
@@ -241,7 +243,7 @@ def test_archived_jobs_count_towards_the_quota_from_a_takeover_until_their_delet
     job_ids = archive_jobs(world, 2, "ada")
     fail_over(world)
     accounts.add_account(world.coordinator, "bob", Account("1" * 64))
-    assert [(u.user, u.stored_bytes) for u in reports.list_usage(world.coordinator)] == [
+    assert [(u.user, u.stored_bytes) for u in queue_reports.list_usage(world.coordinator)] == [
         ("ada", 12_000),
         ("bob", 0),
     ]
@@ -253,7 +255,7 @@ def test_archived_jobs_count_towards_the_quota_from_a_takeover_until_their_delet
     world.queue.run_for(20)
     assert "stores more than the quota" in world.get_status(job_id).reason
     load_job(world, job_ids[0])
-    commands.delete_job(world.coordinator, job_ids[0]).flush()
+    job_commands.delete_job(world.coordinator, job_ids[0]).flush()
     world.wait_for_status(job_id, "finished")
 
 
@@ -262,7 +264,7 @@ def test_an_archived_deletion_reaches_a_late_node_and_blocks_the_key(world):
     absent_name = list_holders(world, job_id)[0]
     world.agents[absent_name].kill()
     load_job(world, job_id)
-    commands.delete_job(world.coordinator, job_id).flush()
+    job_commands.delete_job(world.coordinator, job_id).flush()
     wait_for_archive(world)
     fail_over(world)
     assert (world.coordinator.deleted, list_page(world)) == ({}, [])
@@ -279,8 +281,8 @@ def test_an_archived_child_without_a_step_keeps_its_archived_parents_pin(world, 
     load_job(world, parent_id)
     job = build_job(8, start_step=2, start_position=8)
     child_id = world.submit_job(job, "child", Origin(parent_id, 2))
-    world.run_command(commands.cancel_job, child_id)
-    world.run_command(commands.unpin_step, parent_id, "kept-2")
+    world.run_command(job_commands.cancel_job, child_id)
+    world.run_command(job_commands.unpin_step, parent_id, "kept-2")
     wait_for_archive(world)
     fail_over(world)
     load_job(world, parent_id)
@@ -288,14 +290,14 @@ def test_an_archived_child_without_a_step_keeps_its_archived_parents_pin(world, 
     assert list_stored_steps(world, parent_id) == [2, 4, 5]
     load_job(world, child_id)
     if is_child_deleted:
-        commands.delete_job(world.coordinator, child_id).flush()
+        job_commands.delete_job(world.coordinator, child_id).flush()
     else:
-        world.run_command(commands.resume_job, child_id)
+        world.run_command(job_commands.resume_job, child_id)
         world.wait_for_status(child_id, "finished")
         world.checker.check_history(child_id)
         assert list_stored_steps(world, parent_id) == [2, 4, 5]
         load_job(world, child_id)
-        commands.delete_job(world.coordinator, child_id).flush()
+        job_commands.delete_job(world.coordinator, child_id).flush()
     world.run_until(lambda: list_stored_steps(world, parent_id) == [4, 5])
 
 
@@ -315,7 +317,7 @@ def test_metadata_without_an_archive_gets_one_before_the_first_advance(world, mo
         job_ids = [submit_job(world, "operator", str(index), 3) for index in range(4)]
         for job_id in job_ids:
             world.wait_for_status(job_id, "finished")
-        commands.delete_job(world.coordinator, job_ids.pop()).flush()
+        job_commands.delete_job(world.coordinator, job_ids.pop()).flush()
         world.queue.run_for(1)
     monkeypatch.setattr(takeover, "MAX_SURPLUS_JOBS", 0)
     world.agents.pop(list_holders(world, job_ids[0])[0]).kill()
@@ -342,7 +344,7 @@ def test_archived_jobs_share_a_file_list_until_the_last_is_deleted(world, monkey
         world.checker.check_history(job_id)
         load_job(world, job_id)
         assert world.coordinator.jobs[job_id].job.data == data
-        commands.delete_job(world.coordinator, job_id).flush()
+        job_commands.delete_job(world.coordinator, job_id).flush()
         wait_for_archive(world)
         compact_archive(world)
     prefixes = ("file-lists/", "archive/file-list/", "blobs/", "history/")

@@ -5,10 +5,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
-from soapstone.controller.queue.reservations import set_drained
+from soapstone.controller.backups.part_writers import select_helpers
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.reservations import set_drained
 from soapstone.controller.replication import retention
-from soapstone.controller.replication.backup_helpers import select_helpers
 from soapstone.protocol.messages import Heartbeat, WriteBackup
 from soapstone.protocol.registry import Quarantine
 from soapstone.spec.errors import InputError
@@ -75,7 +75,7 @@ def test_backups_are_written_but_pending_while_no_other_host_is_connected(is_dra
     world.queue.run_for(60)
     assert list_backup_steps(world, "/backups") == [10, 20, 30]
     with pytest.raises(InputError, match=r"once another host has found it.* node1"):
-        commands.delete_job(world.coordinator, job_id)
+        job_commands.delete_job(world.coordinator, job_id)
     if is_drained:
         set_drained(world.coordinator, ["node1"], True)
     else:
@@ -219,7 +219,7 @@ def test_local_backups_do_not_count_while_the_mounted_hosts_are_disconnected(mou
 
 @pytest.mark.parametrize("url", ["/backups", "s3://backups"])
 def test_a_step_stays_missing_if_its_backup_has_another_digest(url, monkeypatch):
-    monkeypatch.setattr("soapstone.controller.job.digests.MAX_HISTORY_ROWS", 7)
+    monkeypatch.setattr("soapstone.controller.records.digests.MAX_HISTORY_ROWS", 7)
     world = World(seed=1, node_count=3)
     job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
     finish_job(world, job_id)

@@ -2,9 +2,10 @@
 
 import pytest
 
-from soapstone.controller import quarantine, status
-from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
+from soapstone.controller.job import status
 from soapstone.controller.job.phases import JobPhase
+from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
+from soapstone.controller.verdicts import quarantine
 from soapstone.operations.doctor import judge_nodes
 from soapstone.protocol.messages import StepWork
 from soapstone.protocol.registry import SuspectSteps

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import rebuild_job, verify_job
+from soapstone.controller.commands.reservations import set_drained
 from soapstone.controller.job import recomputation
-from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.record import PROGRESS_PIN, Pin
 from soapstone.protocol.storage_notes import describe_doubt
@@ -104,9 +104,9 @@ def test_a_wrong_step_needs_an_explicit_step_during_verify(world):
     while machine.record.is_recomputing:
         assert describe_doubt(machine.record, 30) == reason
         with pytest.raises(InputError, match="needs an explicit --step"):
-            commands.pin_step(machine, "export", PinRequest())
+            job_commands.pin_step(machine, "export", PinRequest())
         with pytest.raises(InputError, match="the first wrong step is step 14"):
-            commands.resume_job(machine)
+            job_commands.resume_job(machine)
         world.queue.run_for(0.5)
 
 
@@ -122,10 +122,10 @@ def test_a_users_pin_of_version_1_is_not_taken_for_that_of_a_verdict(world):
 def test_a_new_backup_url_of_a_cancelled_job_applies_during_verify(world):
     def set_backup_url(machine):
         job = replace(machine.job, checkpoint=Checkpoint(backup_url="url"))
-        commands.update_job(machine, replace(machine.specification, job=job))
+        job_commands.update_job(machine, replace(machine.specification, job=job))
 
     job_id = start_job(world)
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     world.run_command(verify_job, job_id, VerifyRequest())
     world.run_command(set_backup_url, job_id)
     step = wait_for_result(world, job_id).step

@@ -3,11 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, quarantine, status
 from soapstone.controller.archive import archiver
-from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.replication.backup_schedule import MAX_WAITING_STEP_COUNT
-from soapstone.controller.replication.draining import find_drain_blocker
+from soapstone.controller.backups.backup_schedule import MAX_WAITING_STEP_COUNT
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.reservations import set_drained
+from soapstone.controller.coordination.draining import find_drain_blocker
+from soapstone.controller.job import status
+from soapstone.controller.verdicts import quarantine
 from soapstone.operations.doctor import judge_kept_steps
 from soapstone.protocol import api, messages
 from soapstone.protocol.storage_notes import describe_lost_steps
@@ -33,9 +35,9 @@ def world(request):
 
 
 def update_checkpoint(world, job_id, **changes):
-    job = commands.find_job(world.coordinator, job_id).job
+    job = job_commands.find_job(world.coordinator, job_id).job
     updated = replace(job, checkpoint=replace(job.checkpoint, **changes))
-    world.run_command(commands.update_job, job_id, api.Specification(updated))
+    world.run_command(job_commands.update_job, job_id, api.Specification(updated))
 
 
 def list_backup_steps(world, backup_url):
@@ -80,7 +82,7 @@ def test_the_first_step_of_a_job_that_is_cancelled_before_its_commit_is_deleted(
     job_id = world.submit_job(build_job())
     while not list_stored_steps(world, job_id):
         world.queue.run_for(0.001)
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     assert world.wait_for_status(job_id, "cancelled").step == 0
     world.run_until(lambda: not list_stored_steps(world, job_id))
 
@@ -93,7 +95,7 @@ def test_a_job_continues_when_both_lost_copies_are_found_again(world):
     intact_disks = [agent.store.disk.copy() for agent in agents]
     for agent in agents:
         corrupt_chunk(world, job_id, agent.name)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     world.run_until(lambda: "copy lost or corrupt" in (world.get_status(job_id).reason or ""))
     for agent, disk in zip(agents, intact_disks, strict=True):
         disk.records = agent.store.disk.records
@@ -217,12 +219,12 @@ def test_a_quarantined_node_writes_no_backup(world):
 def test_a_job_is_not_deleted_before_its_last_backup(world):
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung"))
     world.wait_for_status(job_id, "finished")
-    with pytest.raises(commands.BackupPendingError):
-        commands.delete_job(world.coordinator, job_id)
+    with pytest.raises(job_commands.BackupPendingError):
+        job_commands.delete_job(world.coordinator, job_id)
     world.run_until(lambda: world.get_status(job_id).backup_error)
     with pytest.raises(InputError, match=r"backup of step 30 .* has failed.*--force"):
-        commands.delete_job(world.coordinator, job_id)
-    commands.delete_job(world.coordinator, job_id, is_forced=True).flush()
+        job_commands.delete_job(world.coordinator, job_id)
+    job_commands.delete_job(world.coordinator, job_id, is_forced=True).flush()
     world.run_until(lambda: not list_stored_steps(world, job_id))
 
 

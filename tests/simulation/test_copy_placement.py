@@ -7,11 +7,11 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
 from soapstone.controller.archive import archiver
+from soapstone.controller.commands import job_commands, reservations
+from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.job.partners import PartnerSelector
-from soapstone.controller.queue import reports, reservations
-from soapstone.controller.replication.draining import find_drain_blocker
+from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages
 from soapstone.protocol.ranges import count_chunks
 from soapstone.spec.job import Checkpoint, Resources
@@ -114,7 +114,7 @@ def test_a_job_leaves_a_drained_partner_once_another_host_joins():
     reservations.set_drained(world.coordinator, [partner], True)
     world.queue.run_for(10)
     world.add_node(build_node("replacement", rack="rack0"))
-    world.run_until(lambda: reports.is_drained(world.coordinator, partner), 30)
+    world.run_until(lambda: queue_reports.is_drained(world.coordinator, partner), 30)
 
 
 def ignore_fences(agent):
@@ -138,7 +138,7 @@ def test_a_holder_whose_store_hung_when_its_job_ended_is_not_drained(archives_jo
     world = World(seed=1, node_count=2)
     job_id = start_job(world, last_step=1000)
     ignore_fences(world.agents["node1"])
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     world.queue.run_for(30)
     for agent in world.agents.values():
         agent.kill()
@@ -160,7 +160,7 @@ def test_a_node_whose_store_hangs_is_not_drained_with_the_only_copy():
     blocker = find_drain_blocker(world.coordinator, "node0")
     assert f"of job {job_id} has no other copy" in blocker.reason
     agent.receive = receive
-    world.run_until(lambda: reports.is_drained(world.coordinator, "node0"))
+    world.run_until(lambda: queue_reports.is_drained(world.coordinator, "node0"))
 
 
 def test_a_holder_that_was_down_when_its_job_was_archived_is_not_drained(monkeypatch):
@@ -293,7 +293,7 @@ def test_copies_that_took_the_space_of_the_next_step_move_before_it(is_wiped):
         limit_disk(world, name, job_id, int(1.2 * STATE_BYTES))
     world.restart_node("node2", is_wiped=is_wiped)
     world.queue.run_for(1)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     machine = world.coordinator.jobs[job_id]
     while machine.run is None:
         assert world.checker.count_copies(job_id, key) >= 2 and world.queue.now < 100

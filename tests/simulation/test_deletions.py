@@ -6,9 +6,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, quarantine
 from soapstone.controller.archive import archiver
-from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import rebuild_job, verify_job
+from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
@@ -28,7 +29,7 @@ from tests.support.simulation.world import World, build_node
 
 def lower_keep_latest(machine):
     job = replace(machine.job, checkpoint=replace(machine.job.checkpoint, keep_latest=1))
-    commands.update_job(machine, api.Specification(job))
+    job_commands.update_job(machine, api.Specification(job))
 
 
 @pytest.fixture

@@ -3,12 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, quarantine, verdicts
 from soapstone.controller.archive import archiver
-from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
-from soapstone.controller.job import ancestry
-from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import verify_job
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import verify_job
+from soapstone.controller.commands.reservations import set_drained
+from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT
+from soapstone.controller.records import ancestry
+from soapstone.controller.verdicts import quarantine, tracker
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol import registry
 from soapstone.protocol.api import PinRequest, VerifyRequest
@@ -58,7 +59,7 @@ def start_verification(world, job_id):
 
 
 def delete_job(world, job_id):
-    commands.delete_job(world.coordinator, job_id).flush()
+    job_commands.delete_job(world.coordinator, job_id).flush()
     world.queue.run_for(3)
 
 
@@ -70,7 +71,7 @@ def archive_jobs(world, monkeypatch):
 def check_export_refusal(world, job_id):
     machine = load_job(world, job_id)
     with pytest.raises(InputError, match="needs an explicit --step"):
-        commands.pin_step(machine, "export", PinRequest())
+        job_commands.pin_step(machine, "export", PinRequest())
 
 
 def build_backup_child(ancestors):
@@ -171,7 +172,7 @@ def test_an_init_from_of_a_wrong_step_fails_or_is_refused(world, monkeypatch, is
 
 def test_an_init_from_of_a_suspect_step_is_suspect(world):
     parent_id = start_job(world)
-    commands.cancel_job(world.coordinator.jobs[parent_id])
+    job_commands.cancel_job(world.coordinator.jobs[parent_id])
     step = world.wait_for_status(parent_id, "cancelled").step
     job = build_fine_tuning(world, parent_id, step)
     quarantine_node(world)
@@ -181,7 +182,7 @@ def test_an_init_from_of_a_suspect_step_is_suspect(world):
 
 def test_a_child_is_suspect_until_its_cancelled_parent_is_verified(world):
     parent_id = start_job(world)
-    world.run_command(commands.cancel_job, parent_id)
+    world.run_command(job_commands.cancel_job, parent_id)
     world.queue.run_for(5)
     child_id = train_child(world, parent_id, 20)
     quarantine_node(world)
@@ -191,7 +192,7 @@ def test_a_child_is_suspect_until_its_cancelled_parent_is_verified(world):
     with pytest.raises(SoapstoneError, match=f"soapstone verify {parent_id} --from-step 1"):
         check_finished(status)
     with pytest.raises(InputError, match="needs an explicit --step"):
-        world.run_command(commands.pin_step, child_id, "export", PinRequest())
+        world.run_command(job_commands.pin_step, child_id, "export", PinRequest())
     start_verification(world, parent_id)
     world.run_until(lambda: world.get_status(child_id).suspect_steps is None)
 
@@ -305,7 +306,7 @@ def test_a_child_of_a_backup_fails_at_a_later_verdict(world):
     child_id = world.submit_job(
         build_backup_child(list_step_ancestors(world, parent_id, 20)), "child"
     )
-    world.run_command(commands.pause_job, child_id)
+    world.run_command(job_commands.pause_job, child_id)
     start_verification(world, parent_id)
     assert "first wrong step is step 14" in world.wait_for_status(child_id, "failed").reason
 
@@ -314,7 +315,7 @@ def test_an_export_does_not_overtake_the_pass_over_the_archive(world, monkeypatc
     parent_id = train_parent(world)
     child_id = train_child(world, parent_id, 20)
     archive_jobs(world, monkeypatch)
-    monkeypatch.setattr(verdicts, "ENTRIES_PER_ADVANCE", 0)
+    monkeypatch.setattr(tracker, "ENTRIES_PER_ADVANCE", 0)
     quarantine_node(world)
     machine = load_job(world, child_id)
     world.run_until(lambda: world.coordinator.verdicts.update_with_ancestors(machine))

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.controller.job import loss_spikes
-from soapstone.controller.recomputation_commands import verify_job
 from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.test_queue import submit_job
@@ -29,7 +29,7 @@ def list_kinds(world, job_id):
 def test_commits_cause_no_event(world):
     job_id = start_job(world, last_step=60)
     finish_job(world, job_id)
-    commands.delete_job(world.coordinator, job_id)
+    job_commands.delete_job(world.coordinator, job_id)
     world.coordinator.deleted[job_id].flush()
     world.queue.run_for(1)
     assert [(event.kind, event.step) for event in list_events(world, job_id)] == [
@@ -103,9 +103,9 @@ def test_a_preemption_and_commands(world):
     world.wait_for_status(urgent_id, "finished", seconds=300)
     world.wait_for_status(job_id, "running")
     for command, state in [
-        (commands.pause_job, "paused"),
-        (commands.resume_job, "running"),
-        (commands.cancel_job, "cancelled"),
+        (job_commands.pause_job, "paused"),
+        (job_commands.resume_job, "running"),
+        (job_commands.cancel_job, "cancelled"),
     ]:
         world.run_command(command, job_id)
         world.wait_for_status(job_id, state)
@@ -115,14 +115,14 @@ def test_a_preemption_and_commands(world):
 
 def test_a_verification_keeps_the_time_of_the_end_and_a_resume_clears_it(world):
     job_id = start_job(world, last_step=10_000)
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     ended_at = world.wait_for_status(job_id, "cancelled").ended_at
     assert world.queue.now - 1 < ended_at <= world.queue.now
     world.run_command(verify_job, job_id, api.VerifyRequest())
     world.run_until(lambda: "recomputation_ended" in list_kinds(world, job_id))
     assert list_kinds(world, job_id)[2:-1] == ["cancelled", "recomputation_started"]
     assert world.get_status(job_id).ended_at == ended_at
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     assert world.wait_for_status(job_id, "running").ended_at is None
 
 

@@ -7,8 +7,8 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
-from soapstone.controller.queue import reports, reservations
+from soapstone.controller.commands import job_commands, reservations
+from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Shard
 from soapstone.protocol.ranges import build_ranges, iterate_chunks, subtract_ranges
@@ -158,7 +158,7 @@ def test_the_drain_of_a_full_disks_partner_takes_the_space_of_the_next_step(seed
     disks[0].is_full = True
     world.queue.run_for(10)
     reservations.set_drained(world.coordinator, [partner], True)
-    world.run_until(lambda: reports.is_drained(world.coordinator, partner), 60)
+    world.run_until(lambda: queue_reports.is_drained(world.coordinator, partner), 60)
     for name in ("node0", partner):
         world.agents.pop(name).kill()
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 2
@@ -209,7 +209,7 @@ def test_a_resumed_job_waits_for_the_report_of_space_that_a_copy_took(equal_shar
         world.agents[name].send = partial(send_message, disk, world.agents[name].send)
     world.run_until(lambda: all(d.count_free_bytes() <= STATE_BYTES // 2 for d in disks[:2]))
     world.restart_node("node2", is_wiped=True)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     machine = world.coordinator.jobs[job_id]
     deadline = world.queue.now + world.timeouts.silence_seconds / 2
     world.run_until(lambda: machine.run is not None or world.queue.now > deadline)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, recomputation_commands
+from soapstone.controller.commands import job_commands, recomputation_commands
 from soapstone.controller.replication.pairs import list_kept_steps, plan_pair_copies
 from soapstone.controller.replication.placement import choose_partners
 from soapstone.controller.replication.trimming import plan_trim
@@ -170,7 +170,7 @@ def test_a_resume_evicts_the_rack_copies_that_took_the_space_of_its_next_step():
     world, job_id, disk = start_paused_job_in_one_rack(1.2)
     assert all("node2" in list_holders(world, job_id, chunk) for chunk in range(CHUNK_COUNT))
     world.add_node(replace(build_node("node4", rack="b"), disk_bytes=disk.capacity_bytes))
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     world.run_until(lambda: world.coordinator.jobs[job_id].run is not None)
     assert disk.count_free_bytes() >= world.coordinator.jobs[job_id].run.step_bytes["node2"]
     world.wait_for_status(job_id, "running", world.get_status(job_id).step + 3)

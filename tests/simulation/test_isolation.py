@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.run import Run
@@ -61,7 +61,7 @@ def test_an_exception_fails_only_its_job(monkeypatch, caplog, owner, name):
     assert caplog.text.count("Traceback") == 1
     check_stored_steps(world, failing)
     monkeypatch.undo()
-    world.run_command(commands.resume_job, failing)
+    world.run_command(job_commands.resume_job, failing)
     finish_job(world, failing)
 
 
@@ -75,7 +75,7 @@ def test_a_blob_that_cannot_be_decoded_stops_no_takeover(field):
     world.run_until(lambda: getattr(world.checker.records[failing], field) == blob_id)
     world.controllers[-1].kill()
     assert "ValidationError" in world.wait_for_status(failing, "failed").reason
-    world.run_command(commands.resume_job, failing)
+    world.run_command(job_commands.resume_job, failing)
     finish_job(world, other)
     assert world.get_status(failing).state == "failed"
     check_stored_steps(world, failing)

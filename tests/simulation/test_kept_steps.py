@@ -6,8 +6,8 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
-from soapstone.controller.recomputation_commands import rebuild_job
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import rebuild_job
 from soapstone.controller.replication.retention import MAX_SPARE_ORIGIN_COUNT
 from soapstone.protocol import messages
 from soapstone.protocol.record import Origin
@@ -38,7 +38,7 @@ def test_stored_steps_that_an_update_lists_are_kept(world):
     hold_job(world, job_id)
     step = world.get_status(job_id).step
     update_checkpoint(world, job_id, keep_steps=(5, step), keep_latest=0)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     finish_job(world, job_id)
     assert list_record_steps(world, job_id) == [5, step, 30]
     assert world.get_status(job_id).kept_copy_counts == {}
@@ -58,7 +58,7 @@ def test_a_resumed_job_is_rebuilt_after_its_parent_has_trained_on(world):
     step = world.get_status(parent_id).step
     child_id = resume_from(world, parent_id, step)
     finish_job(world, child_id)
-    world.run_command(commands.resume_job, parent_id)
+    world.run_command(job_commands.resume_job, parent_id)
     finish_job(world, parent_id)
     for name, agent in list(world.agents.items()):
         agent.store.disk.segments[child_id].clear()
@@ -68,7 +68,7 @@ def test_a_resumed_job_is_rebuilt_after_its_parent_has_trained_on(world):
     world.run_command(rebuild_job, child_id)
     world.run_until(lambda: world.get_status(child_id).copy_count == 2)
     finish_job(world, child_id)
-    commands.delete_job(world.coordinator, child_id).flush()
+    job_commands.delete_job(world.coordinator, child_id).flush()
     world.run_until(lambda: list_stored_steps(world, parent_id) == [30])
 
 
@@ -78,7 +78,7 @@ def test_origins_of_jobs_with_own_steps_are_limited_and_block_no_deletion(world)
     for index in range(MAX_SPARE_ORIGIN_COUNT + 2):
         finish_job(world, resume_from(world, parent_id, 5, str(index)))
     assert len(world.checker.records[parent_id].pins) == MAX_SPARE_ORIGIN_COUNT
-    commands.delete_job(world.coordinator, parent_id).flush()
+    job_commands.delete_job(world.coordinator, parent_id).flush()
     world.run_until(lambda: not list_stored_steps(world, parent_id))
 
 

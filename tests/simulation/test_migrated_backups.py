@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import asdict
 
-from soapstone.controller import commands
-from soapstone.controller.metadata.legacy_values import LegacyRecord, LegacyRegistry, convert_record
+from soapstone.controller.commands import job_commands
+from soapstone.controller.upgrade.legacy_values import LegacyRecord, LegacyRegistry, convert_record
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_copies import list_backup_steps, update_checkpoint
@@ -116,5 +116,5 @@ def test_a_new_interval_does_not_apply_to_the_steps_of_the_first_release(backup_
     world.queue.run_for(2)
     fail_over(world)
     world.wait_for_status(job_id)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     assert wait_for_missing_steps(world, job_id) == (5,)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
 from soapstone.protocol.api import PinRequest, Specification, Submission
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
@@ -16,7 +16,7 @@ def test_kept_steps_origins_and_requested_pins_have_separate_limits():
     def submit_child(index):
         specification = Specification(build_job(101, start_step=100))
         submission = Submission(specification, str(index), origin=Origin(job_id, 100))
-        commands.submit_job(world.coordinator, submission)
+        job_commands.submit_job(world.coordinator, submission)
 
     world = World(seed=1, node_count=2)
     checkpoint = Checkpoint(keep_every=1, keep_latest=64, keep_steps=tuple(range(1, 33)))
@@ -25,10 +25,10 @@ def test_kept_steps_origins_and_requested_pins_have_separate_limits():
     machine = world.coordinator.jobs[job_id]
     for index in range(100):
         submit_child(index)
-        commands.pin_step(machine, f"pin{index}", PinRequest())
-    commands.pin_step(machine, "pin0", PinRequest())
+        job_commands.pin_step(machine, f"pin{index}", PinRequest())
+    job_commands.pin_step(machine, "pin0", PinRequest())
     with pytest.raises(InputError, match=r"maximum of 100 pins$"):
-        commands.pin_step(machine, "pin100", PinRequest())
+        job_commands.pin_step(machine, "pin100", PinRequest())
     with pytest.raises(InputError, match="maximum of 100 pins for resumed jobs"):
         submit_child(100)
     assert len(machine.record.pins) == 64 + 32 + 100 + 100

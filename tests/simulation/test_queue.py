@@ -5,11 +5,11 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import accounts, job_commands, reservations
 from soapstone.controller.environment import PlanFailure
-from soapstone.controller.queue import accounts, reports, reservations
-from soapstone.controller.queue.deferred_admission import DeferredAdmission
+from soapstone.controller.planning.deferred_admission import DeferredAdmission
 from soapstone.controller.queue.forecast import iterate_starts
+from soapstone.controller.reports import queue_reports
 from soapstone.protocol import api
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
@@ -24,7 +24,7 @@ from tests.support.simulation.world import World, build_node
 def submit_job(world, user, key="job", last_step=200, sizing=None, **overrides):
     job = build_job(last_step, **overrides)
     submission = api.Submission(api.Specification(job), key)
-    job_id = commands.submit_job(world.coordinator, submission, user, sizing).record.job_id
+    job_id = job_commands.submit_job(world.coordinator, submission, user, sizing).record.job_id
     world.seeds[job_id] = job.seed
     return job_id
 
@@ -172,7 +172,7 @@ def test_a_preempting_job_waits_for_the_node_quota_although_nodes_are_idle():
     high_id = submit_job(world, "a", "high", resources=Resources(2, 2, 5))
 
     def has_committed():
-        assert reports.list_usage(world.coordinator)[0].node_count <= 2
+        assert queue_reports.list_usage(world.coordinator)[0].node_count <= 2
         return world.coordinator.jobs[high_id].record.latest is not None
 
     world.run_until(has_committed)
@@ -184,9 +184,9 @@ def test_usage_counts_the_redo_log_until_the_last_step():
         world, "a", last_step=9, model=Model({"min_plan_nodes": 1, "log_bytes": 500})
     )
     world.wait_for_status(job_id, "running", 2)
-    assert reports.list_usage(world.coordinator)[0].stored_bytes == 2 * (1000 + 500)
+    assert queue_reports.list_usage(world.coordinator)[0].stored_bytes == 2 * (1000 + 500)
     world.wait_for_status(job_id, "finished")
-    assert reports.list_usage(world.coordinator)[0].stored_bytes == 2 * 1000
+    assert queue_reports.list_usage(world.coordinator)[0].stored_bytes == 2 * 1000
 
 
 @pytest.mark.parametrize("kind", ["peer", "store", "load"])
@@ -220,7 +220,7 @@ def test_drained_nodes_can_be_destroyed_together(max_nodes):
     world.wait_for_status(running, "running", 2)
     names = ["node1", "node2", "node3"]
     reservations.set_drained(world.coordinator, names, True)
-    world.run_until(lambda: all(reports.is_drained(world.coordinator, n) for n in names))
+    world.run_until(lambda: all(queue_reports.is_drained(world.coordinator, n) for n in names))
     for name in names:
         world.agents.pop(name).kill()
     for job_id in (finished, running):
@@ -285,7 +285,7 @@ def test_the_estimated_start_counts_on_a_node_that_is_avoided_only_for_a_while()
     world.step_errors.clear()
     world.wait_for_status(job_id, "queued")
     world.queue.run_for(2)
-    model = reports.build_queue_model(world.coordinator)
+    model = queue_reports.build_queue_model(world.coordinator)
     estimated_at = next(starts[job_id] for starts in iterate_starts(model) if job_id in starts)
     world.wait_for_status(job_id, "running", seconds=600)
     assert estimated_at == pytest.approx(world.coordinator.environment.get_unix_time(), abs=5)

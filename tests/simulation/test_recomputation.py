@@ -2,8 +2,12 @@
 
 import pytest
 
-from soapstone.controller import commands
-from soapstone.controller.recomputation_commands import cancel_verification, rebuild_job, verify_job
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import (
+    cancel_verification,
+    rebuild_job,
+    verify_job,
+)
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
@@ -81,9 +85,9 @@ def kill_controller(world, job_id):
 
 
 def cancel_and_resume(world, job_id):
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     world.queue.run_for(1)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
 
 
 @pytest.mark.parametrize("interrupt", [kill_node, kill_controller, cancel_and_resume])
@@ -114,10 +118,10 @@ def test_a_rebuild_ends_when_intact_copies_return(world):
 
 def test_a_cancelled_rebuild_ends_when_intact_copies_return(world):
     job_id, _ = start_rebuild(world)
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     world.restart_node("node0")
     assert wait_for_result(world, job_id).state == "cancelled"
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     finish_job(world, job_id)
 
 
@@ -144,7 +148,7 @@ def start_child(world):
 
 def test_a_rebuild_without_its_origin_is_refused_and_loses_nothing(world):
     parent_id, job_id = start_child(world)
-    commands.delete_job(world.coordinator, parent_id).flush()
+    job_commands.delete_job(world.coordinator, parent_id).flush()
     replace_nodes(world, job_id)
     with pytest.raises(InputError, match=f"step 10 of job {parent_id} is no longer stored. Noth"):
         world.run_command(rebuild_job, job_id)
@@ -158,7 +162,7 @@ def test_verify_starts_from_the_origin_or_else_from_the_oldest_kept_step(world):
     finish_job(world, job_id)
     assert run_verification(world, job_id).recomputation.first_step == 11
     world.queue.run_for(2)
-    commands.delete_job(world.coordinator, parent_id).flush()
+    job_commands.delete_job(world.coordinator, parent_id).flush()
     result = run_verification(world, job_id).recomputation
     assert (result.first_step, result.matched_step, result.error) == (21, 40, None)
     with pytest.raises(InputError, match=r"step 15 .* cannot be recomputed.*kept steps: \[20\]"):
@@ -204,7 +208,9 @@ def test_a_running_job_continues_after_verify_and_a_paused_one_does_not(world):
     assert (status.state, status.reason) == ("paused", "paused by a user")
 
 
-@pytest.mark.parametrize("command", [cancel_verification, commands.cancel_job, commands.pause_job])
+@pytest.mark.parametrize(
+    "command", [cancel_verification, job_commands.cancel_job, job_commands.pause_job]
+)
 def test_an_interrupted_verification_leaves_the_job_finished(world, command):
     job_id = start_job(world)
     finish_job(world, job_id)
@@ -245,9 +251,9 @@ def test_verify_names_the_first_wrong_step_and_keeps_the_one_before(world, is_fi
     assert status.step >= 22
     assert status.reason.endswith(f"--resume-from {job_id} --step 13")
     with pytest.raises(InputError, match="the first wrong step is step 14"):
-        world.run_command(commands.resume_job, job_id)
+        world.run_command(job_commands.resume_job, job_id)
     with pytest.raises(InputError, match="needs an explicit --step"):
-        world.run_command(commands.pin_step, job_id, "export", PinRequest())
+        world.run_command(job_commands.pin_step, job_id, "export", PinRequest())
     world.controllers[-1].kill()
     world.queue.run_for(10)
     assert run_verification(world, job_id).reason == status.reason
@@ -282,7 +288,7 @@ def test_verify_gives_no_verdict_if_its_recomputations_never_agree(world):
 
 
 def test_verify_reads_a_long_history_in_pages(monkeypatch):
-    monkeypatch.setattr("soapstone.controller.job.digests.MAX_HISTORY_ROWS", 7)
+    monkeypatch.setattr("soapstone.controller.records.digests.MAX_HISTORY_ROWS", 7)
     world = World(seed=1)
     job_id = start_job(world)
     finish_job(world, job_id)

@@ -2,8 +2,8 @@
 
 import pytest
 
-from soapstone.controller import commands
-from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol.api import VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
@@ -29,7 +29,7 @@ def test_a_resume_during_a_verification_renews_the_time_limit(world):
     job_id = world.submit_job(build_job(10**6, resources=Resources(time_limit_seconds=20)))
     first_step = world.wait_for_status(job_id, "cancelled").step
     world.run_command(verify_job, job_id, VerifyRequest())
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     wait_for_result(world, job_id)
     assert world.wait_for_status(job_id, "cancelled").step > 1.5 * first_step
 
@@ -59,8 +59,8 @@ def test_a_finished_job_stays_finished_if_its_rebuild_is_cancelled(world, is_pau
     replace_nodes(world, job_id)
     world.run_command(rebuild_job, job_id)
     if is_paused:
-        world.run_command(commands.pause_job, job_id)
-    world.run_command(commands.cancel_job, job_id)
+        world.run_command(job_commands.pause_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     world.queue.run_for(30)
     status = world.get_status(job_id)
     assert status.state == "finished" and status.recomputation.error == "cancelled by a user"
@@ -117,7 +117,7 @@ def test_a_verification_claims_no_step_that_it_skipped(world):
 
 def test_a_waiting_recomputation_pins_its_origin_again(world):
     parent_id = start_job(world, min_step=12, checkpoint=Checkpoint(keep_every=10, keep_latest=1))
-    world.run_command(commands.pause_job, parent_id)
+    world.run_command(job_commands.pause_job, parent_id)
     job = build_job(15, start_step=10, start_position=40)
     job_id = world.submit_job(job, "child", Origin(parent_id, 10))
     finish_job(world, job_id)

@@ -2,9 +2,9 @@
 
 import pytest
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
+from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol.record import PROGRESS_PIN
 from tests.support.simulation.history import History
 
@@ -65,7 +65,7 @@ def test_a_restore_does_not_start_a_cancelled_verification_again(history, last_s
 def test_no_drain_relies_on_a_deletion_that_a_failover_could_undo(history):
     history.run_events("nodes 2; submit; finish; drain 0")
     world = history.world
-    commands.delete_job(world.coordinator, history.job_id).flush()
+    job_commands.delete_job(world.coordinator, history.job_id).flush()
     assert find_drain_blocker(world.coordinator, "node0") is not None
     world.run_until(lambda: find_drain_blocker(world.coordinator, "node0") is None)
 

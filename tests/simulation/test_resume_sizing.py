@@ -5,10 +5,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from soapstone.controller import commands
+from soapstone.controller.commands import accounts, job_commands
 from soapstone.controller.http import routes
 from soapstone.controller.planning.estimates import Estimates
-from soapstone.controller.queue import accounts
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
@@ -27,7 +26,7 @@ def test_a_resume_passes_a_lowered_node_quota_if_the_job_now_fits(monkeypatch):
     accounts.add_account(coordinator, "a", Account("0" * 64))
     job_id = submit_job(world, "a", sizing=Sizing(3, None, 1000, 4.0))
     world.wait_for_status(job_id, "running", 2)
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     step = world.wait_for_status(job_id, "cancelled").step
     accounts.set_limits(coordinator, "a", Limits(node_quota=1))
     monkeypatch.setattr(routes, "find_served_job", AsyncMock(return_value=coordinator.jobs[job_id]))

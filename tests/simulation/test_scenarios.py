@@ -5,9 +5,9 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import rebuild_job
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.protocol import api, messages
 from soapstone.protocol.record import Origin
 from soapstone.protocol.versions import VERSIONS
@@ -60,7 +60,7 @@ def corrupt_chunk(world, job_id, name, chunk=0):
 
 
 def hold_job(world, job_id):
-    world.run_command(commands.pause_job, job_id)
+    world.run_command(job_commands.pause_job, job_id)
     world.wait_for_status(job_id, "paused")
     world.queue.run_for(1)
 
@@ -129,7 +129,7 @@ def test_two_corrupt_copies_pause_until_a_rebuild_from_a_kept_step(world):
         for segment_id, values in agent.store.disk.segments[job_id].items():
             if segment_id.key == key and 0 in values:
                 values[0] = CORRUPT
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     world.run_until(lambda: "copy lost or corrupt" in (world.get_status(job_id).reason or ""))
     world.run_command(rebuild_job, job_id)
     world.run_until(lambda: world.get_status(job_id).reason == "loading step 5")
@@ -150,7 +150,7 @@ def test_a_scrub_repairs_one_corrupt_copy_of_a_finished_job(world):
 def test_pinned_steps_of_a_held_job_survive_the_loss_of_one_node_after_another():
     world = World(seed=1, node_count=5)
     job_id = start_job(world)
-    world.run_command(commands.pin_step, job_id, "pin", api.PinRequest())
+    world.run_command(job_commands.pin_step, job_id, "pin", api.PinRequest())
     world.wait_for_status(job_id, min_step=8)
     hold_job(world, job_id)
     for name in ("node0", "node1", "node2"):
@@ -163,7 +163,7 @@ def test_pinned_steps_of_a_held_job_survive_the_loss_of_one_node_after_another()
 def test_a_pin_outlives_a_jump_of_the_wall_clock_and_is_renewed(world):
     job_id = start_job(world)
     for _ in range(2):
-        world.run_command(commands.pin_step, job_id, "export", api.PinRequest(None, 60.0))
+        world.run_command(job_commands.pin_step, job_id, "export", api.PinRequest(None, 60.0))
         world.coordinator.environment.get_unix_time = lambda: world.queue.now + 7200
         world.queue.run_for(40)
         assert [pin.name for pin in world.coordinator.jobs[job_id].record.pins] == ["export"]
@@ -171,7 +171,7 @@ def test_a_pin_outlives_a_jump_of_the_wall_clock_and_is_renewed(world):
 
 def test_an_expired_pin_releases_its_step(world):
     job_id = start_job(world)
-    world.run_command(commands.pin_step, job_id, "export", api.PinRequest(None, 60.0))
+    world.run_command(job_commands.pin_step, job_id, "export", api.PinRequest(None, 60.0))
     (pin,) = world.coordinator.jobs[job_id].record.pins
     finish_job(world, job_id)
     chain = range(max(1, pin.stored.step - world.snapshot_interval + 1), pin.stored.step + 1)
@@ -247,7 +247,7 @@ def test_a_reproducible_error_stops_the_job_at_the_step_before(kind, reason, is_
         assert (status.step, status.is_input_error) == (5, is_input_error)
         assert re.fullmatch(reason, status.reason)
     world.step_errors.clear()
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     assert not finish_job(world, job_id).is_input_error
 
 
@@ -340,20 +340,20 @@ def test_a_new_job_resumes_from_a_kept_step_of_another(world):
         world.submit_job(replace(job, start_step=11), "child", Origin(parent_id, 11))
     job_id = world.submit_job(job, "child", Origin(parent_id, 10))
     with pytest.raises(InputError, match=f"job {job_id} still needs step 10"):
-        commands.delete_job(world.coordinator, parent_id)
+        job_commands.delete_job(world.coordinator, parent_id)
     world.wait_for_status(job_id, min_step=12)
-    commands.delete_job(world.coordinator, parent_id).flush()
+    job_commands.delete_job(world.coordinator, parent_id).flush()
     assert finish_job(world, job_id).step == 40
 
 
 def test_deletion_reaches_a_node_that_returns_later(world):
     job_id = start_job(world)
     with pytest.raises(InputError, match="is running; cancel it"):
-        commands.delete_job(world.coordinator, job_id)
+        job_commands.delete_job(world.coordinator, job_id)
     finish_job(world, job_id)
     absent = list_holders(world, job_id)[0]
     world.agents[absent].kill()
-    commands.delete_job(world.coordinator, job_id).flush()
+    job_commands.delete_job(world.coordinator, job_id).flush()
     world.queue.run_for(1)
     assert [key for key in world.store.entries if job_id in key] == [f"jobs/{job_id}"]
     assert list_stored_steps(world, job_id) == [30]

@@ -6,8 +6,7 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import status
-from soapstone.controller.job import partners
+from soapstone.controller.job import partners, status
 from soapstone.controller.job.run import Run
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError

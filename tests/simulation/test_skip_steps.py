@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.errors import InputError
 from tests.support.simulation.training import build_job
@@ -13,7 +13,7 @@ from tests.support.simulation.world import World
 def update_skip_steps(world, job_id, *steps):
     def run_update(machine):
         job = replace(machine.job, skip_steps=steps)
-        commands.update_job(machine, replace(machine.specification, job=job))
+        job_commands.update_job(machine, replace(machine.specification, job=job))
 
     world.run_command(run_update, job_id)
 

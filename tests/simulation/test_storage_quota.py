@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
-from soapstone.controller.queue import accounts, reports
-from soapstone.controller.recomputation_commands import verify_job
+from soapstone.controller.commands import accounts, job_commands
+from soapstone.controller.commands.recomputation_commands import verify_job
+from soapstone.controller.reports import queue_reports
 from soapstone.protocol import api
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
@@ -47,7 +47,7 @@ def start_verification_of_cancelled_job(world):
     checkpoint = Checkpoint(keep_every=100, keep_latest=10)
     job_id = submit_job(world, "a", last_step=10_000, checkpoint=checkpoint, sizing=SIZING)
     world.wait_for_status(job_id, "running", 20)
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     world.wait_for_status(job_id, "cancelled")
     world.run_command(verify_job, job_id, api.VerifyRequest())
     assert world.coordinator.jobs[job_id].record.is_recomputing
@@ -74,9 +74,9 @@ def test_an_update_does_not_change_the_size_of_kept_steps():
     job_id = submit_job(world, "a", model=model, checkpoint=Checkpoint(keep_every=2))
     world.wait_for_status(job_id, "running", 9)
     hold_job(world, job_id)
-    stored_bytes = reports.list_usage(world.coordinator)[0].stored_bytes
+    stored_bytes = queue_reports.list_usage(world.coordinator)[0].stored_bytes
     update_checkpoint(world, job_id, keep_every=500)
-    assert reports.list_usage(world.coordinator)[0].stored_bytes == stored_bytes
+    assert queue_reports.list_usage(world.coordinator)[0].stored_bytes == stored_bytes
 
 
 def test_an_ended_job_can_be_updated_at_the_quota():
@@ -85,7 +85,7 @@ def test_an_ended_job_can_be_updated_at_the_quota():
     finish_job(world, job_id)
     accounts.set_limits(world.coordinator, "a", Limits(storage_quota_bytes=STEP_BYTES))
     job = replace(world.coordinator.jobs[job_id].job, checkpoint=Checkpoint(backup_url="/backups"))
-    commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+    job_commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
 
 
 def test_an_update_is_admitted_with_the_steps_that_are_already_kept():
@@ -95,7 +95,7 @@ def test_an_update_is_admitted_with_the_steps_that_are_already_kept():
     world.wait_for_status(job_id, "running", 9)
     job = replace(world.coordinator.jobs[job_id].job, checkpoint=Checkpoint(keep_every=40))
     with pytest.raises(InputError, match=r"needs 19.5 KiB of storage"):
-        commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+        job_commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
 
 
 def test_an_update_that_restarts_a_failed_job_is_admitted_again():
@@ -104,20 +104,22 @@ def test_an_update_that_restarts_a_failed_job_is_admitted_again():
     machine = world.coordinator.jobs[job_id]
     machine.restart("failed", "a test")
     job = replace(machine.job, checkpoint=Checkpoint(keep_every=2))
-    commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+    job_commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
     with pytest.raises(InputError, match="of the quota"):
-        commands.check_limits(world.coordinator, job_id, replace(job, skip_steps=(9,)), "a", SIZING)
+        job_commands.check_limits(
+            world.coordinator, job_id, replace(job, skip_steps=(9,)), "a", SIZING
+        )
 
 
 def test_a_cancelled_job_cannot_resume_into_the_space_of_a_later_one():
     world = build_world(3 * STEP_BYTES)
     options = {"sizing": SIZING, "checkpoint": Checkpoint(keep_latest=0)}
     machine = world.coordinator.jobs[submit_job(world, "a", "first", **options)]
-    commands.cancel_job(machine)
-    commands.check_resume_limits(world.coordinator, machine)
+    job_commands.cancel_job(machine)
+    job_commands.check_resume_limits(world.coordinator, machine)
     submit_job(world, "a", "second", **options)
     with pytest.raises(InputError, match="of the quota"):
-        commands.check_resume_limits(world.coordinator, machine)
+        job_commands.check_resume_limits(world.coordinator, machine)
 
 
 def test_an_update_that_needs_no_more_space_is_accepted_above_the_quota():
@@ -129,7 +131,7 @@ def test_an_update_that_needs_no_more_space_is_accepted_above_the_quota():
     def check_update(keep_latest):
         settings = replace(checkpoint, keep_latest=keep_latest)
         job = replace(world.coordinator.jobs[job_id].job, checkpoint=settings)
-        commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+        job_commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
 
     check_update(1)
     check_update(4)

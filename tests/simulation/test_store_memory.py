@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
 from soapstone.protocol import api, messages
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES, DEFAULT_IDLE_MEMORY_BYTES
 from soapstone.spec.job import Checkpoint, Resources
@@ -53,7 +53,7 @@ def test_a_job_that_exceeds_its_memory_is_planned_again_with_its_pins(planned_co
     world.step_errors[40] = "memory"
     options = {"resources": Resources(min_nodes=4), "checkpoint": Checkpoint(keep_latest=0)}
     job_id = start_job(world, last_step=100, **options)
-    world.run_command(commands.pin_step, job_id, "mine", api.PinRequest())
+    world.run_command(job_commands.pin_step, job_id, "mine", api.PinRequest())
     report_entries(world, {job_id: 600})
     world.wait_for_status(job_id, "failed", seconds=120)
     assert (planned_counts[0], planned_counts[-1]) == (0, 300)

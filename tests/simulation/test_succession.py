@@ -5,8 +5,8 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, recomputation_commands
-from soapstone.controller.job.ancestry import extend_ancestors
+from soapstone.controller.commands import job_commands, recomputation_commands
+from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.test_suspect_steps import quarantine_node
@@ -85,7 +85,7 @@ def test_a_quarantine_has_the_adopted_steps_verified(world, is_wrong):
     world.checker.miscomputed_job_ids.add(job_id)
     hold_job(world, job_id)
     snapshot = dict(world.store.entries)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     world.wait_for_status(job_id, min_step=12)
     hold_job(world, job_id)
     successor_id = accept_loss(world, snapshot)[job_id]
@@ -103,7 +103,7 @@ def test_a_lost_step_is_suspect_until_the_successor_commits_its_digest(world):
     hold_job(world, job_id)
     snapshot = dict(world.store.entries)
     disks = {name: copy.deepcopy(agent.store.disk) for name, agent in world.agents.items()}
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     world.wait_for_status(job_id, min_step=13)
     cluster_id = world.coordinator.membership.cluster_id
     ancestors = extend_ancestors(get_record(world, job_id), 12, cluster_id)
@@ -113,7 +113,7 @@ def test_a_lost_step_is_suspect_until_the_successor_commits_its_digest(world):
     successor_id = accept_loss(world, snapshot)[job_id]
     verdicts = world.coordinator.verdicts
     assert verdicts.judge_ancestors(ancestors).suspicion.is_lost
-    world.run_command(commands.resume_job, successor_id)
+    world.run_command(job_commands.resume_job, successor_id)
     finish_job(world, successor_id)
     other = [replace(ancestors[0], digest="0" * 32)]
     world.run_until(lambda: verdicts.update_ancestors([*ancestors, *other]))

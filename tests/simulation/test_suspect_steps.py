@@ -2,10 +2,11 @@
 
 import pytest
 
-from soapstone.controller import commands, quarantine
 from soapstone.controller.archive import archiver
-from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
-from soapstone.controller.recomputation_commands import cancel_verification
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import cancel_verification
+from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT
+from soapstone.controller.verdicts import quarantine
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol.api import PinRequest
 from soapstone.protocol.messages import StepWork
@@ -42,7 +43,7 @@ def quarantine_node(world):
 
 def pause_and_resume(world, job_id):
     hold_job(world, job_id)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
 
 
 def kill_controller(world, job_id):
@@ -107,33 +108,33 @@ def test_unverified_steps_outlast_the_quarantine_and_need_an_explicit_step(world
     with pytest.raises(SoapstoneError, match=r"steps 4 to 22 may be wrong.*cancelled by a user"):
         check_finished(status)
     with pytest.raises(InputError, match="needs an explicit --step, since steps 4 to 22 may be"):
-        world.run_command(commands.pin_step, job_id, "export", PinRequest())
-    world.run_command(commands.pin_step, job_id, "export", PinRequest(30))
-    world.run_command(commands.resume_job, job_id)
+        world.run_command(job_commands.pin_step, job_id, "export", PinRequest())
+    world.run_command(job_commands.pin_step, job_id, "export", PinRequest(30))
+    world.run_command(job_commands.resume_job, job_id)
     world.run_until(lambda: world.get_status(job_id).suspect_steps is None)
     check_finished(world.get_status(job_id))
 
 
 def test_steps_that_cannot_be_recomputed_stay_suspect(world):
     parent_id, job_id = start_child(world)
-    commands.delete_job(world.coordinator, parent_id).flush()
+    job_commands.delete_job(world.coordinator, parent_id).flush()
     world.wait_for_status(job_id, min_step=25)
     quarantine_node(world)
     status = world.wait_for_status(job_id, "failed")
     assert (status.step, status.suspect_steps, status.wrong_step) == (25, (1, 20), None)
     assert "steps 11 to 20 may be wrong" in status.reason  # The others are the deleted parent's.
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     assert finish_job(world, job_id).suspect_steps == (1, 20)
 
 
 def test_a_restore_keeps_the_resume_over_steps_that_cannot_be_recomputed(world):
     parent_id, job_id = start_child(world)
-    commands.delete_job(world.coordinator, parent_id).flush()
+    job_commands.delete_job(world.coordinator, parent_id).flush()
     world.wait_for_status(job_id, min_step=25)
     quarantine_node(world)
     world.wait_for_status(job_id, "failed")
     backup = dict(world.store.entries)
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     world.wait_for_status(job_id, min_step=26)
     world.restore_metadata(backup)
     assert finish_job(world, job_id).suspect_steps == (1, 20)

@@ -5,11 +5,11 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import accounts, job_commands, reservations
+from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.controller.environment import PlanFailure
-from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.controller.queue.forecast import iterate_starts
-from soapstone.controller.recomputation_commands import verify_job
+from soapstone.controller.reports import queue_reports
 from soapstone.planner.planning import plan_job as plan_real_job
 from soapstone.protocol import api
 from soapstone.protocol.record import Sizing
@@ -83,7 +83,7 @@ class UnequalSchedule(SharedSchedule):
         records = world.checker.records
         for job_id in self._job_ids:
             assert not records[job_id].is_input_error, records[job_id].reason
-            world.run_command(commands.resume_job, job_id)
+            world.run_command(job_commands.resume_job, job_id)
         lost = self._choose_agent()
         nodes = [agent.node for agent in world.agents.values() if agent is not lost]
         if len({node.host for node in nodes}) < 2 or not world.checker.is_disk_redundant(lost.name):
@@ -233,7 +233,7 @@ def test_a_job_without_its_data_keeps_that_reason_while_it_waits_for_nodes():
     for _ in range(100):
         world.queue.run_for(0.5)
         assert "simulated data_unavailable" in world.get_status(job_id).reason
-        assert not any(iterate_starts(reports.build_queue_model(world.coordinator)))
+        assert not any(iterate_starts(queue_reports.build_queue_model(world.coordinator)))
 
 
 def test_a_job_without_its_data_is_queued_once_other_jobs_have_all_nodes():
@@ -246,7 +246,7 @@ def test_a_job_without_its_data_is_queued_once_other_jobs_have_all_nodes():
     other_id = submit_job(world, "b", "other", 10_000, resources=Resources(4, priority=1))
     wait_for_steps(world, other_id)
     assert "other users' jobs" in world.wait_for_status(job_id, "queued").reason
-    starts = iterate_starts(reports.build_queue_model(world.coordinator))
+    starts = iterate_starts(queue_reports.build_queue_model(world.coordinator))
     assert any(job_id in decided for decided in starts)
 
 
@@ -254,12 +254,14 @@ def test_a_removed_users_job_is_not_charged_to_a_namesake():
     world = World(seed=1, node_count=4)
     accounts.add_account(world.coordinator, "a", Account("0" * 64))
     job_id = submit_job(world, "a")
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     accounts.remove_account(world.coordinator, "a")
     accounts.add_account(world.coordinator, "a", Account("1" * 64, Limits(node_quota=1)))
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     wait_for_steps(world, job_id)
-    node_counts = {usage.user: usage.node_count for usage in reports.list_usage(world.coordinator)}
+    node_counts = {
+        usage.user: usage.node_count for usage in queue_reports.list_usage(world.coordinator)
+    }
     assert node_counts == {"a": 0, "a (removed)": 4}
 
 
@@ -269,9 +271,9 @@ def test_only_its_own_jobs_block_the_removal_of_an_account():
     job_id = submit_job(world, "a")
     with pytest.raises(InputError, match="has not ended"):
         accounts.remove_account(world.coordinator, "a")
-    world.run_command(commands.cancel_job, job_id)
+    world.run_command(job_commands.cancel_job, job_id)
     accounts.remove_account(world.coordinator, "a")
-    world.run_command(commands.resume_job, job_id)
+    world.run_command(job_commands.resume_job, job_id)
     accounts.add_account(world.coordinator, "a", Account("1" * 64))
     accounts.remove_account(world.coordinator, "a")
     assert not world.coordinator.queue.registry.accounts
@@ -282,7 +284,7 @@ def test_the_forecast_averages_the_recent_steps():
     job_id = start_job(world, 20, 10_000)
     world.slow_seconds = 3.0
     world.run_until(lambda: world.get_status(job_id).latest.step_seconds > 3)
-    (job,) = reports.build_queue_model(world.coordinator).jobs
+    (job,) = queue_reports.build_queue_model(world.coordinator).jobs
     assert job.step_seconds < 1
 
 
@@ -293,7 +295,8 @@ def test_a_huge_time_limit_hides_no_estimate():
     job_id = submit_job(world, "b", resources=Resources(4, time_limit_seconds=1e308), **fields)
     world.queue.run_for(1)
     assert any(
-        job_id in item for item in iterate_starts(reports.build_queue_model(world.coordinator))
+        job_id in item
+        for item in iterate_starts(queue_reports.build_queue_model(world.coordinator))
     )
 
 
@@ -309,7 +312,7 @@ def test_a_given_plan_that_has_run_is_repaired_after_an_update(monkeypatch):
     world = World(seed=1, node_count=3)
     planning = api.Planning(plan=plan_real_job(describe_job(64, 1), describe_cluster(3), "data"))
     specification = api.Specification(training.build_job(1000), planning)
-    job_id = commands.submit_job(
+    job_id = job_commands.submit_job(
         world.coordinator, api.Submission(specification, "a")
     ).record.job_id
     world.seeds[job_id] = specification.job.seed
@@ -317,7 +320,7 @@ def test_a_given_plan_that_has_run_is_repaired_after_an_update(monkeypatch):
     world.agents["node2"].kill()
     wait_for_steps(world, job_id)
     renamed = replace(specification, job=replace(specification.job, name="renamed"))
-    world.run_command(commands.update_job, job_id, renamed)
+    world.run_command(job_commands.update_job, job_id, renamed)
     wait_for_steps(world, job_id)
 
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
 from soapstone.spec.job import Resources
 from tests.simulation.test_scenarios import finish_job, start_job
 from tests.support.simulation.world import World
@@ -12,7 +12,7 @@ from tests.support.simulation.world import World
 def update_job(world, job_id, **changes):
     specification = world.coordinator.jobs[job_id].specification
     updated = replace(specification, job=replace(specification.job, **changes))
-    world.run_command(commands.update_job, job_id, updated)
+    world.run_command(job_commands.update_job, job_id, updated)
 
 
 @pytest.mark.parametrize(

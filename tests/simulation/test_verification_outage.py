@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.controller.queue.reservations import set_drained
+from soapstone.controller.commands.reservations import set_drained
 from soapstone.protocol.record import Origin
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_descendants import delete_job, train_parent

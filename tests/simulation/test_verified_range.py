@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.controller.recomputation_commands import verify_job
+from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.protocol.api import VerifyRequest
 from soapstone.spec.errors import InputError
 from tests.simulation.test_recomputation import run_verification

@@ -4,10 +4,10 @@ from collections import Counter
 from types import SimpleNamespace
 
 from soapstone.controller.environment import PlanOutline
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import StoredStep
-from soapstone.controller.membership import Membership
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
 from soapstone.protocol.api import Planning

@@ -7,11 +7,11 @@ from contextlib import suppress
 from aiohttp import web
 
 from soapstone.client import Client, parse_address, send_request
-from soapstone.controller.election import Controller
 from soapstone.controller.http.application import build_application
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.options import ControllerOptions
+from soapstone.controller.term.election import Controller
 from soapstone.transport.address import get_listener_address, open_listener
 from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN

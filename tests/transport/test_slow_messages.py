@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from soapstone.controller.active import ActiveController
+from soapstone.controller.term.active import ActiveController
 from soapstone.controller.timeouts import Timeouts
 from soapstone.node.session import Session
 from soapstone.transport.channel import PROGRESS_BYTES, Channel

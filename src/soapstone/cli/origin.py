@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from soapstone.atomic_files import write_atomically
 from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.client import InvalidTokenError, UntrustedClusterError
-from soapstone.controller.job.ancestry import list_backup_ancestors
+from soapstone.controller.records.ancestry import list_backup_ancestors
 from soapstone.data.files import get_absolute_url
 from soapstone.data.locations import get_parent_url
 from soapstone.data.roots import is_url, list_backups

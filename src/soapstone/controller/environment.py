@@ -9,12 +9,13 @@ from typing import Protocol
 
 import msgspec
 
-from soapstone.controller.archive.requests import ArchiveRequest
-from soapstone.controller.stragglers.speeds import Speeds
+from soapstone.controller.nodes.speeds import Speeds
+from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.messages import ToAgent
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.specification_blobs import BlobTable
 from soapstone.spec.cluster import Cluster
 
 
@@ -93,6 +94,42 @@ class HistoryRequest(msgspec.Struct, frozen=True):
 
     job_id: str
     steps: range
+
+
+class ReadIndex(msgspec.Struct, frozen=True):
+    """Read the next entries whose sort keys are above `after`."""
+
+    after: str
+
+
+class IndexPage(msgspec.Struct, frozen=True):
+    """Answers `ReadIndex`."""
+
+    entries: list[ArchiveEntry]
+    is_last: bool
+
+
+class ArchiveJobs(msgspec.Struct, frozen=True):
+    """Move each record into the archive, under its entry. The result is None."""
+
+    jobs: list[tuple[JobRecord, ArchiveEntry]]
+
+
+class RestoreJobs(msgspec.Struct, frozen=True):
+    """Move those of `job_ids` that are in the archive out of it."""
+
+    job_ids: list[str]
+
+
+class RestoredJobs(msgspec.Struct, frozen=True):
+    """Answers `RestoreJobs` with each job's record and blobs, and the `totals` without them."""
+
+    jobs: list[tuple[JobRecord, BlobTable]]
+    totals: ArchiveTotals
+
+
+ArchiveRequest = ReadIndex | ArchiveJobs | RestoreJobs
+ArchiveResult = IndexPage | RestoredJobs | None
 
 
 class Environment(Protocol):

@@ -18,13 +18,13 @@ from pathlib import Path
 from aiohttp import web
 
 from soapstone.atomic_files import create_directory, try_lock, write_atomically
-from soapstone.controller.election import Controller
 from soapstone.controller.http.application import build_application
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MetadataStore
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.term.election import Controller
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import CHANNEL_LABEL, ToController
 from soapstone.protocol.witness import FromWitness

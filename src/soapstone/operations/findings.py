@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from soapstone.controller.membership import abbreviate_list
+from soapstone.controller.nodes.membership import abbreviate_list
 
 Level = Literal["ok", "warning", "error"]
 

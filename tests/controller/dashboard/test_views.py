@@ -13,7 +13,7 @@ from playwright.sync_api import expect
 from soapstone.controller import dashboard
 from soapstone.controller.dashboard.curves import Curves, summarize_row
 from soapstone.controller.dashboard.picture import draw_job_plan
-from soapstone.controller.dashboard.routes import PAGE_HEADERS, PlanPicture
+from soapstone.controller.http.dashboard_routes import PAGE_HEADERS, PlanPicture
 from soapstone.planner.planning import plan_job
 from soapstone.protocol import api
 from soapstone.protocol.events import SEVERITIES, Event

@@ -12,7 +12,6 @@ from msgspec.msgpack import decode, encode
 from soapstone.controller.metadata.checksummed_store import ALL_KEYS
 from soapstone.controller.metadata.checksums import append_checksum, correct_entry, verify_checksum
 from soapstone.controller.metadata.layout import Leadership, Metadata, Term
-from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import (
     MAX_VALUE_BYTES,
@@ -21,6 +20,7 @@ from soapstone.controller.metadata.store import (
     RolledBackError,
     Transaction,
 )
+from soapstone.controller.upgrade.migration import upgrade_store
 from soapstone.failpoints import clear_failpoints, set_failpoint
 from soapstone.spec.errors import InputError
 from tests.support.etcd import flip_file_byte

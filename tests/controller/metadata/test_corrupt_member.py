@@ -14,8 +14,8 @@ from soapstone.controller.metadata.checksummed_store import select_key
 from soapstone.controller.metadata.etcd_scrub import scrub_pages
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.layout import Term
-from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.store import RolledBackError, Transaction
+from soapstone.controller.upgrade.migration import upgrade_store
 from soapstone.local.etcd import build_check_argument, list_lagging_members
 from soapstone.operations.etcd_checks import check_etcd
 from tests.support.commands import wait_until

@@ -8,11 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.environment import RecordWrite
-from soapstone.controller.job.specification import _decode_blob
 from soapstone.controller.metadata.blobs import read_blobs
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError, Transaction
+from soapstone.controller.records.specification import _decode_blob
 from soapstone.protocol import specification_blobs
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import decompress_value

@@ -4,18 +4,18 @@ import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import asdict, replace
 
-from soapstone.controller.archive.requests import ReadIndex
-from soapstone.controller.job.ancestry import find_inherited_suspicion
-from soapstone.controller.metadata import migration
+from soapstone.controller.backups.backup_schedule import list_missing_steps
+from soapstone.controller.environment import ReadIndex
 from soapstone.controller.metadata.archive import ArchiveStore, get_entry_key
 from soapstone.controller.metadata.blobs import get_blob_prefix, get_part_key
 from soapstone.controller.metadata.checksummed_store import ALL_KEYS
 from soapstone.controller.metadata.history import get_row_key
 from soapstone.controller.metadata.layout import Metadata, Term, get_archived_key
-from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.store import Transaction
-from soapstone.controller.metadata.upgrade_check import explain_upgrade_wait
-from soapstone.controller.replication.backup_schedule import list_missing_steps
+from soapstone.controller.records.ancestry import find_inherited_suspicion
+from soapstone.controller.upgrade import migration
+from soapstone.controller.upgrade.migration import upgrade_store
+from soapstone.controller.upgrade.upgrade_check import explain_upgrade_wait
 from soapstone.protocol.api import JobStatus, Specification
 from soapstone.protocol.archive import ArchiveTotals, format_sort_key
 from soapstone.protocol.checkpoint import Checkpoint, StateKey

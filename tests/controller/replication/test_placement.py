@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from soapstone.controller.membership import Member
+from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.placement import (
     build_placement,
     choose_keepers,

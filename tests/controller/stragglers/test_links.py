@@ -3,14 +3,14 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.membership import Membership
+from soapstone.controller.nodes.membership import Membership
+from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.stragglers.links import (
     MEASUREMENT_SECONDS,
     PEER_COUNT,
     REMEASUREMENT_INTERVAL_SECONDS,
     request_link_measurements,
 )
-from soapstone.controller.stragglers.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.messages import Join, LinksMeasured
 from soapstone.protocol.versions import VERSIONS

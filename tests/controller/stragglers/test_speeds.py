@@ -3,8 +3,8 @@ from math import log
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.stragglers.calibration import IDLE_HOST_CORES
-from soapstone.controller.stragglers.speeds import SpeedSampler, SpeedTracker
+from soapstone.controller.nodes.calibration import IDLE_HOST_CORES
+from soapstone.controller.nodes.speeds import SpeedSampler, SpeedTracker
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.protocol.speed import Speed
 from tests.support.planning import describe_cluster

@@ -6,11 +6,11 @@ import os
 
 from msgspec.structs import replace
 
-from soapstone.controller.active import ActiveController
-from soapstone.controller.election import Controller
 from soapstone.controller.job import partners
 from soapstone.controller.log.service import LogService
 from soapstone.controller.metadata.store import DeposedError
+from soapstone.controller.term.active import ActiveController
+from soapstone.controller.term.election import Controller
 from soapstone.data.schedule import SampleSchedule
 from soapstone.storage.ledger import Ledger
 from tests.support.faults.patches import wrap_function

@@ -15,8 +15,8 @@ import time
 from pathlib import Path
 
 from soapstone.controller.job.plans import PlanSelector
-from soapstone.controller.membership import Member
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.nodes.membership import Member
 from soapstone.node import session
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.executor import Executor

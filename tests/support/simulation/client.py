@@ -4,7 +4,7 @@ import bisect
 import contextlib
 from typing import NamedTuple
 
-from soapstone.controller.status import is_served
+from soapstone.controller.job.status import is_served
 from soapstone.protocol.record import FINAL_STATES
 from tests.support.simulation.events import require
 

@@ -3,13 +3,13 @@
 from functools import partial
 
 from soapstone.controller.archive.takeover import add_stored_jobs
-from soapstone.controller.coordinator import Coordinator
-from soapstone.controller.listing import JobListing
+from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.log.witness_sets import describe_roles
-from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.nodes.membership import Membership
+from soapstone.controller.reports.listing import JobListing
 from soapstone.protocol import messages
 from soapstone.spec.cluster import Cluster
 from tests.support.simulation import training

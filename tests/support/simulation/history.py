@@ -18,12 +18,17 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, quarantine, recomputation_commands
 from soapstone.controller.archive import archiver
-from soapstone.controller.job.ancestry import extend_ancestors
+from soapstone.controller.commands import (
+    accounts,
+    job_commands,
+    recomputation_commands,
+    reservations,
+)
+from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.log.stored_log import read_head
-from soapstone.controller.queue import accounts, reservations
-from soapstone.controller.replication.draining import find_drain_blocker
+from soapstone.controller.records.ancestry import extend_ancestors
+from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR, hash_token
 from soapstone.protocol.record import Origin
@@ -322,16 +327,18 @@ class History:
         self.handle_wait(3)
 
     def handle_pause(self):
-        self._change_job(commands.pause_job)
+        self._change_job(job_commands.pause_job)
 
     def handle_resume(self):
-        self._change_job(commands.resume_job)
+        self._change_job(job_commands.resume_job)
 
     def handle_cancel(self):
-        self._change_job(commands.cancel_job)
+        self._change_job(job_commands.cancel_job)
 
     def handle_delete(self):
-        self._change_job(lambda _: commands.delete_job(self.world.coordinator, self.job_id, True))
+        self._change_job(
+            lambda _: job_commands.delete_job(self.world.coordinator, self.job_id, True)
+        )
 
     def handle_update(self, skip_steps=None, **settings):
         def update_job(machine):
@@ -341,15 +348,15 @@ class History:
                 skip_steps=(skip_steps,) if skip_steps else machine.job.skip_steps,
                 checkpoint=_change_checkpoint(machine.job.checkpoint, settings),
             )
-            commands.update_job(machine, api.Specification(job))
+            job_commands.update_job(machine, api.Specification(job))
 
         self._change_job(update_job)
 
     def handle_pin(self, name, step=None, lifetime=None):
-        self._change_job(commands.pin_step, PIN_PREFIX + name, api.PinRequest(step, lifetime))
+        self._change_job(job_commands.pin_step, PIN_PREFIX + name, api.PinRequest(step, lifetime))
 
     def handle_unpin(self, name):
-        self._change_job(commands.unpin_step, PIN_PREFIX + name)
+        self._change_job(job_commands.unpin_step, PIN_PREFIX + name)
 
     def handle_verify(self):
         self._change_job(recomputation_commands.verify_job, api.VerifyRequest())

@@ -6,7 +6,7 @@ from soapstone.controller.log import machine, quorum, takeover
 from soapstone.controller.log.machine import MetadataLog
 from soapstone.controller.log.stored_log import HEAD_KEY, StoredLog
 from soapstone.controller.log.takeover import Takeover
-from soapstone.controller.lost_steps import LostSteps
+from soapstone.controller.verdicts.lost_steps import LostSteps
 from soapstone.protocol import witness
 from soapstone.storage import replica
 

@@ -3,11 +3,12 @@
 import contextlib
 from functools import partial
 
-from soapstone.controller import commands, quarantine
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import rebuild_job
+from soapstone.controller.commands.reservations import set_drained
+from soapstone.controller.job.status import is_served
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import rebuild_job
-from soapstone.controller.status import is_served
+from soapstone.controller.verdicts import quarantine
 from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.spec.errors import InputError
 from tests.support.simulation.events import require
@@ -82,7 +83,7 @@ def _finish_jobs(world, client, may_lose_chunks):
         if may_lack_origin and not record.latest and _is_origin_lost(world.checker, record.origin):
             continue
         is_finished = False
-        command = commands.resume_job
+        command = job_commands.resume_job
         if may_lose_chunks and record.latest:
             is_lost = not world.checker.count_copies(job_id, record.latest.checkpoint.key)
             command = rebuild_job if is_lost and not record.is_recomputing else command

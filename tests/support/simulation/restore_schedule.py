@@ -11,14 +11,14 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from soapstone.controller import commands, quarantine, recomputation_commands
 from soapstone.controller.archive import archiver
-from soapstone.controller.job.ancestry import extend_ancestors
+from soapstone.controller.commands import accounts, job_commands, recomputation_commands
+from soapstone.controller.commands.reservations import set_drained
+from soapstone.controller.job.status import is_served
 from soapstone.controller.log import stored_log
 from soapstone.controller.log.stored_log import HEAD_KEY, JOURNAL_LENGTH
-from soapstone.controller.queue import accounts
-from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.status import is_served
+from soapstone.controller.records.ancestry import extend_ancestors
+from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.protocol.identity import get_timeline, hash_token
 from soapstone.protocol.record import Origin
@@ -236,24 +236,24 @@ class RestoreSchedule(ProcessFaults):
             self._submit_job(controller, Origin(machine.record.job_id, machine.record.step))
 
     def command_stop(self, controller, machine):
-        command = self.random.choice([commands.pause_job, commands.cancel_job])
+        command = self.random.choice([job_commands.pause_job, job_commands.cancel_job])
         self._change_job(controller, machine, command)
 
     def command_resume(self, controller, machine):
-        self._change_job(controller, machine, commands.resume_job)
+        self._change_job(controller, machine, job_commands.resume_job)
 
     command_resume_again = command_resume
 
     def command_update(self, controller, machine):
         job = replace(machine.job, name=f"name{next(self.world.sequence)}")
-        self._change_job(controller, machine, commands.update_job, api.Specification(job))
+        self._change_job(controller, machine, job_commands.update_job, api.Specification(job))
 
     def command_pin(self, controller, machine):
         name = PIN_PREFIX + self.random.choice("ab")
         if any(pin.name == name for pin in machine.record.pins):
-            self._change_job(controller, machine, commands.unpin_step, name)
+            self._change_job(controller, machine, job_commands.unpin_step, name)
         else:
-            self._change_job(controller, machine, commands.pin_step, name, api.PinRequest())
+            self._change_job(controller, machine, job_commands.pin_step, name, api.PinRequest())
 
     def command_verify(self, controller, machine):
         command = recomputation_commands.verify_job
@@ -261,7 +261,7 @@ class RestoreSchedule(ProcessFaults):
 
     def command_delete(self, controller, machine):
         job_id = machine.record.job_id
-        command = partial(commands.delete_job, controller.coordinator, job_id, is_forced=True)
+        command = partial(job_commands.delete_job, controller.coordinator, job_id, is_forced=True)
         self.client.send_job_command(controller, job_id, command)
 
     def command_export(self, controller, machine):

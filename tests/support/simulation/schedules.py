@@ -5,8 +5,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from soapstone.controller import commands
-from soapstone.controller.recomputation_commands import rebuild_job
+from soapstone.controller.commands import job_commands
+from soapstone.controller.commands.recomputation_commands import rebuild_job
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
@@ -183,21 +183,21 @@ class Schedule(ProcessFaults):
     def inject_pin(self):
         name = self.random.choice("ab")
         lifetime = self.random.choice([None, 3.0])
-        self._send_command(commands.pin_step, name, api.PinRequest(None, lifetime))
+        self._send_command(job_commands.pin_step, name, api.PinRequest(None, lifetime))
 
     def inject_unpin(self):
-        self._send_command(commands.unpin_step, self.random.choice("ab"))
+        self._send_command(job_commands.unpin_step, self.random.choice("ab"))
 
     def inject_update(self):
         def rename_job(machine):
             job = replace(machine.job, name=f"name{next(self.world.sequence)}")
-            commands.update_job(machine, replace(machine.specification, job=job))
+            job_commands.update_job(machine, replace(machine.specification, job=job))
 
         self._send_command(rename_job)
 
     def inject_pause(self):
-        self._send_command(self.random.choice([commands.pause_job, commands.cancel_job]))
-        self.queue.schedule(self.queue.draw_delay(1.0), self._send_command, commands.resume_job)
+        self._send_command(self.random.choice([job_commands.pause_job, job_commands.cancel_job]))
+        self.queue.schedule(self.queue.draw_delay(1.0), self._send_command, job_commands.resume_job)
 
     def _submit_jobs(self):
         job_count = self.random.choice([1, 1, 2])
@@ -232,7 +232,7 @@ class Schedule(ProcessFaults):
             controller = self.random.choice(controllers)
             with contextlib.suppress(InputError):
                 job_id = job_id or self.random.choice(self._job_ids)
-                command(commands.find_job(controller.coordinator, job_id), *arguments)
+                command(job_commands.find_job(controller.coordinator, job_id), *arguments)
 
     def _finish_jobs(self):
         """Undo the users' pauses, rebuild what is lost for good, and return whether all is done."""
@@ -240,7 +240,7 @@ class Schedule(ProcessFaults):
         records = [checker.records[job_id] for job_id in self._job_ids]
         for record in records:
             if record.is_held or record.state == "cancelled":
-                self._send_command(commands.resume_job, job_id=record.job_id)
+                self._send_command(job_commands.resume_job, job_id=record.job_id)
             elif self.may_lose_chunks and record.state == "paused" and record.latest:
                 key = record.latest.checkpoint.key
                 if checker.count_copies(record.job_id, key) == 0:

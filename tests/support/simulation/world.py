@@ -3,11 +3,11 @@
 import dataclasses
 import itertools
 
-from soapstone.controller import commands
+from soapstone.controller.commands import job_commands
+from soapstone.controller.coordination.succession import find_newest_id
 from soapstone.controller.log.takeover import Evidence
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError
-from soapstone.controller.succession import find_newest_id
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import api
 from soapstone.protocol.identity import derive_job_id, get_timeline, replace_timeline
@@ -202,10 +202,10 @@ class World:
         self.seeds[derive_job_id(key)] = job.seed
         submission = api.Submission(api.Specification(job), key, origin)
         coordinator = (controller or self.controllers[-1]).coordinator
-        return commands.submit_job(coordinator, submission).record.job_id
+        return job_commands.submit_job(coordinator, submission).record.job_id
 
     def run_command(self, command, job_id, *arguments):
-        command(commands.find_job(self.coordinator, job_id), *arguments)
+        command(job_commands.find_job(self.coordinator, job_id), *arguments)
 
     def get_status(self, job_id):
         return self.controllers[-1].read_status(job_id) if self.controllers else None

@@ -11,7 +11,7 @@ from soapstone.controller.archive.audit import ArchiveAudit
 from soapstone.controller.archive.entries import build_entry, build_tombstone, is_archivable
 from soapstone.controller.archive.index import ArchiveIndex
 from soapstone.controller.archive.redundancy import RedundancyMonitor
-from soapstone.controller.archive.requests import (
+from soapstone.controller.environment import (
     ArchiveJobs,
     ArchiveRequest,
     ArchiveResult,
@@ -25,7 +25,7 @@ from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 
 if TYPE_CHECKING:
-    from soapstone.controller.coordinator import Coordinator
+    from soapstone.controller.coordination.coordinator import Coordinator
 
 logger = logging.getLogger(__name__)
 

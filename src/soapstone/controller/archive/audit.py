@@ -6,7 +6,7 @@ from itertools import islice
 
 from soapstone.controller.archive.index import ArchiveIndex
 from soapstone.controller.environment import Environment
-from soapstone.controller.membership import Member
+from soapstone.controller.nodes.membership import Member
 from soapstone.protocol.archive import ArchiveEntry
 from soapstone.protocol.messages import DeleteJob, Inventories, Inventory, ReadInventories
 from soapstone.protocol.ranges import count_chunks

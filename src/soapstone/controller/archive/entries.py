@@ -5,10 +5,10 @@ from collections import Counter, defaultdict
 from msgspec.msgpack import encode
 
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.queue.admission import count_stored_bytes
+from soapstone.controller.job.status import build_job_status
 from soapstone.controller.replication.placement import add_recorded_holders
 from soapstone.controller.replication.retention import find_backup_pin
-from soapstone.controller.status import build_job_status
+from soapstone.controller.resident.admission import count_stored_bytes
 from soapstone.protocol.archive import ArchiveEntry, HolderGroup, format_sort_key
 from soapstone.protocol.checkpoint import Placement
 from soapstone.protocol.encoding import decompress_value

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from soapstone.controller.archive.index import ArchiveIndex
-from soapstone.controller.membership import Member, Membership
+from soapstone.controller.nodes.membership import Member, Membership
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     count_hosts,

@@ -3,10 +3,10 @@
 from collections.abc import Callable
 
 from soapstone.controller.archive.archiver import MAX_JOBS_PER_REQUEST, find_surplus_jobs
-from soapstone.controller.archive.requests import ArchiveJobs
-from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.coordination.coordinator import Coordinator
+from soapstone.controller.environment import ArchiveJobs
 from soapstone.controller.job.phases import JobPhase, get_initial_phase
-from soapstone.controller.job.specification import MAX_PRELOADED_COUNT, preload_specifications
+from soapstone.controller.records.specification import MAX_PRELOADED_COUNT, preload_specifications
 from soapstone.protocol.archive import ArchiveTotals
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.specification_blobs import BlobTable

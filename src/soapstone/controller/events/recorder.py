@@ -6,8 +6,8 @@ from collections.abc import Iterable
 from itertools import islice
 
 from soapstone.controller.environment import Environment
-from soapstone.controller.job.record_size import shorten_text
-from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.records.record_size import shorten_text
+from soapstone.controller.records.writer import RecordWriter
 from soapstone.protocol.events import SEVERITIES, Event, EventKind
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.redaction import redact_urls

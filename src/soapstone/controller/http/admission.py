@@ -5,12 +5,12 @@ from collections.abc import Set
 
 import msgspec
 
-from soapstone.controller.active import ActiveController
-from soapstone.controller.commands import check_specification
+from soapstone.controller.commands import accounts
+from soapstone.controller.commands.job_commands import check_specification
 from soapstone.controller.environment import PlanFailure, SizingRequest
 from soapstone.controller.http.backup_access import check_backup_owners, store_backup_tokenizer
-from soapstone.controller.queue import accounts
 from soapstone.controller.shared_calls import compute_for_job
+from soapstone.controller.term.active import ActiveController
 from soapstone.data.locations import get_parent_url
 from soapstone.data.roots import iterate_job_urls
 from soapstone.protocol.api import Specification

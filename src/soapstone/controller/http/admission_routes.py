@@ -2,11 +2,11 @@
 
 from aiohttp import web
 
-from soapstone.controller import commands
-from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import job_commands
 from soapstone.controller.http.admission import admit_job, check_metadata_space
 from soapstone.controller.http.authorization import authenticate_user
 from soapstone.controller.http.routes import Handler, read_specification
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol.api import KnownHashes
 
 
@@ -15,7 +15,7 @@ async def check_job(active: ActiveController, request: web.Request) -> list[Know
     user = authenticate_user(active, request)
     await check_metadata_space(active)
     sizing = await admit_job(active, specification, user)
-    commands.check_limits(active.coordinator, "", specification.job, user, sizing)
+    job_commands.check_limits(active.coordinator, "", specification.job, user, sizing)
     return await active.corpus_hashes.find_hashes(specification.job)
 
 

@@ -10,10 +10,8 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler as RequestHandler
 
-from soapstone.controller.active import ActiveController
-from soapstone.controller.commands import UnknownJobError
-from soapstone.controller.dashboard import routes as dashboard
-from soapstone.controller.election import Controller
+from soapstone.controller.commands.job_commands import UnknownJobError
+from soapstone.controller.http import dashboard_routes as dashboard
 from soapstone.controller.http.admission_routes import ADMISSION_ROUTES
 from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
@@ -32,6 +30,8 @@ from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableErr
 from soapstone.controller.metadata.layout import DeposedError
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.shared_calls import InProgressError
+from soapstone.controller.term.active import ActiveController
+from soapstone.controller.term.election import Controller
 from soapstone.protocol import api
 from soapstone.protocol.request_order import CountMismatchError
 from soapstone.protocol.versions import VERSIONS

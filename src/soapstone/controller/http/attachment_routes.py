@@ -4,9 +4,9 @@ import asyncio
 
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
 from soapstone.controller.http.admission import check_metadata_space
 from soapstone.controller.http.routes import Handler, read_body
+from soapstone.controller.term.active import ActiveController
 from soapstone.spec.attachments import BLOCK_BYTES, MAX_COMPRESSED_BYTES, decompress_block
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import BlockId

@@ -2,10 +2,9 @@
 
 from aiohttp import web
 
-from soapstone.controller import commands
-from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import accounts, job_commands
 from soapstone.controller.options import ControllerOptions
-from soapstone.controller.queue import accounts
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol import api
 from soapstone.protocol.registry import Registry
 
@@ -83,7 +82,7 @@ def _find_protected_job(active: ActiveController, request: web.Request) -> str |
 
 
 def _check_loaded_owner(active: ActiveController, user: str, job_id: str) -> None:
-    owner = commands.find_owner(active.coordinator, job_id)
+    owner = job_commands.find_owner(active.coordinator, job_id)
     registry = active.coordinator.queue.registry
     if owner != registry.get_owner(user) and not accounts.is_operator(registry, user):
         name = owner.partition("#")[0]

@@ -6,11 +6,11 @@ from collections.abc import Set
 
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
-from soapstone.controller.commands import UnknownJobError
+from soapstone.controller.commands import accounts
+from soapstone.controller.commands.job_commands import UnknownJobError
 from soapstone.controller.http.authorization import authenticate_user, check_owner
-from soapstone.controller.queue import accounts
 from soapstone.controller.shared_calls import compute_for_job
+from soapstone.controller.term.active import ActiveController
 from soapstone.data.roots import BackupLocation, describe_refusal, iterate_job_urls, list_backups
 from soapstone.protocol.api import BackupDescription
 from soapstone.protocol.identity import format_owner

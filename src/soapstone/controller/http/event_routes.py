@@ -2,8 +2,8 @@
 
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
 from soapstone.controller.http.listing_routes import read_query
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol.events import Event, EventQuery
 
 

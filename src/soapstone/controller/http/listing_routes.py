@@ -7,12 +7,12 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
-from soapstone.controller.commands import UnknownJobError
+from soapstone.controller.commands.job_commands import UnknownJobError
+from soapstone.controller.coordination.succession import find_newest_id
 from soapstone.controller.http.authorization import authenticate_user
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.listing import ListedJob
-from soapstone.controller.succession import find_newest_id
+from soapstone.controller.reports.listing import ListedJob
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol import api
 from soapstone.protocol.identity import derive_job_id
 from soapstone.spec.errors import InputError

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 from aiohttp import web
 from msgspec.structs import replace
 
-from soapstone.controller.election import Controller
 from soapstone.controller.http.authorization import authorize_request, has_operator_token
 from soapstone.controller.http.routes import read_body
 from soapstone.controller.job.machine import JobMachine
@@ -17,6 +16,7 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.metadata.values import decode_stored
 from soapstone.controller.options import ETCD_CHECK_SECONDS
+from soapstone.controller.term.election import Controller
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.spec.cluster import Node

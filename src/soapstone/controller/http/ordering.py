@@ -9,10 +9,10 @@ from collections.abc import Callable
 
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
 from soapstone.controller.http.authorization import check_authorization
 from soapstone.controller.http.redaction import redact_error
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol.api import API_PREFIX
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.request_order import (

@@ -4,17 +4,18 @@ from functools import partial
 
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import accounts, reservations
+from soapstone.controller.coordination import draining
 from soapstone.controller.http.ordering import apply_registry_command
 from soapstone.controller.http.routes import Handler, confirm_registry_value, read_body
-from soapstone.controller.queue import accounts, reports, reservations
-from soapstone.controller.replication import draining
+from soapstone.controller.reports import queue_reports
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol import api
 from soapstone.protocol.registry import Account, Limits, Reservation
 
 
 async def list_usage(active: ActiveController, request: web.Request) -> list[api.UserUsage]:
-    return await confirm_registry_value(active, reports.list_usage(active.coordinator))
+    return await confirm_registry_value(active, queue_reports.list_usage(active.coordinator))
 
 
 async def list_users(active: ActiveController, request: web.Request) -> dict[str, Limits]:
@@ -104,7 +105,7 @@ async def list_drain_blockers(
 async def list_drained(active: ActiveController, request: web.Request) -> dict[str, bool]:
     coordinator = active.coordinator
     names = coordinator.queue.registry.drained_nodes
-    drained = {name: reports.is_drained(coordinator, name) for name in names}
+    drained = {name: queue_reports.is_drained(coordinator, name) for name in names}
     return await confirm_registry_value(active, drained)
 
 

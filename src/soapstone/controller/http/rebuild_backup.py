@@ -3,11 +3,14 @@
 import asyncio
 import logging
 
-from soapstone.controller.active import ActiveController
+from soapstone.controller.backups.backup_schedule import get_backup_root
+from soapstone.controller.commands.recomputation_commands import (
+    get_max_backup_step,
+    list_lost_steps,
+)
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recovery import Source
-from soapstone.controller.recomputation_commands import get_max_backup_step, list_lost_steps
-from soapstone.controller.replication.backup_schedule import get_backup_root
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.errors import InputError
 

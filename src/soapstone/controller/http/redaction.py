@@ -5,9 +5,9 @@ import json
 
 from aiohttp import web
 
-from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import accounts
 from soapstone.controller.http.authorization import authenticate_user, check_owner
-from soapstone.controller.queue import accounts
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol import api
 from soapstone.spec.redaction import redact_urls
 

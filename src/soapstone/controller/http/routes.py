@@ -11,8 +11,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from soapstone.controller import commands, status
-from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import accounts, job_commands
 from soapstone.controller.http.admission import (
     admit_job,
     check_config_sizes,
@@ -32,12 +31,13 @@ from soapstone.controller.http.ordering import (
     check_request,
     record_refusal,
 )
-from soapstone.controller.job.ancestry import extend_ancestors
+from soapstone.controller.job import status
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.queue import accounts
-from soapstone.controller.queue.deferred_admission import exceeds_node_quota
+from soapstone.controller.nodes.speeds import scale_cluster
+from soapstone.controller.planning.deferred_admission import exceeds_node_quota
+from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.controller.shared_calls import InProgressError, compute_for_job
-from soapstone.controller.stragglers.speeds import scale_cluster
+from soapstone.controller.term.active import ActiveController
 from soapstone.jobs.continuation import is_continuation
 from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
@@ -56,9 +56,9 @@ Handler = Callable[[ActiveController, web.Request], Awaitable[object]]
 BACKUP_POLL_SECONDS = 0.25
 MAX_STEP = 10**12 - 1
 JOB_COMMANDS = {
-    "pause": commands.pause_job,
-    "resume": commands.resume_job,
-    "cancel": commands.cancel_job,
+    "pause": job_commands.pause_job,
+    "resume": job_commands.resume_job,
+    "cancel": job_commands.cancel_job,
 }
 
 
@@ -88,8 +88,10 @@ async def find_served_job(active: ActiveController, request: web.Request) -> Job
     """Return the job that the path names, once its record may be shown."""
     job_id = request.match_info["job_id"]
     await active.load_job(job_id)
-    await active.wait_until(lambda: status.is_served(commands.find_job(active.coordinator, job_id)))
-    return commands.find_job(active.coordinator, job_id)
+    await active.wait_until(
+        lambda: status.is_served(job_commands.find_job(active.coordinator, job_id))
+    )
+    return job_commands.find_job(active.coordinator, job_id)
 
 
 def get_confirmed_record(machine: JobMachine) -> JobRecord:
@@ -97,7 +99,7 @@ def get_confirmed_record(machine: JobMachine) -> JobRecord:
     job_id = machine.record.job_id
     record = machine.writer.confirmed
     if record is None or record.is_deleted:
-        raise commands.UnknownJobError(f"there is no job with the id {job_id!r}")
+        raise job_commands.UnknownJobError(f"there is no job with the id {job_id!r}")
     return record
 
 
@@ -124,7 +126,7 @@ async def confirm_job(active: ActiveController, job_id: str) -> None:
 
 async def _check_sample_order(active: ActiveController, job: Job, origin: Origin) -> None:
     """Refuse an admitted `job` that would repeat samples. The command refuses an invalid step."""
-    parent = commands.find_job(active.coordinator, origin.job_id).job
+    parent = job_commands.find_job(active.coordinator, origin.job_id).job
     has_valid_step = parent.start_step <= origin.step == job.start_step <= parent.last_step
     if has_valid_step and not await compute_for_job(parent, is_continuation, job, parent):
         raise InputError(
@@ -157,7 +159,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
         authenticate_user(active, request)  # The token may have been revoked meanwhile.
         if job_id not in active.coordinator.jobs:
             check_not_refused(active, request, job_id)
-        machine = commands.submit_job(active.coordinator, submission, user, sizing)
+        machine = job_commands.submit_job(active.coordinator, submission, user, sizing)
     except InputError as error:
         if job_id not in active.coordinator.jobs:
             record_refusal(active, request, job_id, error)
@@ -182,7 +184,7 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     specification = await read_specification(request)
     machine = await find_served_job(active, request)
-    specification = commands.count_irregular_steps(machine, specification)
+    specification = job_commands.count_irregular_steps(machine, specification)
     job_id, sizing = machine.record.job_id, None
     refusal: Exception | None = None
     if check_request(active, request, machine.record) and specification != machine.specification:
@@ -205,8 +207,8 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
             _check_precondition(request, machine.record)
         if specification != machine.specification:
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
-            commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
-            commands.update_job(machine, specification, sizing)
+            job_commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
+            job_commands.update_job(machine, specification, sizing)
 
     previous_id = machine.record.specification_id
     apply_job_command(active, request, machine, replace_specification)
@@ -255,7 +257,7 @@ async def check_not_deleted(active: ActiveController, job_id: str) -> None:
     """Raise `UnknownJobError` once a deletion is durable that may have removed the job's rows."""
     if job_id in active.coordinator.deleted:
         await confirm_job(active, job_id)
-        commands.find_job(active.coordinator, job_id)
+        job_commands.find_job(active.coordinator, job_id)
 
 
 async def get_history(active: ActiveController, request: web.Request) -> object:
@@ -290,7 +292,7 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
 
     def apply_command() -> None:
         if command == "resume":
-            commands.check_resume_limits(active.coordinator, machine)
+            job_commands.check_resume_limits(active.coordinator, machine)
         JOB_COMMANDS[command](machine)
 
     apply_job_command(active, request, machine, apply_command)
@@ -302,13 +304,13 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
     job_id = request.match_info["job_id"]
     await active.load_job(job_id)
     is_forced = request.query.get("force") == "true"
-    command = partial(commands.delete_job, active.coordinator, job_id, is_forced)
+    command = partial(job_commands.delete_job, active.coordinator, job_id, is_forced)
     try:
         if job_id not in active.coordinator.deleted:
             apply_job_command(
-                active, request, commands.find_job(active.coordinator, job_id), command
+                active, request, job_commands.find_job(active.coordinator, job_id), command
             )
-    except commands.BackupPendingError as error:
+    except job_commands.BackupPendingError as error:
         await asyncio.sleep(BACKUP_POLL_SECONDS)
         raise InProgressError(f"{error}; repeat the request") from None
     await active.confirm_changes(active.coordinator.deleted[job_id])
@@ -322,7 +324,7 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
         lifetime_seconds = min(pin_request.lifetime_seconds or math.inf, CREDENTIAL_SECONDS)
         pin_request = replace(pin_request, lifetime_seconds=lifetime_seconds)
     await active.wait_until(lambda: active.coordinator.verdicts.update_with_ancestors(machine))
-    command = partial(commands.pin_step, machine, name, pin_request)
+    command = partial(job_commands.pin_step, machine, name, pin_request)
     apply_job_command(active, request, machine, command)
     await confirm_and_report(active, machine)
     await active.wait_until(lambda: machine.replicas.survey.is_complete)
@@ -352,7 +354,7 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
-    command = partial(commands.unpin_step, machine, _get_pin_name(active, request))
+    command = partial(job_commands.unpin_step, machine, _get_pin_name(active, request))
     apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
 
@@ -360,7 +362,9 @@ async def unpin_step(active: ActiveController, request: web.Request) -> api.JobS
 async def back_up_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     body = await read_body(request, api.BackupRequest)
     machine = await find_served_job(active, request)
-    apply_job_command(active, request, machine, partial(commands.back_up_step, machine, body.step))
+    apply_job_command(
+        active, request, machine, partial(job_commands.back_up_step, machine, body.step)
+    )
     return await confirm_and_report(active, machine)
 
 

@@ -7,9 +7,9 @@ released steps, so they are at most one stored step ahead of the record. See jou
 from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey

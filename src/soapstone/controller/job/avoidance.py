@@ -3,12 +3,12 @@
 from collections import Counter, deque
 from collections.abc import Collection, Sequence
 
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault, FaultCause
 from soapstone.controller.job.link_probes import LinkProbes
-from soapstone.controller.membership import MAX_EXCLUSION_DOUBLINGS
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS
+from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.stragglers.slow_disks import SlowDiskDetector, keeps_redundancy
-from soapstone.controller.stragglers.speeds import MIN_RETRY_SECONDS
 
 # A defective memory module or link corrupts only some steps, so its faults outlast commits.
 CORRUPTION_WINDOW_SECONDS = 600.0

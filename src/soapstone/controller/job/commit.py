@@ -3,14 +3,14 @@
 from collections.abc import Set
 from typing import TYPE_CHECKING
 
+from soapstone.controller.backups.backup_schedule import schedule_backup
 from soapstone.controller.job import loss_spikes
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.step_profile import build_step_profile
 from soapstone.controller.job.supervision import find_preemption
+from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication import retention
-from soapstone.controller.replication.backup_schedule import schedule_backup
 from soapstone.controller.stragglers.slow_cpus import find_slow_cpus
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.ranges import build_ranges

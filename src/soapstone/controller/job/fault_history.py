@@ -1,7 +1,7 @@
 """Decides whether repeated faults are the job's, and not those of a few defective nodes."""
 
 from soapstone.controller.job.fault_kinds import Fault, FaultCause
-from soapstone.controller.membership import Membership
+from soapstone.controller.nodes.membership import Membership
 
 # From this many attempts, the job no longer waits to try the disconnected nodes too.
 MAX_ATTEMPTS_ON_CONNECTED_NODES = 20

@@ -6,9 +6,9 @@ from collections.abc import Iterable
 import msgspec
 
 from soapstone.controller.job.avoidance import Avoidance
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_history import FaultHistory
 from soapstone.controller.job.fault_kinds import Fault
+from soapstone.controller.job_context import JobContext
 
 MAX_RETRY_DOUBLINGS = 3
 # From this many faults without a commit, the job's status reports their count and the last one.

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
-from soapstone.controller.job.context import JobContext
+from soapstone.controller.job_context import JobContext
 from soapstone.protocol.messages import ProbeStores
 
 MAX_PEER_COUNT = 8

@@ -5,24 +5,24 @@ from collections.abc import Callable, Iterator, Set
 from contextlib import contextmanager
 from typing import assert_never
 
+from soapstone.controller.backups.dispatch import Backups
 from soapstone.controller.job.adoption import Adoption, may_adopt_run
 from soapstone.controller.job.commit import handle_stored_step
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
-from soapstone.controller.job.participation import Participation
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.recovery import BlockedReason, Source
 from soapstone.controller.job.run import Run, StoredStep
-from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
 from soapstone.controller.job.suspect_steps import start_due_verification
-from soapstone.controller.membership import Member
-from soapstone.controller.replication.backups import Backups
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import Member
+from soapstone.controller.records.participation import Participation
+from soapstone.controller.records.specification import SpecificationCache
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.retention import (
     PinTimers,

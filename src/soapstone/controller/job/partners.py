@@ -3,8 +3,8 @@
 from collections.abc import Collection, Mapping
 
 from soapstone.controller.environment import PlanOutline
-from soapstone.controller.job.context import JobContext
-from soapstone.controller.membership import MAX_EXCLUSION_DOUBLINGS
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS
 from soapstone.controller.replication.placement import choose_partners
 from soapstone.controller.replication.retention import count_copy_peak_bytes
 from soapstone.spec.job import Job

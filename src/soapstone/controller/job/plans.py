@@ -8,22 +8,22 @@ from statistics import median_low
 import msgspec
 
 from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.growth import GrowthSelector
 from soapstone.controller.job.loss_rate import LossRate
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.store_memory import add_store_memory, estimate_unplanned_bytes
 from soapstone.controller.job.unfit_sets import UnfitSets
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.speeds import (
+    MIN_SAMPLE_SECONDS,
+    Speeds,
+    SpeedSampler,
+)
 from soapstone.controller.stragglers.adaptation import (
     MIN_RELATIVE_GAIN,
     SearchTrigger,
     compute_min_gain,
     have_stragglers_recovered,
-)
-from soapstone.controller.stragglers.speeds import (
-    MIN_SAMPLE_SECONDS,
-    Speeds,
-    SpeedSampler,
 )
 from soapstone.protocol.api import Planning
 from soapstone.protocol.encoding import compress_value, decompress_value

@@ -12,10 +12,10 @@ from typing import TYPE_CHECKING, Literal
 from msgspec.structs import replace
 
 from soapstone.controller.job.commit import build_checkpoint
-from soapstone.controller.job.digests import CommittedDigests
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.records.digests import CommittedDigests
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.record import (
     FINAL_STATES,

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import msgspec
 
 from soapstone.controller.environment import PlanFailure, PlanOutline
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, Start
-from soapstone.controller.membership import abbreviate_list
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import abbreviate_list
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, split_placement
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.survey import Survey

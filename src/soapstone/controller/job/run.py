@@ -7,9 +7,9 @@ import msgspec
 from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.throughput import ThroughputWindow
+from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication.placement import build_placement
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages

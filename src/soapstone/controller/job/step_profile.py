@@ -6,9 +6,9 @@ from statistics import median_high
 from typing import NamedTuple
 
 from soapstone.controller.job.run import StoredStep
-from soapstone.controller.stragglers.calibration import NodeWork
+from soapstone.controller.nodes.calibration import NodeWork
+from soapstone.controller.nodes.speeds import Speeds, SpeedSampler
 from soapstone.controller.stragglers.slow_disks import compute_write_delays
-from soapstone.controller.stragglers.speeds import Speeds, SpeedSampler
 from soapstone.protocol.api import StepProfile
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.spec.cluster import Node

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from soapstone.controller.job.context import JobContext
+from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication.retention import KEPT_PREFIX, LISTED_PREFIX
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES, Cluster
 

@@ -5,7 +5,7 @@ from soapstone.controller.job.faults import FaultPolicy
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.run import Run
-from soapstone.controller.membership import Membership
+from soapstone.controller.nodes.membership import Membership
 
 
 def detect_fault(run: Run, policy: FaultPolicy, membership: Membership) -> Fault | None:

@@ -4,8 +4,8 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from soapstone.controller.backups.backup_schedule import limit_waiting_steps, reschedule_backups
 from soapstone.controller.replication import retention
-from soapstone.controller.replication.backup_schedule import limit_waiting_steps, reschedule_backups
 from soapstone.protocol.api import Specification
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.job import Job

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.log import quorum
 from soapstone.controller.log.peers import Peer
 from soapstone.controller.log.quorum import Candidate, Preference
-from soapstone.controller.membership import Membership
+from soapstone.controller.nodes.membership import Membership
 from soapstone.protocol.witness import LogState, Witness
 
 

@@ -18,7 +18,7 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from soapstone.controller.archive.entries import build_tombstone
-from soapstone.controller.archive.requests import (
+from soapstone.controller.environment import (
     ArchiveJobs,
     ArchiveRequest,
     ArchiveResult,

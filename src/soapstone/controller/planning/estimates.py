@@ -4,13 +4,13 @@ import asyncio
 import time
 from collections import defaultdict
 
-from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, SizingRequest
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.planning.deferred_admission import DeferredAdmission, reduce_sizing
 from soapstone.controller.planning.planners import Planners
-from soapstone.controller.queue.deferred_admission import DeferredAdmission, reduce_sizing
 from soapstone.controller.queue.forecast import iterate_starts
-from soapstone.controller.queue.reports import build_queue_model
+from soapstone.controller.reports.queue_reports import build_queue_model
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
 

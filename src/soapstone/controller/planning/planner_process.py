@@ -15,9 +15,9 @@ from soapstone.controller.environment import (
     Request,
     SizingRequest,
 )
+from soapstone.controller.nodes.speeds import scale_cluster
 from soapstone.controller.planning.sizing import size_job
 from soapstone.controller.stragglers.adaptation import MIN_RELATIVE_GAIN
-from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.planner.cost.losses import compute_loss_seconds

@@ -1,1 +1,1 @@
-"""The queue: accounts, quotas, admission, and the division of nodes among jobs."""
+"""The queue policy: the division of nodes among users and jobs, without I/O."""

@@ -1,1 +1,1 @@
-"""The copies of a job's chunks: placement, repair, retention and backups, without I/O."""
+"""The copies of a job's chunks: placement, repair and retention, without I/O."""

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import combinations
 from math import inf
 
-from soapstone.controller.membership import Member
+from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     choose_keepers,

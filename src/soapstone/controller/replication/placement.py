@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from itertools import chain, combinations, pairwise
 
-from soapstone.controller.membership import Member
+from soapstone.controller.nodes.membership import Member
 from soapstone.protocol.checkpoint import Placement, Shard
 from soapstone.protocol.ranges import (
     ChunkRanges,

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from soapstone.controller.job.context import JobContext
-from soapstone.controller.membership import Member
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.pairs import (
     find_avoided_pairs,
     list_kept_steps,

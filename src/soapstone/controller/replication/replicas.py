@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
-from soapstone.controller.job.context import JobContext
-from soapstone.controller.membership import Member
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
-from soapstone.controller.membership import Member
+from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
-from soapstone.controller.job.context import JobContext
-from soapstone.controller.membership import abbreviate_list
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import abbreviate_list
 from soapstone.controller.replication.placement import (
     build_placement,
     count_hosts,

@@ -6,8 +6,8 @@ from itertools import combinations
 from math import inf
 from typing import NamedTuple
 
-from soapstone.controller.job.context import JobContext
-from soapstone.controller.membership import Member
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.pairs import HostPair, choose_pair, find_avoided_pairs
 from soapstone.controller.replication.placement import (
     COPY_COUNT,

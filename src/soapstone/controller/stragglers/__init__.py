@@ -1,1 +1,1 @@
-"""Measured speeds of nodes and links, and the reactions to them, without I/O."""
+"""The reactions to slow nodes, disks and links, without I/O."""

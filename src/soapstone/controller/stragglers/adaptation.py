@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from math import log
 
 from soapstone.controller.job.run import Run
-from soapstone.controller.stragglers.speeds import Speeds, get_max_departure
+from soapstone.controller.nodes.speeds import Speeds, get_max_departure
 from soapstone.protocol.speed import Speed
 
 MIN_RELATIVE_GAIN, MAX_GAIN_MARGIN = 0.05, 0.25

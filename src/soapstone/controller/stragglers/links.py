@@ -8,9 +8,9 @@ from statistics import median, median_high
 from msgspec.structs import replace
 
 from soapstone.controller.environment import Environment
-from soapstone.controller.membership import Member, Membership
-from soapstone.controller.stragglers.calibration import MAX_JOIN_DEVIATION, shrink_join_speed
-from soapstone.controller.stragglers.speeds import MAX_RETRY_DOUBLINGS, MIN_RETRY_SECONDS
+from soapstone.controller.nodes.calibration import MAX_JOIN_DEVIATION, shrink_join_speed
+from soapstone.controller.nodes.membership import Member, Membership
+from soapstone.controller.nodes.speeds import MAX_RETRY_DOUBLINGS, MIN_RETRY_SECONDS
 from soapstone.protocol.messages import MIN_SPEED_CORRECTION_FACTOR, MeasureLinks
 
 PEER_COUNT = 3

@@ -4,8 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from statistics import median_low
 
+from soapstone.controller.nodes.speeds import LASTING_SAMPLE_COUNT, MIN_STORE_DELAY_FRACTION
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, count_racks
-from soapstone.controller.stragglers.speeds import LASTING_SAMPLE_COUNT, MIN_STORE_DELAY_FRACTION
 from soapstone.protocol.messages import StepStored
 from soapstone.spec.cluster import Node
 

@@ -1,0 +1,348 @@
+"""Has nodes write the backups that commits have pinned, one at a time for each job."""
+
+import logging
+from collections.abc import Set
+
+from msgspec.structs import replace
+
+from soapstone.controller.backups.backup_digests import compare_digests
+from soapstone.controller.backups.backup_schedule import (
+    MAX_WAITING_STEP_COUNT,
+    abandon_backups,
+    correct_missing_backups,
+    get_backup_root,
+    list_missing_steps,
+    list_uncertain_steps,
+    list_waiting_pins,
+    remove_missing_backup,
+)
+from soapstone.controller.backups.backup_visibility import (
+    BackupVisibility,
+    list_hosts,
+    list_node_ids,
+)
+from soapstone.controller.backups.part_writers import select_helpers
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import Member, abbreviate_list
+from soapstone.controller.records.ancestry import extend_ancestors
+from soapstone.controller.records.digests import CommittedDigests
+from soapstone.controller.replication.repair import Transfer
+from soapstone.controller.replication.retention import list_backup_pins
+from soapstone.controller.replication.survey import Survey
+from soapstone.data.roots import is_url
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.messages import CopyFinished, WriteBackup
+from soapstone.protocol.record import FINAL_STATES, Pin
+from soapstone.spec.job import Job
+
+logger = logging.getLogger(__name__)
+
+MAX_RETRY_DOUBLINGS = 6
+# While a backup keeps its step, a job stores its latest step and the next one beside that.
+RESERVED_STEP_COUNT = 2
+
+
+class Backups:
+    """A backup is repeated until it succeeds, and never stops the job.
+
+    Its pin is the durable note that it is pending. `error` says why the last attempt failed.
+    A backup to a path stays pending until another host has it too: see `BackupVisibility`.
+    """
+
+    def __init__(self, context: JobContext) -> None:
+        self.error: str | None = None
+        self.digests = CommittedDigests(context)
+        self._context = context
+        self._active: tuple[int, Transfer, Pin] | None = None
+        self._result: CopyFinished | None = None
+        self._is_check_only = False
+        self._visibilities: dict[StateKey, BackupVisibility] = {}
+        self._unshared_hosts: set[str] = set()  # They may lack the mount, and are tried last.
+        self._checked_steps: tuple[int, ...] = ()
+        self._is_check_due = True
+        self._is_checking = False
+        self._url = self._last_writer = self._last_host = ""
+        self._attempted_backup_url: str | None = None
+        self._failure_count = 0
+        self._retry_at = 0.0
+
+    def advance(self, job: Job, survey: Survey) -> None:
+        """Start the oldest pending backup whose step is available, unless one is being written."""
+        context, url = self._context, get_backup_root(job)
+        if url != self._attempted_backup_url:  # Attempts at an earlier URL no longer count.
+            self._active = self.error = None
+            self._failure_count = 0
+            self._retry_at = 0.0
+            self._visibilities, self._unshared_hosts = {}, set()
+        self._apply_result()
+        if self.error is not None:
+            self._free_disk_space(survey)
+        if self._active is not None:
+            transfer = self._active[1]
+            # A result that waits for the history outlasts the session of its node.
+            if transfer.target in context.membership.members and transfer.has_stalled():
+                self._note_failure(f"node {transfer.target} made no progress")
+            return
+        self._abandon_unconfirmed_backups()
+        pins = list_backup_pins(context.writer.desired.pins)
+        keys = [pin.stored.checkpoint.key for pin in pins]
+        if any(item.writer_hosts and key not in keys for key, item in self._visibilities.items()):
+            self.schedule_check()  # A written backup has been given up.
+        self._visibilities = {
+            key: self._visibilities.get(key) or BackupVisibility() for key in keys
+        }
+        if not pins:
+            self.error = None
+        elif url is None:
+            self._remove_pin(pins[0])
+        elif survey.is_complete and context.environment.get_time() >= self._retry_at:
+            self._start_next_backup(job, url, pins, survey)
+
+    def handle_copy_finished(self, message: CopyFinished) -> None:
+        """Keep the result for `advance`, which knows whether `backup_url` has changed since."""
+        if self._active is not None and message.copy_id == self._active[0]:
+            self._result = message
+            self.digests.discard_page()
+
+    def list_unconfirmed_keys(self) -> set[StateKey]:
+        """Return the keys of the written backups that other hosts fail to confirm."""
+        record, membership = self._context.writer.desired, self._context.membership
+        is_training = record.state not in FINAL_STATES and not record.is_held
+        return {
+            key
+            for key, item in self._visibilities.items()
+            if item.failure_count or (is_training and item.is_awaiting_host(membership))
+        }
+
+    def schedule_check(self) -> None:
+        """Have the next backup look for the missing ones, also if a check is under way."""
+        self._is_check_due = True
+        self._is_checking = False
+
+    def forget_node(self, name: str) -> None:
+        """Let another node write the backup of node `name`, whose session has ended."""
+        if self._active is not None and self._active[1].target == name and self._result is None:
+            self._active = None
+
+    def _apply_result(self) -> None:
+        """Release the pin of a backup that has been written, and that other hosts have too."""
+        result, self._result = self._result, None
+        if self._active is None or result is None:
+            return
+        if result.error is not None:
+            self._note_failure(f"{self._url}: {result.error}")
+            return
+        result = compare_digests(result, self._context.writer.desired, self.digests)
+        if result.step_digests:
+            self._result = result
+            return
+        pin, self._active = self._active[2], None
+        visibility = self._get_visibility(pin)
+        visibility.found_steps |= set(self._checked_steps).difference(result.absent_steps)
+        visibility.writerless_steps.update(result.writerless_steps)
+        # A copy without a writer confirms nothing. A write adds the writer to its manifest.
+        if self._is_check_only and (
+            pin.stored.step in result.absent_steps or not result.writer_nodes
+        ):
+            visibility.failed_hosts.add(self._last_host)
+        elif is_url(self._url):
+            self._complete_backup(pin, set())
+        else:
+            self._apply_copy(pin, result)
+
+    def _apply_copy(self, pin: Pin, result: CopyFinished) -> None:
+        """Complete a backup to a path if the copy of `result` is shared, or each host has one."""
+        membership, visibility = self._context.membership, self._get_visibility(pin)
+        host = membership.known[self._last_writer].host
+        if visibility.record_copy(host, result.writer_nodes, membership):
+            visibility.found_steps -= set(result.absent_steps)  # Those are on a local disk.
+            hosts = list_hosts(result.writer_nodes, membership)
+            self._complete_backup(pin, set(visibility.writer_hosts) - hosts)
+            return
+        self.error, self._failure_count = None, 0
+        visibility.absent_steps.update(result.absent_steps)
+        if visibility.list_remaining_hosts(membership) or visibility.is_awaiting_host(membership):
+            return
+        missing_steps = list_missing_steps(self._context.writer.desired.missing_backups)
+        visibility.found_steps -= visibility.list_local_steps().intersection(missing_steps)
+        hosts = set(visibility.writer_hosts)
+        self._complete_backup(pin, hosts if len(hosts) > 1 else set())
+
+    def _complete_backup(self, pin: Pin, unconfirmed_hosts: set[str]) -> None:
+        visibility = self._visibilities.pop(pin.stored.checkpoint.key)
+        if hosts := unconfirmed_hosts - self._unshared_hosts:
+            logger.warning(
+                "other hosts did not find %s after %s wrote it; mount its file system on all nodes",
+                self._url,
+                abbreviate_list(sorted(hosts)),
+            )
+            self._unshared_hosts |= hosts
+        if self._is_checking:
+            absent_steps = set(self._checked_steps) - visibility.found_steps
+            correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
+            self._is_check_due = False
+        self._remove_pin(pin)
+        self._context.record_event("backup_written", self._url, step=pin.stored.step)
+        remove_missing_backup(self._context.writer, pin.stored.step)  # A commit may have listed it.
+        self.error, self._failure_count = None, 0
+
+    def _get_visibility(self, pin: Pin) -> BackupVisibility:
+        return self._visibilities[pin.stored.checkpoint.key]
+
+    def _abandon_unconfirmed_backups(self) -> None:
+        """Keep written backups that other hosts fail to confirm from displacing unwritten ones.
+
+        They count as missing until the check of a later backup finds them.
+        """
+        keys = self.list_unconfirmed_keys()
+        pins = list_waiting_pins(self._context.writer.desired) if keys else []
+        if len(pins) >= MAX_WAITING_STEP_COUNT:
+            unconfirmed = [pin for pin in pins if pin.stored.checkpoint.key in keys]
+            abandon_backups(self._context.writer, unconfirmed)
+
+    def _free_disk_space(self, survey: Survey) -> None:
+        """Give up the failing backups whose steps are on a disk that has become full."""
+        context = self._context
+        record = context.writer.desired
+        is_held = record.is_held or record.visible_state != record.state  # Also in a `verify`.
+        if record.state in FINAL_STATES or is_held:
+            return
+        members = context.membership.members
+        for pin in list_waiting_pins(record):
+            placement = survey.get_placement(pin.stored.checkpoint)
+            holders = (members[name] for shard in placement for name in shard.holders)
+            if pin.stored.step < record.step and any(member.is_disk_full for member in holders):
+                abandon_backups(context.writer, [pin])
+
+    def _start_next_backup(self, job: Job, url: str, pins: list[Pin], survey: Survey) -> None:
+        """A written backup delays no later one while other hosts are absent, or fail to write."""
+        membership = self._context.membership
+        if ready := [p for p in pins if not self._get_visibility(p).is_awaiting_host(membership)]:
+            now = self._context.environment.get_time()
+            if due := [pin for pin in ready if self._get_visibility(pin).retry_at <= now]:
+                due.sort(key=lambda pin: self._get_visibility(pin).failure_count > 0)
+                available = (pin for pin in due if survey.is_available(pin.stored.checkpoint))
+                self._start_backup(job, url, next(available, due[0]), survey)
+        elif not membership.is_awaiting_return():
+            self.error = (
+                f"{self._build_step_url(url, pins[0].stored.step)} is written, but counts only "
+                "once another host has found it, or `drain` has given up the others"
+                + membership.describe_unavailable()
+            )
+
+    def _start_backup(self, job: Job, url: str, pin: Pin, survey: Survey) -> None:
+        context, checkpoint = self._context, pin.stored.checkpoint
+        record = context.writer.confirmed
+        if record is None or pin not in record.pins:
+            return
+        self._attempted_backup_url = url
+        visibility = self._get_visibility(pin)
+        checking_hosts = visibility.list_checking_hosts(context.membership)
+        if not (checking_hosts or survey.is_available(checkpoint)):
+            self.error = survey.describe_missing(pin.stored)
+            self._retry_at = context.environment.get_time() + context.timeouts.retry_seconds
+            return
+        failure_count = self._failure_count + visibility.failure_count
+        if failure_count == 0:  # Chunks that were missing have returned.
+            self.error = None
+        step_bytes = context.membership.sum_step_bytes()
+        self._is_check_only = bool(checking_hosts)
+        if checking_hosts:
+            members = self._list_writers(checking_hosts)
+        else:
+            members = self._list_writers(visibility.list_remaining_hosts(context.membership))
+            visibility.failed_hosts.clear()
+        if is_url(url) and record.sizing is not None:
+            state_bytes = record.sizing.state_bytes  # It may have to stage a part that large.
+            members.sort(
+                key=lambda member: (
+                    member.heartbeat.free_disk_bytes
+                    < state_bytes + RESERVED_STEP_COUNT * step_bytes[member.disk_name]
+                )
+            )
+        writer = members[failure_count % len(members)]
+        target = writer.node.name
+        timeout_seconds = context.timeouts.stall_seconds * _get_backoff_factor(failure_count)
+        self._is_checking = self._is_check_due
+        desired = context.writer.desired  # `record` may lack steps that were just given up.
+        self._checked_steps = list_uncertain_steps(desired) if self._is_checking else ()
+        own_steps = (pin.stored.step,) if self._is_check_only else ()
+        message = WriteBackup(
+            job_id=context.job_id,
+            generation=survey.generation,
+            copy_id=next(context.copy_ids),
+            source=survey.build_location(checkpoint.key, survey.get_placement(checkpoint), target),
+            job=b"" if self._is_check_only else compress_value(job),
+            digest=checkpoint.row.digest,
+            gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
+            url=self._build_step_url(url, pin.stored.step),
+            user=record.user,
+            ancestors=extend_ancestors(record, pin.stored.step, context.membership.cluster_id),
+            account_id=record.account_id,
+            checked_steps=(*self._checked_steps, *own_steps),
+            reserved_bytes=RESERVED_STEP_COUNT * step_bytes[writer.disk_name],
+            timeout_seconds=timeout_seconds,
+            is_check_only=self._is_check_only,
+            writer_nodes=list_node_ids(writer.node.host, context.membership),
+        )
+        if not self._is_check_only:
+            helpers = select_helpers(context.membership, target, message.source.stores.keys())
+            message = replace(message, helpers=helpers)
+        self._url, self._last_writer, self._last_host = message.url, target, writer.node.host
+        transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
+        self._active = (message.copy_id, transfer, pin)
+        context.environment.send([target], message)
+
+    def _build_step_url(self, backup_url: str, step: int) -> str:
+        return f"{backup_url}/{self._context.job_id}/step-{step}"
+
+    def _list_writers(self, hosts: Set[str] = frozenset()) -> list[Member]:
+        """Return the nodes to try, idle ones first, and only those of `hosts` if there are any.
+
+        A backup to a path needs no local disk.
+        """
+        membership = self._context.membership
+        connected = [m for m in membership.members.values() if not hosts or m.node.host in hosts]
+        trusted = [m for m in connected if m.node.name not in membership.quarantines]
+        healthy = [m for m in trusted if membership.get_problem(m.node.name) is None]
+        members = healthy or trusted or connected
+        members.sort(key=lambda m: (m.heartbeat.worker is not None, m.node.name))
+        return sorted(members, key=lambda m: m.node.host in self._unshared_hosts)
+
+    def _note_failure(self, error: str) -> None:
+        """A failed check is no error: another host repeats it, or writes the backup."""
+        if self._active is not None and self._is_check_only:
+            self._get_visibility(self._active[2]).failed_hosts.add(self._last_host)
+            self._unshared_hosts.add(self._last_host)
+            self._active = None
+            return
+        visibility = self._get_visibility(self._active[2]) if self._active else None
+        if self._active is not None and error != self.error:
+            step = self._active[2].stored.step
+            self._context.record_event("backup_failed", error, [self._last_writer], step)
+        self._active, self.error = None, error
+        if visibility and visibility.writer_hosts:
+            self.error += (
+                f". {abbreviate_list(visibility.writer_hosts)} wrote this backup, but "
+                f"{self._last_host} can neither find nor write it; "
+                "mount its file system on all nodes"
+            )
+            visibility.retry_at = self._get_retry_time(visibility.failure_count)
+            visibility.failure_count += 1
+        else:
+            self._retry_at = self._get_retry_time(self._failure_count)
+            self._failure_count += 1
+
+    def _get_retry_time(self, failure_count: int) -> float:
+        seconds = self._context.timeouts.retry_seconds * _get_backoff_factor(failure_count)
+        return self._context.environment.get_time() + seconds
+
+    def _remove_pin(self, removed: Pin) -> None:
+        writer = self._context.writer
+        writer.update(pins=tuple(pin for pin in writer.desired.pins if pin.name != removed.name))
+
+
+def _get_backoff_factor(failure_count: int) -> float:
+    """The timeout doubles too, so that a destination that is only slow finally succeeds."""
+    return 2.0 ** min(failure_count, MAX_RETRY_DOUBLINGS)

@@ -1,0 +1,34 @@
+"""Chooses the nodes that may write parts of a backup beside its leader."""
+
+from collections import Counter
+from collections.abc import Set
+
+from soapstone.controller.nodes.membership import Membership
+from soapstone.protocol.messages import BackupHelper
+
+# A backup has about 50 parts. The leader skips the nodes without the memory for one.
+MAX_HELPER_COUNT = 128
+
+
+def select_helpers(
+    membership: Membership, leader: str, holders: Set[str]
+) -> tuple[BackupHelper, ...]:
+    """Return the trusted nodes that are idle or are among the step's `holders`, the best first.
+
+    Helpers are spread over hosts and racks, whose links they share. Idle nodes come first.
+    """
+    host_counts: Counter[str] = Counter()
+    rack_counts: Counter[str | None] = Counter()
+    ranked = []
+    for member in membership.list_writable():
+        node = member.node
+        is_busy = member.heartbeat.worker is not None
+        is_trusted = node.name != leader and node.name not in membership.quarantines
+        if is_trusted and (node.name in holders or not (is_busy or member.is_draining)):
+            free_bytes = node.memory_bytes - member.heartbeat.memory_bytes
+            helper = BackupHelper(node.name, member.join.store_address, free_bytes)
+            ranked.append(((host_counts[node.host], is_busy, rack_counts[node.rack]), helper))
+            host_counts[node.host] += 1
+            rack_counts[node.rack] += 1
+    ranked.sort(key=lambda item: item[0])
+    return tuple(helper for _, helper in ranked[:MAX_HELPER_COUNT])

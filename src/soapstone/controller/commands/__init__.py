@@ -1,0 +1,1 @@
+"""What users and operators can ask of the coordinator. Every command is idempotent."""

@@ -1,0 +1,228 @@
+"""What the coordinator reports to users."""
+
+from collections.abc import Mapping
+from statistics import median
+from typing import TYPE_CHECKING
+
+from soapstone.controller.backups.backup_schedule import list_missing_steps
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.throughput import StepTotals, estimate_remaining_seconds
+from soapstone.controller.records.specification import decode_blob
+from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.protocol import api
+from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.protocol.registry import Quarantine, Registry
+from soapstone.spec.job import Job
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordination.coordinator import Coordinator
+
+MAX_OVERRIDE_LENGTH = 80
+MAX_OVERRIDE_COUNT = 16
+
+
+def is_served(machine: JobMachine) -> bool:
+    """Return whether the job's record may be shown.
+
+    A new controller first gives the stores time to report, so that it counts their copies.
+    """
+    context = machine.context
+    started_at = max(machine.created_at, context.membership.started_at)
+    elapsed_seconds = context.environment.get_time() - started_at
+    is_overdue = elapsed_seconds > context.timeouts.silence_seconds
+    return machine.replicas.is_surveyed or is_overdue
+
+
+def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
+    """Describe a job from a `record` that the metadata store has confirmed.
+
+    The controller's memory (`machine`) supplies only figures that promise nothing.
+    """
+    row = record.latest.checkpoint.row if record.latest else None
+    run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
+    recent = StepTotals(1, row.step_seconds, row.metrics.target_tokens) if row else StepTotals()
+    if record.state in FINAL_STATES and record.trained_seconds:
+        recent = StepTotals(
+            record.step - record.start_step, record.trained_seconds, record.trained_tokens
+        )
+    backup_pin = find_backup_pin(record.pins)
+    inherited = record.inherited_suspicion
+    suspect_bounds = (*(record.suspect_steps or ()), *(inherited.steps if inherited else ()))
+    if record.is_recomputing:  # It trains nothing meanwhile.
+        recent = StepTotals()
+    state = record.visible_state
+    reason = record.reason
+    log_problem = machine.context.membership.log_problem
+    if log_problem is not None and state in ("starting", "running") and record.plan_id is not None:
+        state = "paused"  # No write can record this.
+        reason = log_problem
+    priority = 0
+    overrides: tuple[str, ...] = ()
+    remaining_seconds = None
+    with machine.isolate_errors():
+        job = machine.job
+        if record.specification_id != machine.record.specification_id:  # An update is pending.
+            job = decode_blob(machine.writer.blobs, record.specification_id).job
+        priority = job.resources.priority
+        overrides = _list_overrides(job)
+        if row is not None and state == "running" and not record.is_recomputing:
+            if run is not None:
+                interval = job.validate_every if job.validation else None
+                recent = run.throughput.sum_recent_steps(interval or 1) or recent
+            remaining_seconds = estimate_remaining_seconds(job, record, recent)
+    return api.JobStatus(
+        job_id=record.job_id,
+        name=record.name,
+        user=record.user,
+        priority=priority,
+        state=state,
+        reason=reason,
+        is_input_error=record.is_input_error,
+        submitted_at=record.submitted_at,
+        ended_at=record.ended_at,
+        generation=record.generation,
+        start_step=record.start_step,
+        step=record.step,
+        last_step=record.last_step,
+        step_fraction=run.get_step_fraction(record.step + 1) if run else 0.0,
+        latest=row,
+        loss=row.metrics.loss if row else None,
+        tokens_per_second=recent.target_tokens / recent.seconds if recent.seconds > 0 else None,
+        remaining_seconds=remaining_seconds,
+        profile=run.profile if run and state == "running" else None,
+        validation_loss=record.validation_loss,
+        loss_spike=record.loss_spike,
+        overrides=overrides,
+        shared_with=tuple(owner.partition("#")[0] for owner in record.readers),
+        plan_id=record.plan_id,
+        nodes=run.outline.nodes if run else (),
+        pending_backup_step=backup_pin.stored.step if backup_pin else None,
+        backup_error=machine.backups.error,
+        is_held=record.is_held,
+        missing_backup_count=record.missing_backups.count,
+        missing_backup_steps=list_missing_steps(record.missing_backups),
+        kept_copy_counts=count_kept_copies(machine),
+        quarantines=select_quarantines(
+            machine.context.membership.quarantines, record.job_id, record.quarantine_ids
+        ),
+        recomputation=record.recomputation,
+        recomputation_state=record.state if record.is_recomputing else None,
+        wrong_step=record.wrong_step,
+        suspect_steps=(min(suspect_bounds), max(suspect_bounds)) if suspect_bounds else None,
+        is_awaiting_verification=record.is_awaiting_verification
+        or (inherited is not None and inherited.is_awaiting_verification),
+        inherited_suspicion=inherited,
+        successor_job_id=record.successor_job_id,
+        recovery_count=record.recovery_count,
+        moved_bytes=machine.moved_bytes,
+        peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
+        copy_count=survey.count_copies(latest.checkpoint)
+        if latest and survey.are_copies_counted
+        else None,
+    )
+
+
+def _list_overrides(job: Job) -> tuple[str, ...]:
+    """Return the short `--set` arguments, except the name and URLs, which may have credentials."""
+    overrides = job.invocation.overrides if job.invocation else ()
+    listed = (item for item in overrides if not ("//" in item or item.startswith("name=")))
+    return tuple(item for item in listed if len(item) <= MAX_OVERRIDE_LENGTH)[:MAX_OVERRIDE_COUNT]
+
+
+def select_quarantines(
+    quarantines: Mapping[str, Quarantine],
+    job_id: str,
+    known_ids: tuple[tuple[str, float], ...] = (),
+) -> dict[str, Quarantine]:
+    """Return those of `quarantines`, which are by node, that make steps of `job_id` suspect."""
+    return {
+        name: quarantine
+        for name, quarantine in quarantines.items()
+        if quarantine.find_suspect_steps(job_id) is not None
+        or (name, quarantine.started_at) in known_ids
+    }
+
+
+def count_kept_copies(machine: JobMachine) -> dict[int, int]:
+    """Return the copy count of each earlier stored step that is known to have too few copies."""
+    survey = machine.replicas.survey
+    if not (survey.are_copies_counted and machine.context.membership.has_started()):
+        return {}
+    earlier = reversed(machine.record.list_checkpoints()[1:])
+    counts = {stored.step: survey.count_copies(stored.checkpoint) for stored in earlier}
+    return {step: count for step, count in counts.items() if count < COPY_COUNT}
+
+
+def list_checkpoints(
+    record: JobRecord, kept_copy_counts: Mapping[int, int] = {}
+) -> list[api.CheckpointStatus]:
+    """Describe the stored steps of a job, oldest first, except kept ones that have no copy."""
+    return [
+        api.CheckpointStatus(
+            stored.checkpoint.row,
+            tuple(pin.name for pin in record.pins if pin.stored.step == stored.step),
+        )
+        for stored in reversed(record.list_checkpoints())
+        if kept_copy_counts.get(stored.step) != 0
+    ]
+
+
+def compare_compute_times(coordinator: "Coordinator") -> dict[str, float]:
+    """Return each computing node's time in a step, relative to the median of its job."""
+    ratios: dict[str, float] = {}
+    for run in filter(None, (job.run for job in coordinator.jobs.values())):
+        if times := {name: seconds for name, seconds in run.busy_seconds.items() if seconds > 0}:
+            median_seconds = median(times.values())
+            ratios |= {name: seconds / median_seconds for name, seconds in times.items()}
+    return ratios
+
+
+def list_nodes(
+    coordinator: "Coordinator", registry: Registry | None = None
+) -> list[api.NodeStatus]:
+    """Describe every node that has ever joined, by name. `registry` defaults to the latest one."""
+    registry = registry or coordinator.queue.registry
+    membership = coordinator.membership
+    job_ids = {
+        name: job_id
+        for job_id, job in coordinator.jobs.items()
+        if job.run is not None
+        for name in job.run.outline.nodes
+    }
+    compute_times = compare_compute_times(coordinator)
+    speeds = membership.speeds.get_recent(membership.members)
+    drained = set(registry.drained_nodes)
+    statuses = []
+    for name, node in sorted(membership.known.items()):
+        member = membership.members.get(name)
+        quarantine = registry.quarantines.get(name)
+        problem = quarantine.describe() if quarantine else None
+        if member is None:
+            statuses.append(
+                api.NodeStatus(
+                    node=node,
+                    is_connected=False,
+                    is_draining=name in drained,
+                    problem=problem,
+                    quarantine=quarantine,
+                )
+            )
+            continue
+        status = api.NodeStatus(
+            node=node,
+            is_connected=True,
+            is_draining=member.join.draining or member.is_leaving or name in drained,
+            problem=problem or membership.get_problem(name),
+            quarantine=quarantine,
+            job_id=job_ids.get(name),
+            memory_bytes=member.heartbeat.memory_bytes,
+            free_disk_bytes=member.heartbeat.free_disk_bytes,
+            total_disk_bytes=member.heartbeat.total_disk_bytes,
+            set_aside_paths=member.heartbeat.set_aside_paths,
+            store_address=member.join.store_address,
+            relative_compute_time=compute_times.get(name),
+            speed=speeds.get(name),
+        )
+        statuses.append(status)
+    return statuses

@@ -1,0 +1,1 @@
+"""One job's stored record: its writer, its blobs, and what follows from them alone."""

@@ -1,0 +1,1 @@
+"""What the API reports about the jobs, the nodes and the queue."""

@@ -1,0 +1,173 @@
+"""Derives events from the changes of job records, of the registry and of the members."""
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from soapstone.controller.backups.backup_schedule import list_missing_steps
+from soapstone.controller.events.recorder import EventRecorder
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import Membership, abbreviate_list
+from soapstone.protocol.events import EventKind
+from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.protocol.registry import Registry
+from soapstone.spec.units import format_seconds
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordination.coordinator import Coordinator
+
+
+def record_node_loss(coordinator: "Coordinator", name: str, cause: str) -> None:
+    """Record the loss of node `name`, once for each job that was using it."""
+    events = coordinator.membership.events
+    roles = ((machine, _find_role(machine, name)) for machine in coordinator.jobs.values())
+    affected = [(machine.writer.confirmed, role) for machine, role in roles if role]
+    if name in coordinator.membership.leaving and not affected:
+        events.record_event("node_left", "it was stopped, and no job was using it", [name])
+        return
+    for record, role in affected or [(None, "ran no job")]:
+        events.record_event("node_lost", f"{cause}; it {role}", [name], record)
+
+
+def _find_role(machine: JobMachine, name: str) -> str | None:
+    if name in machine.queue_view.held_nodes:
+        return "was a worker of the job"
+    if machine.run is not None and name in machine.run.nodes:
+        return "stored copies for the job"
+    return None
+
+
+class MissingWorkers:
+    """Records the workers of a takeover whose nodes never join. No controller saw their loss."""
+
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._records: dict[str, JobRecord] = {}
+
+    def add_job(self, machine: JobMachine) -> None:
+        """Await the nodes of a job that was running under the previous controller."""
+        with machine.isolate_errors():
+            plan = machine.plans.current
+            self._records |= dict.fromkeys(plan.outline.nodes if plan else (), machine.record)
+
+    def handle_join(self, name: str) -> None:
+        """Stop awaiting node `name`."""
+        self._records.pop(name, None)
+
+    def advance(self) -> None:
+        """Record the nodes that are still awaited, once they have had time to join."""
+        if self._records and not self._membership.is_awaiting_handover():
+            message = "it has not joined the new controller; it was a worker of the job"
+            for name, record in sorted(self._records.items()):
+                self._membership.events.record_event("node_missing", message, [name], record)
+            self._records = {}
+
+
+def record_registry_change(events: EventRecorder, previous: Registry, registry: Registry) -> None:
+    """Record the drains and quarantines that the confirmed `registry` has begun or ended."""
+
+    def record_for_nodes(kind: EventKind, message: str, names: Iterable[str]) -> None:
+        for name in sorted(names):
+            events.record_event(kind, message, [name])
+
+    drained = set(registry.drained_nodes)
+    was_drained = set(previous.drained_nodes)
+    record_for_nodes("node_drained", "an operator took it out of service", drained - was_drained)
+    record_for_nodes("node_undrained", "it is no longer drained", was_drained - drained)
+    for name in sorted(registry.quarantines.keys() - previous.quarantines.keys()):
+        events.record_event("node_quarantined", registry.quarantines[name].describe(), [name])
+    lifted = previous.quarantines.keys() - registry.quarantines.keys()
+    record_for_nodes("node_unquarantined", "it may compute again", lifted)
+
+
+def record_job_change(machine: JobMachine, previous: JobRecord | None) -> None:
+    """Record what the job's confirmed record has changed since the confirmed `previous`."""
+    events = machine.context.membership.events
+    record = machine.writer.confirmed
+    assert record is not None
+    if previous is None:
+        origin = f", from job {record.origin.job_id}" if record.origin else ""
+        events.record_event("submitted", f"by {record.user}{origin}", record=record)
+    events.release_events(record)
+    if previous is None:
+        return
+    change = _describe_state_change(machine, previous, record)  # Before a commit ends a recovery.
+    if record.step > previous.step:
+        _record_commit(machine.context, previous, record)
+    if record.recomputation != previous.recomputation:
+        _record_recomputation(events, previous, record)
+    if record.missing_backups.count > previous.missing_backups.count:
+        _record_skipped_backups(events, previous, record)
+    if change is not None:
+        events.record_event(*change, record=record)
+    if record.state in FINAL_STATES or record.is_held:
+        events.interrupted_at.pop(record.job_id, None)
+
+
+def _record_commit(context: JobContext, previous: JobRecord, record: JobRecord) -> None:
+    events = context.membership.events
+    assert record.latest is not None
+    row = record.latest.checkpoint.row
+    interrupted_at = events.interrupted_at.get(record.job_id)
+    # A commit that was in flight at the fault has an earlier generation than the next run.
+    if interrupted_at is not None and row.generation == context.writer.desired.generation:
+        del events.interrupted_at[record.job_id]
+        duration = format_seconds(context.environment.get_time() - interrupted_at)
+        message = f"committed on {_format_node_count(row.node_count)}, {duration} after the fault"
+        events.record_event("recovered", message, record=record)
+    spike = record.loss_spike
+    if spike is not None and spike.first_step > previous.step:
+        events.record_event("loss_spike", spike.describe(), record=record, step=spike.first_step)
+
+
+def _record_skipped_backups(events: EventRecorder, previous: JobRecord, record: JobRecord) -> None:
+    steps = set(list_missing_steps(record.missing_backups))
+    if new_steps := sorted(steps.difference(list_missing_steps(previous.missing_backups))):
+        message = f"steps without a backup: {abbreviate_list(list(map(str, new_steps)))}"
+        events.record_event("backup_skipped", message, record=record, step=new_steps[-1])
+
+
+def _record_recomputation(events: EventRecorder, previous: JobRecord, record: JobRecord) -> None:
+    if (current := record.recomputation) is None:
+        return
+    subject = f"`{current.purpose}` of steps {current.first_step} to {current.last_step}"
+    is_new = previous.recomputation is None or previous.recomputation.number != current.number
+    if is_new:
+        events.record_event("recomputation_started", subject, record=record)
+    if current.is_active or not (is_new or previous.is_recomputing):
+        return
+    if current.error is None:
+        events.record_event("recomputation_ended", subject, record=record)
+    else:
+        events.record_event("recomputation_failed", f"{subject}: {current.error}", record=record)
+
+
+def _describe_state_change(
+    machine: JobMachine, previous: JobRecord, record: JobRecord
+) -> tuple[EventKind, str] | None:
+    """A job that has stopped keeps its visible state in a `verify`, and so has no change."""
+    state = record.visible_state
+    previous_state = previous.visible_state
+    reason = record.reason or ""
+    if (state, record.is_held) == (previous_state, previous.is_held):
+        return None
+    if state in ("finished", "failed", "cancelled"):
+        if state == previous_state:
+            return None
+        return state, reason or f"at step {record.step} of {record.last_step}"
+    if previous_state in FINAL_STATES or (previous.is_held and not record.is_held):
+        return "resumed", f"it was {previous_state}"
+    if state == "paused":
+        return "paused", reason
+    if record.job_id in machine.context.membership.events.interrupted_at and state != "queued":
+        return None  # The events `fault` and `recovered` describe a recovery.
+    if state == "running":
+        nodes = f" on {_format_node_count(len(machine.run.outline.nodes))}" if machine.run else ""
+        return "started", f"training{nodes}"
+    if state == "queued" and previous_state != "paused" and record.plan_id is not None:
+        return "preempted", reason
+    return ("replanned", reason) if previous_state == "running" else None
+
+
+def _format_node_count(count: int) -> str:
+    return "1 node" if count == 1 else f"{count} nodes"

@@ -1,0 +1,1 @@
+"""The active controller's work that needs threads, processes or timers."""

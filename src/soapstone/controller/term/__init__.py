@@ -1,0 +1,1 @@
+"""A controller process as a standby, and as the active controller of one term."""

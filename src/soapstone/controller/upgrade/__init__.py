@@ -1,0 +1,1 @@
+"""The migration of the metadata of earlier releases to the current version."""
