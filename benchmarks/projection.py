@@ -1,4 +1,4 @@
-"""Plans a job for a cluster file, loses nodes, and prints the figures of docs/scaling.md.
+"""Plans a job for a cluster file, loses nodes, and prints the figures of journal/scale-results.md.
 
     python benchmarks/projection.py examples/llama_30b/job.toml examples/cluster_480.toml
 

@@ -54,6 +54,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [saturated-uplinks](saturated-uplinks.md) | The window of weights behind a limited uplink |
 | [join-speeds](join-speeds.md) | Which measured differences in speed a plan relies on |
 | [stragglers](stragglers.md) | Following each node's speed: new schedules, reassignment and new plans |
+| [planner-rules](planner-rules.md) | Each rule and threshold of the search, the simulator and the reactions to stragglers |
 
 ## Storage and fault tolerance
 
@@ -92,6 +93,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [kept-work-review](kept-work-review.md) | An independent check of kept work, adoption and parallel backups, and of changed fault tests |
 | [bit-flip-campaign](bit-flip-campaign.md) | Random flipped bits and read errors among crashes, and the bugs found |
 | [library-review](library-review.md) | The code against etcd, fsspec and Transformers; tests that depended on timing |
+| [store-rules](store-rules.md) | Each rule of a store: the choice of the redo log, placement of copies, and disk faults |
 
 ## Using and operating
 
@@ -140,6 +142,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [cluster-runs](cluster-runs.md) | The quality of int8, and the task executor on 32 machines |
 | [large-clusters](large-clusters.md) | Efficiency on 16 to 480 nodes, slow nodes, and PyTorch on the same machines |
 | [targets](targets.md) | Every speed and scale target of the fourth release, with its latest value |
+| [fault-results](fault-results.md) | What the fault campaigns injected; recovery times and goodput |
+| [scale-results](scale-results.md) | Runs on up to 1,000 nodes, projections for 30B, and what would break at 10,000 |
+| [earlier-figures](earlier-figures.md) | Rates of kernels, commands and whole jobs on earlier code |
 
 ## Bugs
 

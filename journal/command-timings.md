@@ -1,7 +1,7 @@
 # Timing the commands that users call
 
 `benchmarks/commands.py` runs each command on small and large inputs, alternately for several source
-trees. docs/resources.md has its results.
+trees. earlier-figures.md has its results.
 
 ## First round, on a busy machine
 

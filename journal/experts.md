@@ -126,7 +126,7 @@ layer were predicted 10 and 20% too slow. Quantizing the weights once a step is 
 
 ## 480 servers
 
-All of these are simulated steps of 8M tokens, against a bound of 15.5 to 15.9 s. [docs/scaling.md](../docs/scaling.md) has the result.
+All of these are simulated steps of 8M tokens, against a bound of 15.5 to 15.9 s. [scale-results.md](scale-results.md) has the result.
 
 | Plan | Accumulators charged once for | Seconds |
 |---|---|---|

@@ -50,7 +50,7 @@ The KL divergence from the bfloat16 products' predictions is the expected change
 The error is spread evenly, and after a rotation of 64 the block length hardly matters. Blocks of 128 cost about 8% of a product's time, so the head has 512 like
 all others. The whole gradient then has a cosine of 0.9960, 0.9954 and 0.9952 on three batches of 4 x 512 (`benchmarks/gradient_error.py`, with attention still in bfloat16).
 
-Continuing the model for 300 steps ended 0.11% above bfloat16 ([figures](../docs/int8.md#quality)). Training did not remove the forward pass's error, and added nothing to it.
+Continuing the model for 300 steps ended 0.11% above bfloat16 ([figures](../docs/performance.md#quality-of-int8)). Training did not remove the forward pass's error, and added nothing to it.
 
 ## Where values are rounded
 

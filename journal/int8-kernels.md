@@ -54,7 +54,7 @@ A step of 16,384 tokens on 3 layers of the 1.1B model with a vocabulary of 4,352
 | Step without a commit | 7.10 |
 | Committed step, as the median of six other runs | 8.26 |
 
-[Those runs](../docs/performance.md#int8) reached 2.0 times PyTorch, against a target of 2.2, which needs a step of 7.45 s. The step without a commit would meet it.
+[Those runs](earlier-figures.md#int8) reached 2.0 times PyTorch, against a target of 2.2, which needs a step of 7.45 s. The step without a commit would meet it.
 The 1.16 s between the two were not divided: they hold the redo log, its replay and snapshots, on the same four cores and a shared disk, and also
 any difference in the machine's load. One int8 run had two commits of 15 and 22 s. Runs of only 4 steps gave 1,437 to 1,620 tokens/s by the benchmark's rule,
 because step 2 commits about 4 s late, and only the last step, which the rule omits, makes that up.

@@ -24,7 +24,7 @@ therefore cheap, and anything done for each of 64 micro-batches is not.
 | The second update | 16 | 0.7 | 1.2 |
 | Not built: summing an accumulator around each pass | 1,024 | 47 | |
 
-[Performance](../docs/performance.md#integrity-checks) has the shares of whole steps.
+[Performance](earlier-figures.md#integrity-checks) has the shares of whole steps.
 
 ## Frames
 

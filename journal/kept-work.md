@@ -74,7 +74,7 @@ A worker's memory, threads and descriptors were constant from the tenth to the s
 
 ## Result
 
-[Fault testing](../docs/fault-testing.md#goodput-with-a-kill-every-step) has three seeds, alternating with 5d4d714: means of 0.78, 0.66 and 0.38 at gaps of 2, 1 and 0.5 steps,
+[Fault testing](fault-results.md#goodput-with-a-kill-every-step) has three seeds, alternating with 5d4d714: means of 0.78, 0.66 and 0.38 at gaps of 2, 1 and 0.5 steps,
 against 0.27 for that release at 0.5. **All three targets are missed.** Only 96%, 92% and 85% of the nodes were connected on average, which bounds the goodput.
 The search chose 6 or 7 stages, with 4 or 6 replicas, where a loss is dearest, and its rate of losses needs three of them first. Each seed ran its
 three periods on one cluster, the old release only the last. Empty disks ran only on 8 nodes that shared 4 cores, with equal digests.

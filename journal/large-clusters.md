@@ -72,7 +72,7 @@ beforehand, PyTorch's first step took 182 s instead of 442. No other layout was 
 - On 480 nodes, `3d` took 47.2 s at batch 256 (predicted 42.4) and 184.7 s at batch 2,048 (175.5), each for its last step only. Its three and two digests equal the searched plans'.
   The efficiencies on 480 nodes use only the rates from before the jobs. At batch 2,048, the busiest node's tasks take 23 s longer than the mean's, and 75% needs a step of 126 s.
 - On 480 nodes, the largest node exceeded its prediction by 1 to 4 MB in three of four jobs. The margin is 15 to 75 MB on smaller clusters, so I doubled the term for each peer, to 64 KiB. I did not find what holds the memory.
-- The seven plans at a context of 8,192 ([results](../docs/scaling.md#a-long-context-through-a-capped-uplink)) ran at ba4f14d7, before the search was rewritten. The given plans were made from a cluster file with
+- The seven plans at a context of 8,192 ([results](scale-results.md#a-long-context-through-a-capped-uplink)) ran at ba4f14d7, before the search was rewritten. The given plans were made from a cluster file with
   the usual figures of these machines. Wide plans of one stage waited 10 to 12 s for other ranks, and were predicted up to 18% too fast.
 
 **The sparse job first showed 81.7%, which was wrong.** Its tasks were faster in the cluster, with all their traffic, than alone. The stand-alone steps had two micro-batches, too few to repay the quantization of the

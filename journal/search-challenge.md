@@ -41,7 +41,7 @@ follow at the pace of the busiest group or of the scarcest slots.
 
 - **The 30 cases**, at 0eaacd88: one hand plan wins, by 3.1%, for the 8B model on two generations. At 8ead8826 none had won by 2%, and searched steps were 0.89 of ba4f14d7's on average, from 0.66 to 1.01. That includes the new backward slices.
   The search was tuned on these cases, and the hand plans were simulated again but not improved, so this is no independent test.
-- **480 servers**: [docs/planner.md](../docs/planner.md#figures) has the table. Useful time at 400 GFLOP/s and at batch 256 with 2,048 and 16,384 tokens is 86.8, 77.0 and 80.8%, against
+- **480 servers**: [planner-rules.md](planner-rules.md#figures) has the table. Useful time at 400 GFLOP/s and at batch 256 with 2,048 and 16,384 tokens is 86.8, 77.0 and 80.8%, against
   86.5, 64.8 and 81.1% before, and targets of 90, 85 and 85%. The 7B model at 128 x 32,768 takes 190.4 s, where the hand plan has 187.7 s; with thin uplinks it is 186.1 against 188.3 s.
 - **Enumeration on 2 or 3 nodes**: within 1% in 19 of 20 problems, and 1.7% slower in one.
 - **More resources**, at 2804ec1b: 5 of 100 pairs lost over 1%, by 1.3, 1.4, 2.1, 3.6 and 10%. In the two worst, the smaller cluster's plan ran as fast on the larger one. It was irregular, and the walk

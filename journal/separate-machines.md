@@ -116,7 +116,7 @@ the speeds at join, of whose differences only 0.57 is real. A ratio of 2 needs 5
 ## 1,000 nodes
 
 Four nodes on each of 8, 120 and 250 machines. The 32-node runs are at 49bb7e5, and the others at d822145. The
-table of results is in [docs/scaling.md](../docs/scaling.md); its power loss is from the earlier run above. For
+table of results is in [scale-results.md](scale-results.md); its power loss is from the earlier run above. For
 the 1.1B model at batches of 64 to 256, the digests' first six digits were compared; otherwise all 32.
 
 | Run | Every step, in seconds | Plan | Peak memory: measured, predicted |

@@ -107,7 +107,7 @@ plans of width 4 were within 3% without one. That was not measured on virtual ma
 
 ### Plans that were not used for calibration
 
-[docs/simulator.md](../docs/simulator.md) has the table. The aim was a median of 5% and a worst case of
+[planner-rules.md](planner-rules.md#accuracy) has the table. The aim was a median of 5% and a worst case of
 15%. On virtual machines we reached 9.4% and 31% after two steps, with 26 of 32 plans within 15%; the 18
 with a capped uplink had 11.0%, and the others 7.8%. Locally it was 4.9% and 34%, with 24 of 31 within
 15%. The measured time of step 2 itself misses the mean of steps 3 to 5 by 5.6% (worst 24%) and by 9.7%

@@ -24,7 +24,7 @@ USER_PAUSE_REASON = "paused by a user"
 
 
 class Violation(NamedTuple):
-    """A broken `promise`: "record", or one of the labels in docs/fault-testing.md."""
+    """A broken `promise`: "record", or one of the labels in docs/testing.md."""
 
     promise: str
     message: str

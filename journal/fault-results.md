@@ -1,98 +1,6 @@
-# Fault testing
+# Fault campaigns and recovery times up to 095310ed
 
-`tests/faults` checks the [promises](promises.md) on real processes, from what clients see. The seeded
-[simulator](#the-simulator) covers message loss and reordering, which these tests do not inject.
-
-## The simulator
-
-`tests/simulation` runs the controller's state machines, the [metadata log](metadata.md) and the witnesses' SQLite replicas over a seeded
-event queue. Workers, chunks, the network and etcd are models. These checks run at every event:
-
-| Label | Violation |
-|---|---|
-| one history | Of two acknowledged transactions of a timeline, neither precedes the other |
-| no loss | A controller serves without an acknowledged transaction, or with other values than that transaction left |
-| undone | An answer contradicts an acknowledged command, a verdict or an earlier answer |
-| lost | A replica with acknowledged changes is overwritten without being saved |
-| P1, P2, P4 | A commit lacks two copies, or a store deletes a needed state; a step goes back; a digest is wrong |
-| P1 | A worker builds on a step that is not released, also across a failover |
-| recovery | With all hosts running, one lost disk needs `recover --accept-loss` |
-
-When the faults end, every job must finish with the reference's history, its kept steps and its backups, and the replicas must equal the store.
-
-A history in `test_histories.py` states faults and commands in a line. `history.py` defines the events, and `(a|b)` runs both alternatives:
-
-```
-nodes 3; submit; train 5; snapshot; (pause|cancel); kill all; restore; start 0; refused 1 2; start 1; served
-```
-
-`test_restore_schedules.py` runs 200 random schedules, and the benchmark 5,000. A schedule has 2 to 9 nodes, up to four jobs and
-up to three restores. It avoids only the combinations of faults that are [limits](promises.md#p2-the-step-that-clients-see-never-goes-backward).
-
-```sh
-python -m benchmarks.restore_schedules                        # 50 CPU-minutes on a Zen 5
-python -m benchmarks.restore_schedules --mutants --seeds 500  # the first seed that fails without each rule
-```
-
-`mutants.py` removes each of 15 rules of the log, and `test_log_mutants.py` has a history that fails without that rule. The first
-500 random schedules catch 12 of them.
-
-## Checking any cluster
-
-From the repository root, with `SOAPSTONE_ADDRESS` and `SOAPSTONE_TOKEN` set:
-
-```sh
-python -m tests.faults record job.toml --output record.jsonl --seconds 600   # inject faults meanwhile
-python -m tests.faults check record.jsonl [--reference DIR]
-```
-
-`record` submits the job, again whenever it finishes, and writes every request and reply with its times.
-Two clients race on each submission, each controller has a client that asks only it for the status, and
-others list jobs, read the history and export the full state. End all faults before the record ends: it
-then waits for new steps, cancels the job, and reads every job's history, last step and kept steps.
-For concurrent jobs, run one `record` for each, and check each file. `--strategy` and `--plan` are as in
-`submit`.
-
-`check` trains the reference itself, or reads the output of `soapstone reference`. It exits with status 1
-on a violation:
-
-| Label | Violation |
-|---|---|
-| P1 | A step has two different rows; the digest of exported files is not the reference's; a job's last step, or a step that it keeps, cannot be exported |
-| P2 | A status, history or export shows a lower step than a reply that arrived before the request was sent |
-| P3 | A history has a gap or a repeat; a step has another token count, or other samples in `steps.jsonl`, than the reference's; an epoch is not a permutation. In `check_promises`, also: the accumulators of any rank of any stage did not sum each of the step's samples once |
-| P4 | A digest, loss, gradient norm or learning rate differs from the reference's in any bit |
-| P5 | A job fails, or pauses without a reason; during a recorded loss of all copies it does not pause, or commits |
-| hang | No new step for `--recovery-limit-seconds` (600), not counting recorded faults |
-| submit | Keys and job ids do not correspond; a listing lacks an acknowledged job |
-| queue | A listing has one node in two jobs; a job changes after its cancellation |
-| quarantine | A node that has computed for the job is quarantined |
-| error | Any error other than an unavailable cluster or chunk |
-| unavailable | A final read fails. In `check_promises`, also: outside a fault and its recovery, an export gives up on a chunk, or one kind of request fails or is delayed for 20 s |
-
-Only the tests below record their faults, and most end with `Scenario.check_promises`, as all campaigns do.
-For `record`, a pause counts towards the hang limit.
-
-## Tests
-
-Members run the real code with the default timeouts, except that they scrub every 2 s. A test-only launcher
-adds breakpoints, disk faults below the store, a log of computed samples, and a log of fsyncs, from which a power loss
-erases every segment that was not durable. etcd and SQLite are killed, but keep their unsynced writes.
-
-| File | Faults |
-|---|---|
-| `test_phases.py` | Kill and freeze of a worker, an agent, the active controller and the etcd leader, at 3 phases of a step, 5 of a commit and 5 of a recovery |
-| `test_kept_work.py` | A kill and a freeze at the barrier, after which the survivors keep their processes and their work |
-| `test_backup_rebuild.py` | Both holders of a step erased; a kill of a node or the controller while `rebuild` continues from that step's backup |
-| `test_disks.py` | Full, failing and stuck disks; a flipped byte in one copy and in both; old and empty disks; power loss of all members |
-| `test_outages.py` | Both holders lost; hung threads, planners and zygotes; a crash loop; etcd without a majority or with a wiped member; restored metadata; a fault during an export |
-| `test_restores.py` | Old and lost metadata with absent witnesses; `recover`; all hosts replaced; a corrupt replica; commands on full disks |
-| `test_data.py` | Token files removed, changed or truncated |
-| `test_local.py` | Unpatched `local --controllers 3`: everything killed, also with wiped members |
-| `test_mutations.py` | An old controller that wakes. The checker must catch members without `fsync`, with one copy, without fencing, with status from memory and with repeated samples, and outages without a recorded fault |
-| `test_host_loss.py` | A killed controller; two hosts' disks at once, with and without both copies of a chunk |
-| `test_campaign.py` | A short random campaign |
-| `test_corruption_campaign.py` | A short campaign of flipped bits and read errors |
+[The manual](../docs/testing.md) explains the tools. This entry records what each campaign injected, and the times that it measured.
 
 ## Failpoints for flipped bits
 
@@ -122,7 +30,7 @@ another thread can flip a bit at any later time. The store receives the state an
 
 A flip in padding, or in memory that is overwritten before it is read, changes nothing and raises nothing.
 To emulate a faulty core, corrupt `pass.computed` whenever `cpu_ids` contains it, in repetitions too. A single
-flip there is usually [not detected](promises.md#corruption).
+flip there is usually not detected.
 
 ## Random campaign
 
@@ -146,13 +54,13 @@ backups. Data is lost on a whole host, and the faults include drains, updates an
 Give each cluster several idle cores: a random plan can send 15,000 messages a step, and the campaign
 fails if a job does not commit three steps in 180 s.
 
-With `--phases`, 8 nodes run a plan that [keeps work](promises.md#finishing-a-step-after-a-loss). Each fault strikes at a breakpoint
+With `--phases`, 8 nodes run a plan that keeps work. Each fault strikes at a breakpoint
 of a step, and most are followed by a second one during the recovery. They include SIGTERM and one-way partitions from a node to its peers,
 the stores or the controller, and from the controller. A partition holds messages inside the node's processes, and delivers them late.
 
 Thirty seeds, six of them with `--shared`, injected 1,222 faults and broke no promise: 342 jobs, 19,640 steps
 and 506 recoveries. They ran on tmpfs, with up to three clusters on four cores. The longest stall was 47 s. The
-[journal](../journal/fault-testing.md) has the seeds and commits, and the earlier campaigns.
+[journal](fault-testing.md) has the seeds and commits, and the earlier campaigns.
 
 | Fault | Count |
 |---|---|
@@ -176,7 +84,7 @@ and a plan with relays, float32 and bfloat16, and both durable formats. With `--
 episodes, and is then replaced. Give each cluster about five cores; one takes about 80 s.
 
 In 376 such faults among 86 others, with 2,998 steps and 570 exports, no wrong step was committed, no visible step went
-back, no kept step was lost and no node was quarantined. The [journal](../journal/bit-flip-campaign.md) has the details.
+back, no kept step was lost and no node was quarantined. The [journal](bit-flip-campaign.md) has the details.
 
 | Fault | Count |
 |---|---|
@@ -251,7 +159,7 @@ python -m benchmarks.short_jobs --pin
 The first renames a running job, restarts its controller with SIGKILL and SIGTERM, and reboots each node with SIGTERM. In one run on five
 busy Zen 5 cores, only the reboots restarted workers, and no step was discarded. The second submits a job of 8 s every 4 s beside a large
 one. On 24 one-core nodes of an AMD EPYC, 81% of the node time went into committed steps in one run, against a target of 90%. That run
-had a more eager rule for [growth](queue.md#growing-and-shrinking) than the present one.
+had a more eager rule for growth than the present one.
 
 ## Goodput with a kill every step
 

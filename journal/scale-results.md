@@ -1,6 +1,6 @@
-# Scaling
+# Runs and projections for up to 1,000 nodes
 
-The design limit is 1,000 nodes. Each section says whether its figures are measured or simulated.
+[The manual](../docs/performance.md) has the main figures. This entry records the runs and projections up to 095310ed in full.
 
 ## 16 to 480 nodes on separate machines (measured)
 
@@ -12,9 +12,9 @@ python -m benchmarks.cluster_efficiency $job --member NAME         # on each of 
 
 The machines are Zen 5 virtual machines with 4 GiB a core. Their traffic passes tunnels of about 3 Gb/s on their own cores, and speeds differ by up to a factor of 2 between machines.
 Plans are searched, and all checks are on. Samples have 512 tokens and products are float32, unless a row says otherwise. Each row is one run, and
-[the journal](../journal/large-clusters.md) has its commit and its waits. The first two rows and the long context predate the present search. The 1.1B model on 32 equal machines is [compared with PyTorch](performance.md#separate-machines).
+[the journal](large-clusters.md) has its commit and its waits. The first two rows and the long context predate the present search. The 1.1B model on 32 equal machines is compared with PyTorch.
 
-| Model, batch | Nodes x cores | Steps from the third, s | Predicted | Tokens/s | [Efficiency](performance.md#cluster-efficiency) | Target | Roofline |
+| Model, batch | Nodes x cores | Steps from the third, s | Predicted | Tokens/s | Efficiency | Target | Roofline |
 |---|---|---|---|---|---|---|---|
 | 1.1B, 64 | 30 of 1 to 8 | 32.9, 30.3, 32.3 | 28.7 | 1,030 | 53% | 60% | 77% |
 | 1.5B with a tied vocabulary of 151,936, 64 | 32 x 2 | 61.7, 59.4, 58.3 | 62.4 | 548 | 59% | 60% | 86% |
@@ -47,7 +47,7 @@ The 1.1B model at batch 64, on 32 two-core machines in four racks. Normal steps 
 
 | Ten times slower | Steps while slow, s | A fresh job on the healthy nodes | What happens |
 |---|---|---|---|
-| One CPU | 59, 94, then 60 with a restart, 45, 44, 43, 44 | 48 s | The job [leaves the node out](planner.md#stragglers). |
+| One CPU | 59, 94, then 60 with a restart, 45, 44, 43, 44 | 48 s | The job leaves the node out. |
 | One disk | 40, 41, 41 | 48 s | The write still ends within the next step. |
 | One link | 54, 55, 49, 49, 49 | 48 s | Nothing: the controller does not notice it. |
 | One rack's uplink | 54, 49, 47, 46, 46, 46 | 55 s | Nothing |
@@ -62,7 +62,7 @@ took 125 s on 124 nodes. The digests equalled those of the run without a fault.
 
 ## 1,000 nodes, and faults on 480 (measured with earlier code)
 
-These runs predate run-time routing and steps that finish on the survivors. Each machine ran four one-core nodes. [The journal](../journal/separate-machines.md) has every run.
+These runs predate run-time routing and steps that finish on the survivors. Each machine ran four one-core nodes. [The journal](separate-machines.md) has every run.
 
 ```
 python benchmarks/measure_job.py JOB.toml --address ADDRESS --nodes 480 --reference DIR/steps.jsonl
@@ -86,7 +86,7 @@ python benchmarks/measure_job.py JOB.toml --address ADDRESS --nodes 480 --refere
 
 Overhead is the time to the next commit, minus the step before the fault. Of the 3.0B model's 10 s, 1.6 s are
 detection and planning, 2.5 s starting and loading, 1.5 s the longer step, and 4.7 s storing it. The lost share is
-computed from the plan. [Goodput with a fault every minute](fault-testing.md) is measured on 128 nodes.
+computed from the plan. Goodput with a fault every minute is measured on 128 nodes.
 
 **Controller.** At 1,000 nodes it used 0.45 to 0.54 cores and 260 MB. A search took 15 to 24 s, and a repair 1.3 s.
 One client sent `status` requests, one at a time. The emulated nodes shared a four-core machine with the controller:
@@ -111,7 +111,7 @@ With the present code on 480 real nodes, it used 0.37 cores and 280 MB. During t
 python benchmarks/projection.py examples/llama_30b/job.toml examples/cluster_480.toml
 ```
 
-No such cluster has been run. Step times and memory come from the [simulator](planner.md), and
+No such cluster has been run. Step times and memory come from the simulator, and
 transfer times are bytes over the cluster file's rates. Only planning times and plan sizes are
 measured. A server has 64 cores of 62.5 GFLOP/s, 256 GB, 25 Gb/s and a 3.8 TB disk that writes
 1.5 GB/s; a rack has 40 servers and a 250 Gb/s uplink. A step has 2,048 x 2,048 tokens in float32.
