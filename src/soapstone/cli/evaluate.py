@@ -48,14 +48,15 @@ def run_eval(
     ] = None,
     packing: Annotated[
         Literal["concatenate", "document"] | None,
-        typer.Option(help="Default: the job's, or concatenate."),
+        typer.Option(help="concatenate or document. Default: the job's, or concatenate."),
     ] = None,
     dtype: Annotated[str | None, typer.Option(help="The type of headerless files.")] = None,
     eos_token_id: Annotated[
         int | None, typer.Option(min=0, help="The end of a document in files without an index.")
     ] = None,
     sample_count: Annotated[
-        int | None, typer.Option("--samples", min=1, help="Use this many, evenly spaced.")
+        int | None,
+        typer.Option("--samples", min=1, help="Evaluate only this many evenly spaced samples."),
     ] = None,
     as_json: options.AsJson = False,
     address: options.Address = None,

@@ -17,7 +17,8 @@ def run_export(
     output: options.OutputPath,
     step: options.Step = None,
     dtype: Annotated[
-        Literal["float32", "bfloat16", "float16"], typer.Option(help="The type of the weights.")
+        Literal["float32", "bfloat16", "float16"],
+        typer.Option(help="float32, bfloat16 or float16."),
     ] = "float32",
     full_state: Annotated[
         bool,
@@ -27,7 +28,7 @@ def run_export(
     ] = False,
     tokenizer: Annotated[
         str | None,
-        typer.Option(help="A directory or hub id. It becomes the job's stored tokenizer."),
+        typer.Option(help="Replace the job's stored tokenizer by this directory or hub id."),
     ] = None,
     address: options.Address = None,
     ca_file: options.CaFile = None,

@@ -136,7 +136,9 @@ def run_logs(
 
 def run_share(
     job_id: options.JobId,
-    users: Annotated[list[str], typer.Option("--user", metavar="NAME", help="May be repeated.")],
+    users: Annotated[
+        list[str], typer.Option("--user", metavar="NAME", help="A user. May be repeated.")
+    ],
     more_users: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...")] = None,
     is_revoking: Annotated[bool, typer.Option("--revoke", help="End their access.")] = False,
     address: options.Address = None,

@@ -30,9 +30,11 @@ DEFAULT_PORT = 7480
 MAX_PORT = 65535
 WATCH_SECONDS = 0.2
 
-Directory = Annotated[Path, typer.Option("--directory", metavar="DIR", help="Where state is kept.")]
+Directory = Annotated[
+    Path, typer.Option("--directory", metavar="DIR", help="The directory for all state.")
+]
 SecretFile = Annotated[
-    Path | None, typer.Option(help=f"Holds the cluster secret. Default: ${SECRET_VARIABLE}.")
+    Path | None, typer.Option(help=f"A file with the cluster secret. Default: ${SECRET_VARIABLE}.")
 ]
 
 
@@ -66,7 +68,10 @@ def run_local(
     controller_count: Annotated[
         int,
         typer.Option(
-            "--controllers", min=1, max=9, help="More than one also starts 3 etcd members."
+            "--controllers",
+            min=1,
+            max=9,
+            help="Their number. More than one also starts 3 etcd members.",
         ),
     ] = 1,
     port: Annotated[int, _build_port_option("The first controller's port. 0: any.")] = 0,
@@ -100,22 +105,28 @@ def run_controller(
     directory: Directory,
     secret_file: SecretFile = None,
     token_file: Annotated[
-        Path | None, typer.Option(help=f"Holds the clients' token. Default: ${TOKEN_VARIABLE}.")
+        Path | None,
+        typer.Option(help=f"A file with the operator's token. Default: ${TOKEN_VARIABLE}."),
     ] = None,
     bind: Annotated[
-        str, typer.Option(help="The interface. Off loopback, etcd and TLS are required.")
+        str, typer.Option(help="The address to listen on. Any but loopback requires etcd and TLS.")
     ] = "127.0.0.1",
     port: Annotated[int, _build_port_option("The port of the HTTP API. 0: any.")] = DEFAULT_PORT,
     channel_port: Annotated[int, _build_port_option("The port for nodes. 0: any.")] = 0,
     certificate_file: Annotated[Path | None, _build_file_option("The TLS certificate.")] = None,
     key_file: Annotated[Path | None, _build_file_option("The TLS private key.")] = None,
     etcd: Annotated[
-        str | None, typer.Option(metavar="URLS", help="Comma-separated. Default: SQLite in DIR.")
+        str | None,
+        typer.Option(
+            metavar="URLS", help="Every member of etcd, with commas. Default: SQLite in DIR."
+        ),
     ] = None,
     etcd_prefix: Annotated[str, typer.Option(help="The prefix of all keys.")] = EtcdOptions.prefix,
-    etcd_ca_file: Annotated[Path | None, _build_file_option("The authority of etcd.")] = None,
+    etcd_ca_file: Annotated[
+        Path | None, _build_file_option("The certificate authority of etcd.")
+    ] = None,
     etcd_certificate_file: Annotated[
-        Path | None, _build_file_option("A client certificate.")
+        Path | None, _build_file_option("A client certificate for etcd.")
     ] = None,
     etcd_key_file: Annotated[Path | None, _build_file_option("Its private key.")] = None,
     etcd_user: Annotated[str | None, typer.Option(help="An etcd user name.")] = None,
@@ -183,10 +194,15 @@ def run_node(
     address: options.Address = None,
     ca_file: options.CaFile = None,
     secret_file: SecretFile = None,
-    name: Annotated[str | None, typer.Option(help="Default: the machine's host name.")] = None,
+    name: Annotated[
+        str | None, typer.Option(help="The node's name. Default: the host name.")
+    ] = None,
     host: Annotated[
         str | None,
-        typer.Option(metavar="ID", help="Copies go to different hosts. Default: this machine."),
+        typer.Option(
+            metavar="ID",
+            help="The two copies of a step go to different hosts. Default: this machine.",
+        ),
     ] = None,
     rack: Annotated[
         str | None, typer.Option(metavar="ID", help="Copies go to different racks, if possible.")
@@ -196,13 +212,16 @@ def run_node(
         typer.Option(
             min=1,
             max=options.MAX_NODE_COUNT,
-            help="Nodes, in DIR/node0... Default: those in DIR, or one for each socket.",
+            help="The number of nodes. Default: those in DIR, or one for each socket.",
         ),
     ] = None,
     core_count: options.CoresPerNode = None,
     memory_bytes: options.MemoryPerNode = None,
     bind: Annotated[
-        str | None, typer.Option(help="Default: the interface that reaches the controller.")
+        str | None,
+        typer.Option(
+            help="The address to listen on. Default: the one that reaches the controller."
+        ),
     ] = None,
     advertise: Annotated[
         str | None, typer.Option(help="The address that other nodes use. Default: --bind.")

@@ -22,7 +22,7 @@ def run_init(
     controllers: Annotated[
         list[str],
         typer.Option(
-            "--controller", metavar="IP", help="Runs a controller and etcd. Give 3 or 5, or 1."
+            "--controller", metavar="IP", help="A host for a controller and etcd. Give 1, 3 or 5."
         ),
     ],
     data_roots: Annotated[
@@ -41,10 +41,16 @@ def run_init(
         int, typer.Option(min=1024, max=65531, help="The API's port. The next four are used too.")
     ] = Site.port,
     user: Annotated[str, typer.Option(help="The account that runs the services.")] = Site.user,
-    executable: Annotated[Path, typer.Option(help="On the servers.")] = Site.executable,
-    etcd_executable: Annotated[Path, typer.Option(help="On the servers.")] = Site.etcd_executable,
-    config_directory: Annotated[Path, typer.Option(help="On the servers.")] = Site.config_directory,
-    state_directory: Annotated[Path, typer.Option(help="On the servers.")] = Site.state_directory,
+    executable: Annotated[Path, typer.Option(help="The servers' soapstone.")] = Site.executable,
+    etcd_executable: Annotated[
+        Path, typer.Option(help="The servers' etcd.")
+    ] = Site.etcd_executable,
+    config_directory: Annotated[
+        Path, typer.Option(help="The servers' settings.")
+    ] = Site.config_directory,
+    state_directory: Annotated[
+        Path, typer.Option(help="The servers' data.")
+    ] = Site.state_directory,
 ) -> None:
     """Write a cluster's secrets, certificates, config and systemd units. A rerun keeps secrets."""
     from soapstone.operations.bundles import write_bundles
@@ -104,10 +110,10 @@ def run_doctor(
         typer.Option(envvar="ETCDCTL_ENDPOINTS", metavar="URLS", help="Every member of etcd."),
     ] = None,
     etcd_ca_file: Annotated[
-        Path | None, _build_etcd_file_option("ETCDCTL_CACERT", "The authority of etcd.")
+        Path | None, _build_etcd_file_option("ETCDCTL_CACERT", "The certificate authority of etcd.")
     ] = None,
     etcd_certificate_file: Annotated[
-        Path | None, _build_etcd_file_option("ETCDCTL_CERT", "A client certificate.")
+        Path | None, _build_etcd_file_option("ETCDCTL_CERT", "A client certificate for etcd.")
     ] = None,
     etcd_key_file: Annotated[
         Path | None, _build_etcd_file_option("ETCDCTL_KEY", "Its private key.")

@@ -32,10 +32,13 @@ NodeQuota = Annotated[
     str | None, typer.Option(metavar="N|none", help="The most nodes that the user holds at once.")
 ]
 StorageQuota = Annotated[
-    str | None, typer.Option(metavar="SIZE|none", help="Disk space, counting both copies.")
+    str | None,
+    typer.Option(
+        metavar="SIZE|none", help="The disk space of the user's jobs, counting both copies."
+    ),
 ]
 IsOperator = Annotated[
-    bool | None, typer.Option("--operator/--no-operator", help="May run operators' commands.")
+    bool | None, typer.Option("--operator/--no-operator", help="Allow the commands of operators.")
 ]
 
 
@@ -112,8 +115,8 @@ def list_users(
 @reservation_app.command("add")
 def add_reservation(
     name: ReservationName,
-    users: Annotated[list[str], typer.Option("--user", help="May be repeated.")],
-    node_count: Annotated[int, typer.Option("--nodes", min=1, help="How many nodes.")],
+    users: Annotated[list[str], typer.Option("--user", help="A user. May be repeated.")],
+    node_count: Annotated[int, typer.Option("--nodes", min=1, help="The number of nodes.")],
     start: Annotated[
         str | None, typer.Option(metavar="TIME", help="Such as 2031-05-04T09:00. Default: now.")
     ] = None,

@@ -65,7 +65,7 @@ JobId = Annotated[str, typer.Argument(callback=_check_job_id, help="The id that 
 JobReference = Annotated[
     str, typer.Argument(metavar="JOB_ID|DIR", help="A job's id, or the directory of `train`.")
 ]
-OutputPath = Annotated[Path, typer.Option("--output", metavar="DIR", help="Where files go.")]
+OutputPath = Annotated[Path, typer.Option("--output", metavar="DIR", help="The output directory.")]
 OptionalOutputPath = Annotated[
     Path | None, typer.Option("--output", metavar="DIR", help="Write the job's files here.")
 ]
@@ -76,7 +76,10 @@ Overrides = Annotated[
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 Strategy = Annotated[
-    StrategyName | None, typer.Option("--strategy", help="The kind of plan. Default: search.")
+    StrategyName | None,
+    typer.Option(
+        "--strategy", help="search (the default), data, fsdp, pipeline, tensor, 3d or random."
+    ),
 ]
 SearchSeed = Annotated[
     int, typer.Option("--search-seed", min=0, max=MAX_INTEGER, help="The seed of the search.")
@@ -86,7 +89,7 @@ SearchSeconds = Annotated[
     typer.Option(
         "--search-seconds",
         metavar="N",
-        help="About how long the search takes. Default: 1 to 3 steps, from 0.3 to 45 s.",
+        help="The search time, at most 300. Default: the time of 1 to 3 steps, at most 45 s.",
     ),
 ]
 PlanPath = Annotated[
@@ -123,20 +126,29 @@ AcceptTimestamps = Annotated[
 ]
 Step = Annotated[
     int | None,
-    typer.Option("--step", min=1, max=MAX_INTEGER, help="A kept step. Default: the last."),
+    typer.Option("--step", min=1, max=MAX_INTEGER, help="A stored step. Default: the last."),
 ]
 
 NodeCount = Annotated[
     int | None,
-    typer.Option("--nodes", min=1, max=MAX_NODE_COUNT, help="Default: one for about 16 cores."),
+    typer.Option(
+        "--nodes",
+        min=1,
+        max=MAX_NODE_COUNT,
+        help="The number of nodes. Default: one for about 16 cores.",
+    ),
 ]
 CoresPerNode = Annotated[
     int | None,
-    typer.Option("--cores-per-node", min=1, max=1024, help="Default: an equal share of the cores."),
+    typer.Option(
+        "--cores-per-node", min=1, max=1024, help="Default: an equal share of the physical cores."
+    ),
 ]
 MemoryPerNode = Annotated[
     int | None,
-    build_size_option("--memory-per-node", "Such as 2GiB. Default: an equal share of free memory."),
+    build_size_option(
+        "--memory-per-node", "Such as 2GiB. Default: an equal share of 90% of the available memory."
+    ),
 ]
 
 Address = Annotated[

@@ -25,7 +25,7 @@ def run_plan(
         typer.Option(
             "--cluster",
             metavar="FILE",
-            help="Default: the cluster at --address, or else this machine as `train` divides it.",
+            help="A cluster file. Default: the cluster at --address, or else this machine.",
         ),
     ] = None,
     output: Annotated[

@@ -37,7 +37,7 @@ def run_verify(
         typer.Option(min=0, metavar="M", help="The last step to check. Default: the latest."),
     ] = None,
     is_cancelling: Annotated[
-        bool, typer.Option("--cancel", help="End the verification that is running instead.")
+        bool, typer.Option("--cancel", help="End the running verification.")
     ] = False,
     address: options.Address = None,
     ca_file: options.CaFile = None,

@@ -22,7 +22,10 @@ LOSS_WARNING = (
 
 def run_recover(
     accepts_loss: Annotated[
-        bool, typer.Option("--accept-loss", help="Seal the jobs, and continue them as new ones.")
+        bool,
+        typer.Option(
+            "--accept-loss", help="Seal all jobs, and continue unfinished ones under new ids."
+        ),
     ] = False,
     directory: Annotated[
         str | None, typer.Option(metavar="DIR", help="The directory of `train` to recover.")
@@ -31,7 +34,7 @@ def run_recover(
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
-    """After a restore without enough witnesses, list the jobs that would be sealed, or do it."""
+    """Show what is missing after a loss of metadata, or continue without it."""
     with _open_cluster(directory, address, ca_file) as client:
         recovery = client.get_recovery()
         if accepts_loss and recovery.problem is not None:

@@ -32,10 +32,16 @@ def run_reference(
     output: options.OutputPath,
     overrides: options.Overrides = None,
     thread_count: Annotated[
-        int | None, typer.Option("--threads", min=1, max=1024, help="Default: one per core.")
+        int | None,
+        typer.Option(
+            "--threads", min=1, max=1024, help="The number of threads. Default: one per core."
+        ),
     ] = None,
     memory_bytes: Annotated[
-        int | None, options.build_size_option("--memory", "Such as 32GiB. Default: what is free.")
+        int | None,
+        options.build_size_option(
+            "--memory", "A limit such as 32GiB. Default: the available memory."
+        ),
     ] = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,

@@ -121,7 +121,10 @@ def run_nodes(
 
 def run_profile(
     output: Annotated[
-        Path | None, typer.Option("--output", metavar="FILE", help="Default: standard output.")
+        Path | None,
+        typer.Option(
+            "--output", metavar="FILE", help="The cluster file. Default: standard output."
+        ),
     ] = None,
     address: options.Address = None,
     ca_file: options.CaFile = None,

@@ -33,7 +33,9 @@ def run_tokenize(
     ] = None,
     text_format: Annotated[
         Literal["text", "jsonl", "parquet", "arrow"] | None,
-        typer.Option("--format", help="The format of all inputs. Default: by name and content."),
+        typer.Option(
+            "--format", help="text, jsonl, parquet or arrow. Default: by name and content."
+        ),
     ] = None,
     adds_bos: Annotated[
         bool | None,
@@ -51,7 +53,7 @@ def run_tokenize(
         int | None, typer.Option(min=1, help="The tokens in each shard. Default: 2^30.")
     ] = None,
     skips_invalid: Annotated[
-        bool, typer.Option("--skip-invalid", help="Count invalid documents instead of stopping.")
+        bool, typer.Option("--skip-invalid", help="Skip invalid records instead of stopping.")
     ] = False,
     as_json: options.AsJson = False,
 ) -> None:

@@ -37,7 +37,7 @@ def run_train(
             "--pause-timeout",
             min=0,
             metavar="SECONDS",
-            help="Give up when a node has exited and the job has been paused for this long.",
+            help="Exit if a failure has kept the job paused for this long.",
         ),
     ] = 120,
     local_directory: Annotated[
@@ -60,7 +60,7 @@ def run_train(
     interface: Annotated[
         str | None,
         typer.Option(
-            metavar="NAME", help="Under srun: the network, such as ib0. Default: that of Slurm."
+            metavar="NAME", help="Under srun: an IPv4 interface, such as ib0. Default: Slurm's."
         ),
     ] = None,
     address: options.Address = None,

@@ -43,31 +43,49 @@ class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
     """One `[[nodes]]` table: `count` like nodes, whose hosts and racks no other group shares."""
 
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_NODE_COUNT)]
+    """The number of nodes in the group."""
     cores: Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+    """The cores of each node."""
     memory: Size
+    """The memory for all processes of a node."""
     gflops_per_core: Rate
+    """The sustained rate of float32 matrix products."""
     network_gbit_s: Rate
+    """The rate of a host's network interface, in each direction."""
     disk_write_mb_s: Rate
+    """The sustained write rate of a host's disk, with fsync."""
     disk: Size
+    """The disk space that a node may use."""
     nodes_per_rack: PositiveInt | None = None
+    """A multiple of `nodes_per_host`. Default: no racks."""
     nodes_per_host: PositiveInt = 1
+    """The nodes that share one network interface and one disk."""
     network_cpu_seconds_per_gb: Cost = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
+    """The CPU time to send or to receive a gigabyte."""
     bfloat16_speedup: Rate = 1.0
+    """The rate of bfloat16 products over that of float32: about 1.9 with AVX-512 BF16."""
     int8_speedup: Rate = 1.0
+    """The same for int8 products, including quantization."""
     memory_gb_s: Rate = DEFAULT_MEMORY_GB_S
+    """The memory bandwidth of a whole node."""
     speed_deviation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    """The relative standard deviation of a node's speed between steps: about 0.13 on shared virtual
+    machines."""
 
 
 class NetworkTable(msgspec.Struct, frozen=True):
     """The `[network]` table."""
 
     rack_uplink_gbit_s: Rate | None = None
+    """The rate from one rack to all others. Default: unlimited."""
     round_trip_ms: Cost = 0.1
+    """The round trip between two nodes."""
     cross_rack_round_trip_ms: Cost | None = None
+    """The round trip between racks. Default: `round_trip_ms`."""
 
 
 class ClusterFile(msgspec.Struct, frozen=True):
-    """A whole cluster file."""
+    """A whole cluster file. `make docs` copies the docstrings of all keys to the manual."""
 
     nodes: list[NodeGroup]
     network: NetworkTable = NetworkTable()

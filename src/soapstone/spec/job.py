@@ -375,29 +375,43 @@ class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """AdamW with gradient clipping and a learning-rate schedule."""
 
     learning_rate: NonNegativeFloat = 3e-4
+    """The peak learning rate."""
     betas: tuple[Beta, Beta] = (0.9, 0.95)
+    """The decay rates of Adam's two moments."""
     epsilon: PositiveFloat = 1e-8
+    """Adam's epsilon. A value near the gradient's rounding error gets a warning."""
     weight_decay: NonNegativeFloat = 0.1
+    """It applies to parameters of two or more dimensions."""
     max_gradient_norm: NonNegativeFloat = 1.0
+    """The norm to which the gradient is clipped. 0 disables clipping."""
     warmup_steps: NonNegativeInt = 0
+    """Step N of the warm-up uses `learning_rate * N / warmup_steps`."""
     schedule: Literal["cosine", "linear", "constant", "wsd"] = "cosine"
+    """`cosine`, `linear`, `constant`, or `wsd`, which is constant until a final linear decay."""
     min_learning_rate: NonNegativeFloat = 0.0
+    """The learning rate at the end of the decay."""
     decay_steps: PositiveInt | None = None
+    """The length of the decay. Default: all steps after the warm-up, or a fifth of all steps for
+    `wsd`."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """How committed steps are stored, and which are kept and backed up. None selects the default.
-
-    `snapshot_every` overrides the planner's choice of `Plan.snapshot_interval`. `keep_steps` are
-    kept in addition to the `keep_latest` periodic ones.
-    """
+    """How committed steps are stored, and which are kept and backed up."""
 
     keep_every: PositiveInt | None = None
+    """The steps between kept steps. Default: a quarter of the job, but at least 100."""
     keep_latest: NonNegativeInt | None = None
+    """How many of those are kept, at most 64. Default: 3, or 64 with `keep_every`, but fewer while
+    disk space is short."""
     backup_url: Text | None = None
+    """A directory or URL for backups."""
     backup_every: PositiveInt | None = None
+    """The steps between backups. Default: as for `keep_every`."""
     snapshot_every: SnapshotInterval | None = None
+    """Store the full state at this interval, from 1 to 32, and only gradients for the steps
+    between. Default: the planner's choice."""
     keep_steps: Annotated[tuple[PositiveInt, ...], msgspec.Meta(max_length=MAX_LISTED_STEPS)] = ()
+    """Up to 32 further steps to keep. `update` can add a committed step only while it is stored."""
 
 
 class Resources(msgspec.Struct, frozen=True):
@@ -410,14 +424,15 @@ class Resources(msgspec.Struct, frozen=True):
 
 
 class PlanConstraints(msgspec.Struct, frozen=True):
-    """What every plan of the job must have. The search chooses the rest.
-
-    `splits` maps patterns of operator names to the degrees of dimensions, one of which is "tokens".
-    """
+    """What every plan of the job must have. The search chooses the rest."""
 
     width: PositiveInt | None = None
+    """The number of nodes that share each micro-batch of a stage."""
     stages: PositiveInt | None = None
+    """The number of pipeline stages. A node can have several."""
     splits: dict[str, dict[str, PositiveInt]] = {}
+    """For each pattern of operator names, the number of parts of some dimensions. The last matching
+    pattern applies."""
 
 
 class Invocation(msgspec.Struct, frozen=True):

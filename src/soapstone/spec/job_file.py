@@ -49,36 +49,58 @@ class ModelTable(msgspec.Struct, frozen=True):
     """The `[model]` table."""
 
     config: Text | None = None
+    """A Hugging Face `config.json`. The weights start random."""
     init_from: Text | None = None
+    """A directory, URL or hub id with a config and safetensors weights. A hub id may end in
+    `@revision`."""
     tokenizer: Text | None = None
+    """The tokenizer for exports: a directory, URL, hub id or `bytes`. Default: that of
+    `init_from`."""
     overrides: dict[str, Any] = {}
+    """A table of config keys that replace those of the config."""
 
 
 class SourceTable(msgspec.Struct, frozen=True):
     """One `[[data.sources]]` table. None selects the value of `[data]`."""
 
     name: JobName
+    """A unique name. Together with `seed`, it determines the source's order."""
     paths: list[Text]
+    """Token files, globs or URLs."""
     weight: NonNegativeFloat = DEFAULT_SOURCE_WEIGHT
+    """The source's share of the samples, relative to the other weights. It may be 0."""
     dtype: Text | None = None
+    """Default: `data.dtype`."""
     packing: Packing | None = None
+    """Default: `data.packing`."""
     eos_token_id: NonNegativeInt | None = None
+    """Default: `data.eos_token_id`."""
     validation_paths: list[Text] = []
+    """Token files for this source's own validation loss."""
 
 
 class DataTable(msgspec.Struct, frozen=True):
     """The `[data]` table."""
 
     sequence_length: PositiveInt
+    """The maximum number of input tokens in a sample."""
     paths: list[Text] = []
+    """Token files, globs or URLs. Required unless the job has `[[data.sources]]`."""
     sources: list[SourceTable] = []
     dtype: Text | None = None
+    """The token type of files without a header, such as `uint16`."""
     packing: Packing = "concatenate"
+    """`concatenate` joins documents, and `document` starts a new sample with each one."""
     eos_token_id: NonNegativeInt | None = None
+    """The token that ends a document in files without an index."""
     validation_paths: list[Text] = []
+    """Token files for the validation loss."""
     full_hash: bool = True
+    """Hash every byte of the inputs. `false` skips that above 2 GiB, and can then miss an edit."""
     loss_masks: bool = True
+    """Use the loss masks that lie beside the token files."""
     document_attention: bool = False
+    """Let each token attend only to its own document."""
 
     @property
     def has_validation(self) -> bool:
@@ -90,8 +112,11 @@ class PhaseTable(msgspec.Struct, frozen=True):
     """One `[[phases]]` table, which changes only what it names."""
 
     start_step: PositiveInt
+    """The phase's first step. Phases must be in ascending order."""
     weights: dict[str, NonNegativeFloat] = {}
+    """New weights by source name. An omitted source keeps its weight."""
     global_batch_size: BatchSize | None = None
+    """A new number of samples in a step."""
 
 
 class PhaseSettings(NamedTuple):
@@ -106,22 +131,39 @@ class TrainingTable(msgspec.Struct, frozen=True):
     """The `[training]` table."""
 
     global_batch_size: BatchSize
+    """The number of samples in a step."""
     precision: Precision = Precision.FLOAT32
+    """The type in which matrices are multiplied: `fp32`, `bf16` or `int8`."""
     z_loss: LossWeight = 0.0
+    """The weight, from 0 to 1, of `logsumexp(logits)^2` in the objective. The logged `loss`
+    excludes it."""
     token_block: PositiveInt | None = None
+    """The tokens in one partial sum of a gradient. It affects rounding, and how finely a plan can
+    split work. Default: `sequence_length`, but at most 512, or 2,048 with experts."""
     feature_block: Annotated[int, msgspec.Meta(ge=2, le=2**30, multiple_of=2)] | None = None
+    """The same for sums over features. It must be even. Default: the largest power of two below the
+    hidden size, but at most 512."""
     validate_every: PositiveInt | None = None
+    """The steps between validations. The last step is always validated."""
     validation_samples: PositiveInt | None = None
+    """Validate at most this many evenly spaced samples of each source."""
     skip_steps: list[PositiveInt] = []
+    """Steps that consume their samples but apply no update."""
 
 
 class ResourcesTable(msgspec.Struct, frozen=True):
     """The `[resources]` table."""
 
     min_nodes: PositiveInt | None = None
+    """The job waits until this many nodes are free. Default: 1."""
     max_nodes: PositiveInt | None = None
+    """The most nodes that the job takes. Default: as many as make it clearly faster, or all if it
+    is the only job."""
     priority: Annotated[int, msgspec.Meta(ge=-1000, le=1000)] = 0
+    """Among one user's jobs, a higher priority runs first."""
     time_limit: Duration | None = None
+    """Cancel the job after this much training time, such as `"12h"` or `"3 days"`. `resume` renews
+    the limit."""
 
     def build_resources(self) -> Resources:
         """Return the resolved form."""
@@ -130,13 +172,19 @@ class ResourcesTable(msgspec.Struct, frozen=True):
 
 
 class JobFile(msgspec.Struct, frozen=True, kw_only=True):
-    """A whole job file. `name` defaults to the file's name without its extension."""
+    """A whole job file. `make docs` copies the docstrings of all keys to docs/job-file.md."""
 
     name: JobName | None = None
+    """A label. Default: the file's name without its extension."""
     seed: NonNegativeInt = 0
+    """The seed of the initial weights, the sample order and dropout."""
     steps: PositiveInt | None = None
+    """The last step. Steps count from 1."""
     tokens: PositiveInt | None = None
+    """The length in target tokens, rounded up to whole steps. With document packing, samples count
+    at their mean length."""
     epochs: PositiveInt | None = None
+    """The length in passes over the data. The last batch may be short."""
     model: ModelTable
     data: DataTable
     training: TrainingTable

@@ -11,6 +11,7 @@ from soapstone.protocol.api import KnownHashes
 
 
 async def check_job(active: ActiveController, request: web.Request) -> list[KnownHashes | None]:
+    """Check a `Specification`, and return each token file's `KnownHashes`, or null."""
     specification = await read_specification(request)
     user = authenticate_user(active, request)
     await check_metadata_space(active)

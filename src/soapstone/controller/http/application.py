@@ -45,6 +45,17 @@ TIMEOUT_MESSAGE = "waiting for the metadata store, the planner or the nodes"
 # Large bodies reach their handler at this rate, so that other requests run between them.
 LARGE_REQUEST_BYTES_PER_SECOND = 50e6
 JOB_PATHS = ("/jobs", "/admission", "/jobs/{job_id}/specification", "/attachments/{block_id}")
+API_ROUTES = (
+    *ROUTES,
+    *ADMISSION_ROUTES,
+    *BACKUP_ROUTES,
+    *LISTING_ROUTES,
+    *EVENT_ROUTES,
+    *QUEUE_ROUTES,
+    *ATTACHMENT_ROUTES,
+    *RECOMPUTATION_ROUTES,
+    *dashboard.ROUTES,
+)
 _CONTROLLER_KEY = web.AppKey("controller", Controller)
 
 
@@ -71,17 +82,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     )
     application[_CONTROLLER_KEY] = controller
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
-    for method, path, handler in (
-        *ROUTES,
-        *ADMISSION_ROUTES,
-        *BACKUP_ROUTES,
-        *LISTING_ROUTES,
-        *EVENT_ROUTES,
-        *QUEUE_ROUTES,
-        *ATTACHMENT_ROUTES,
-        *RECOMPUTATION_ROUTES,
-        *dashboard.ROUTES,
-    ):
+    for method, path, handler in API_ROUTES:
         bound = _bind(controller, path, handler)
         application.router.add_route(method, api.API_PREFIX + path, bound)
     for method, path, unserved_handler in METADATA_ROUTES:

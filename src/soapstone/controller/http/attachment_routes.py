@@ -13,11 +13,13 @@ from soapstone.spec.job import BlockId
 
 
 async def list_missing_blocks(active: ActiveController, request: web.Request) -> list[str]:
+    """Return those of the given block ids that are not stored."""
     block_ids = await read_body(request, list[BlockId])
     return await asyncio.to_thread(active.attachments.list_missing_blocks, block_ids)
 
 
 async def write_block(active: ActiveController, request: web.Request) -> None:
+    """Store a block, given as a zlib stream in base64."""
     block_id = request.match_info["block_id"]
     compressed = await read_body(request, bytes)
     if len(compressed) > MAX_COMPRESSED_BYTES or decompress_block(block_id, compressed) is None:
@@ -29,6 +31,7 @@ async def write_block(active: ActiveController, request: web.Request) -> None:
 
 
 async def read_block(active: ActiveController, request: web.Request) -> bytes | None:
+    """Return a block in that form, or null."""
     return await active.read_block(request.match_info["block_id"])
 
 

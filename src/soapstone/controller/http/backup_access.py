@@ -57,7 +57,10 @@ async def store_backup_tokenizer(active: ActiveController, job: Job, user: str) 
 
 
 async def get_backup(active: ActiveController, request: web.Request) -> BackupDescription:
-    """Describe the backup at `url` for a user whose own Unix account cannot read it."""
+    """Return the `BackupDescription` of the backup at `url` to its owner.
+
+    Describe the backup at `url` for a user whose own Unix account cannot read it.
+    """
     user = authenticate_user(active, request)
     url = request.query.get("url", "").rstrip("/")
     requests = active.backup_reader.requests

@@ -51,6 +51,7 @@ async def _serve_file(text: str, content_type: str, request: web.Request) -> web
 
 
 async def get_curves(active: ActiveController, request: web.Request) -> Curves:
+    """Return the web page's `Curves`. Repeat the request until they are complete."""
     machine = await routes.find_served_job(active, request)
     builder = _curve_builders.setdefault(machine, CurveBuilder())
     record = machine.writer.confirmed or machine.record
@@ -65,6 +66,7 @@ async def get_curves(active: ActiveController, request: web.Request) -> Curves:
 
 
 async def get_picture(active: ActiveController, request: web.Request) -> PlanPicture | None:
+    """Return the `PlanPicture`, or null."""
     job = (await routes.find_served_job(active, request)).job
     if (plan := await routes.get_plan(active, request)) is None:
         return None

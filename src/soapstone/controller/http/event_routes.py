@@ -8,7 +8,10 @@ from soapstone.protocol.events import Event, EventQuery
 
 
 async def list_events(active: ActiveController, request: web.Request) -> list[Event]:
-    """Return durable events. While no write can succeed, an operator needs the others too."""
+    """Return each `Event` that an `EventQuery` selects, oldest first.
+
+    They are durable, except while no write can succeed: an operator then needs the others too.
+    """
     query = read_query(request, EventQuery)
     log = active.event_log
     membership = active.coordinator.membership

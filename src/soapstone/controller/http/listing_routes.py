@@ -85,10 +85,12 @@ async def list_unfinished_jobs(active: ActiveController) -> list[JobMachine]:
 
 
 async def get_status(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Return the `JobStatus`."""
     return active.listing.build_status(await find_listed_job(active, request.match_info["job_id"]))
 
 
 async def find_submission(active: ActiveController, request: web.Request) -> api.JobStatus | None:
+    """Return the `JobStatus` of the caller's job with `idempotency_key`, or null."""
     if (key := request.query.get("idempotency_key")) is None:
         raise InputError("invalid query: idempotency_key is required")
     job_id = await find_submission_id(active, key, authenticate_user(active, request))
@@ -99,6 +101,7 @@ async def find_submission(active: ActiveController, request: web.Request) -> api
 
 
 async def list_jobs(active: ActiveController, request: web.Request) -> object:
+    """Return the `JobStatus` of each job that a `PageQuery` selects."""
     query = read_query(request, PageQuery)
     listing = active.listing
 
@@ -120,6 +123,7 @@ async def list_jobs(active: ActiveController, request: web.Request) -> object:
 
 
 async def list_queue(active: ActiveController, request: web.Request) -> object:
+    """Return a `QueueEntry` for each unfinished job."""
     starts = await active.estimates.forecast_starts()
     return await _respond_with_listing(active, "queue", active.listing.list_unfinished_jobs, starts)
 
@@ -136,6 +140,7 @@ async def _respond_with_listing(
 
 
 async def get_summary(active: ActiveController, request: web.Request) -> api.JobSummary:
+    """Return the `JobSummary`."""
     await select_served_jobs(active, lambda: list(active.coordinator.jobs.values()))
     return active.listing.build_summary()
 

@@ -74,6 +74,7 @@ async def list_waiting_nodes(controller: Controller, request: web.Request) -> li
 
 
 async def get_metadata_health(controller: Controller, request: web.Request) -> api.MetadataHealth:
+    """Return the `MetadataHealth`."""
     await _authorize_request(controller, request)
     store = controller.store
     active = controller.active
@@ -91,6 +92,7 @@ async def get_metadata_health(controller: Controller, request: web.Request) -> a
 
 
 async def get_recovery(controller: Controller, request: web.Request) -> api.Recovery:
+    """Return the `Recovery` that `recover --accept-loss` would perform."""
     await _authorize_request(controller, request)
     service = _get_log(controller)
     if (problem := await _explain_loss(controller, service)) is None:
@@ -104,7 +106,10 @@ async def get_recovery(controller: Controller, request: web.Request) -> api.Reco
 
 
 async def accept_loss(controller: Controller, request: web.Request) -> api.Recovery:
-    """The client repeats the request until the new timeline is served."""
+    """Accept the loss of metadata, and return the `Recovery`.
+
+    The client repeats the request until the new timeline is served.
+    """
     await _authorize_request(controller, request)
     service = _get_log(controller)
     if await _explain_loss(controller, service) is not None:

@@ -32,6 +32,7 @@ async def _find_surveyed_job(active: ActiveController, request: web.Request) -> 
 
 
 async def rebuild_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Start a rebuild with an optional `RebuildRequest`, and return the `JobStatus`."""
     has_body = bool(await request.read())
     body = await read_body(request, api.RebuildRequest) if has_body else api.RebuildRequest()
     machine = await _find_surveyed_job(active, request)
@@ -43,6 +44,7 @@ async def rebuild_job(active: ActiveController, request: web.Request) -> api.Job
 
 
 async def verify_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Start a verification with an optional `VerifyRequest`, and return the `JobStatus`."""
     has_body = bool(await request.read())
     body = await read_body(request, api.VerifyRequest) if has_body else api.VerifyRequest()
     machine = await _find_surveyed_job(active, request)
@@ -52,6 +54,7 @@ async def verify_job(active: ActiveController, request: web.Request) -> api.JobS
 
 
 async def cancel_verification(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """End the verification, and return the `JobStatus`."""
     machine = await find_served_job(active, request)
     command = partial(recomputation_commands.cancel_verification, machine)
     apply_job_command(active, request, machine, command)
@@ -59,7 +62,10 @@ async def cancel_verification(active: ActiveController, request: web.Request) ->
 
 
 async def get_verdict(active: ActiveController, request: web.Request) -> api.AncestorVerdict:
-    """A wrong step is final, so it is reported without waiting for the other ancestors' stores."""
+    """Return the `AncestorVerdict` on an `Ancestor` list of up to 1,000 entries.
+
+    A wrong step is final, so it is reported without waiting for the other ancestors' stores.
+    """
     ancestors, verdicts = await read_body(request, _Ancestors), active.coordinator.verdicts
     await active.wait_until(
         lambda: (
@@ -74,6 +80,7 @@ async def get_verdict(active: ActiveController, request: web.Request) -> api.Anc
 
 
 async def lift_quarantine(active: ActiveController, request: web.Request) -> None:
+    """End a node's quarantine."""
     command = partial(quarantine.lift_quarantine, active.coordinator, request.match_info["name"])
     await apply_registry_command(active, request, command)
 

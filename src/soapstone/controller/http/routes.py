@@ -136,6 +136,7 @@ async def _check_sample_order(active: ActiveController, job: Job, origin: Origin
 
 
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Create a job from a `Submission`, and return its `JobStatus`."""
     await _decode_body(request, check_config_sizes)
     submission = await _decode_body(request, decode_submission)
     user, sizing = authenticate_user(active, request), None
@@ -175,6 +176,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
 
 
 async def get_specification(active: ActiveController, request: web.Request) -> web.Response:
+    """Return the `Specification` and its `ETag`."""
     machine = await find_served_job(active, request)
     specification, specification_id = machine.specification, machine.record.specification_id
     await active.confirm_changes(machine.writer)
@@ -182,6 +184,7 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
+    """Replace the `Specification`, and return the `JobStatus`."""
     specification = await read_specification(request)
     machine = await find_served_job(active, request)
     specification = job_commands.count_irregular_steps(machine, specification)
@@ -236,6 +239,7 @@ def _respond_with_etag(body: object, etag: str | None) -> web.Response:
 
 
 async def get_plan(active: ActiveController, request: web.Request) -> Plan | None:
+    """Return the current `Plan`, or null."""
     machine = await find_served_job(active, request)
     plan = machine.plans.current
     await active.confirm_changes(machine.writer)
@@ -243,6 +247,7 @@ async def get_plan(active: ActiveController, request: web.Request) -> Plan | Non
 
 
 async def get_timeline(active: ActiveController, request: web.Request) -> api.MeasuredStep | None:
+    """Return the last `MeasuredStep`, or null."""
     if (traced := (await find_served_job(active, request)).plans.traced) is None:
         return None
     plan = await asyncio.to_thread(decompress_broadcast, traced.plan.outline.plan, Plan)
@@ -261,6 +266,7 @@ async def check_not_deleted(active: ActiveController, job_id: str) -> None:
 
 
 async def get_history(active: ActiveController, request: web.Request) -> object:
+    """Return the `HistoryRow` of up to 1,000 steps after `after_step`."""
     text = request.query.get("after_step", "0")
     if not (text.isascii() and text.isdigit() and len(text) <= len(str(MAX_STEP))):
         raise InputError(f"after_step must be an integer from 0 to {MAX_STEP}, not {text!r}")
@@ -272,6 +278,7 @@ async def get_history(active: ActiveController, request: web.Request) -> object:
 
 
 async def list_checkpoints(active: ActiveController, request: web.Request) -> object:
+    """Return a `CheckpointStatus` for each stored step."""
     machine = await find_served_job(active, request)
     record = get_confirmed_record(machine)
     copy_counts = status.count_kept_copies(machine)
@@ -284,6 +291,7 @@ async def list_checkpoints(active: ActiveController, request: web.Request) -> ob
 
 
 async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Apply the command, and return the `JobStatus`."""
     machine = await find_served_job(active, request)
     command = request.match_info["command"]
     if command == "resume" and exceeds_node_quota(active.coordinator, machine):
@@ -301,6 +309,7 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
 
 
 async def delete_job(active: ActiveController, request: web.Request) -> None:
+    """Delete an ended job. With `force=true`, give up its pending backups."""
     job_id = request.match_info["job_id"]
     await active.load_job(job_id)
     is_forced = request.query.get("force") == "true"
@@ -317,6 +326,7 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
+    """Keep the step of a `PinRequest` stored, and return its `PinnedState`."""
     pin_request = await read_body(request, api.PinRequest)
     machine = await find_served_job(active, request)
     name = _get_pin_name(active, request)
@@ -353,6 +363,7 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Remove a pin, and return the `JobStatus`."""
     machine = await find_served_job(active, request)
     command = partial(job_commands.unpin_step, machine, _get_pin_name(active, request))
     apply_job_command(active, request, machine, command)
@@ -360,6 +371,7 @@ async def unpin_step(active: ActiveController, request: web.Request) -> api.JobS
 
 
 async def back_up_step(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Back up the step of a `BackupRequest` now, and return the `JobStatus`."""
     body = await read_body(request, api.BackupRequest)
     machine = await find_served_job(active, request)
     apply_job_command(
@@ -376,6 +388,7 @@ def _get_pin_name(active: ActiveController, request: web.Request) -> str:
 
 
 async def share_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    """Apply a `ShareChange`, and return the `JobStatus`."""
     change = await read_body(request, api.ShareChange)
     machine = await find_served_job(active, request)
     command = partial(accounts.share_job, active.coordinator, machine, change)
@@ -384,11 +397,15 @@ async def share_job(active: ActiveController, request: web.Request) -> api.JobSt
 
 
 async def list_nodes(active: ActiveController, request: web.Request) -> object:
-    """No write is awaited, since an operator needs the list most while the log is blocked."""
+    """Return each node's `NodeStatus`.
+
+    No write is awaited, since an operator needs the list most while the log is blocked.
+    """
     return status.list_nodes(active.coordinator, active.released_registry)
 
 
 async def get_cluster(active: ActiveController, request: web.Request) -> object:
+    """Return the `Cluster` of usable nodes."""
     return await confirm_registry_value(active, active.coordinator.get_cluster())
 
 
