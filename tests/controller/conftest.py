@@ -1,26 +1,16 @@
 import contextlib
 import dataclasses
-import shutil
 import uuid
 
 import pytest
 
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.sqlite_store import SqliteStore
-from tests.support.etcd import EtcdCluster
-
-
-@pytest.fixture(scope="module")
-def shared_etcd(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("etcd")
-    with EtcdCluster(directory) as cluster:
-        yield cluster
-    for path in directory.glob("etcd*/member"):  # Each preallocates 128 MB.
-        shutil.rmtree(path)
+from tests.support.etcd import shared_etcd  # noqa: F401
 
 
 @pytest.fixture
-def etcd_options(shared_etcd):
+def etcd_options(shared_etcd):  # noqa: F811
     """An empty key space in a cluster that no test disturbs."""
     prefix = f"/{uuid.uuid4().hex}/"
     return dataclasses.replace(shared_etcd.options, prefix=prefix, timeout_seconds=30.0)

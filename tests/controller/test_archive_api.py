@@ -12,10 +12,10 @@ from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.jobs.resolve import resolve_job
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
-from tests.end_to_end.test_cluster_commands import start_local
 from tests.support.commands import run_command, run_reference, wait_until, write_job_file
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.ended_jobs import write_finished_jobs
+from tests.support.local_clusters import start_local
 from tests.support.simulation.training import build_job
 
 pytestmark = pytest.mark.process

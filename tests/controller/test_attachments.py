@@ -11,12 +11,11 @@ from soapstone.client import Client
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.models.attachments import collect_tokenizer
-from soapstone.models.config import attach_tokenizer
 from soapstone.spec.attachments import BLOCK_BYTES, hash_block
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Attachment, Resources
 from tests.support.controllers import ControllerProcess
-from tests.support.jobs import build_tiny_job
+from tests.support.jobs import build_job_with_tokenizer
 
 pytestmark = pytest.mark.process
 
@@ -27,14 +26,6 @@ def client(tmp_path_factory):
     roots = (str(tmp_path_factory.getbasetemp()),)
     with ControllerProcess(tmp_path_factory.mktemp("controller"), data_roots=roots) as controller:
         yield Client(controller.address, controller.client.add_user("user"), 120)
-
-
-def build_job_with_tokenizer(directory, content):
-    job = build_tiny_job(directory)
-    (directory / "tokenizer").mkdir(exist_ok=True)
-    (directory / "tokenizer/tokenizer.model").write_bytes(content)
-    files = {"tokenizer.model": content}
-    return replace(job, model=attach_tokenizer(job.model, str(directory / "tokenizer"), files))
 
 
 def test_a_block_is_kept_until_its_last_job_is_deleted(store):

@@ -12,14 +12,14 @@ from soapstone.data import dataset, fingerprints
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import DataChangedError
 from soapstone.spec.fingerprint import compute_job_fingerprint
-from tests.data.test_hidden_edits import (
+from tests.support.commands import wait_until, write_job_file
+from tests.support.hidden_edits import (
     EDITED_SAMPLE,
     TOKEN_COUNT,
     edit_token,
     open_copy,
     wait_for_clock_tick,
 )
-from tests.support.commands import wait_until, write_job_file
 from tests.support.threaded_controller import ThreadedController
 
 

@@ -20,8 +20,8 @@ from soapstone.controller.metadata.threads import CallKind, classify_write
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import InputFile, TokenFile
-from tests.controller.metadata.test_metadata import begin_term, build_change, build_creation
 from tests.support.history import generate_row, store_rows
+from tests.support.metadata_writes import begin_term, build_change, build_creation
 from tests.support.simulation.training import build_job
 
 

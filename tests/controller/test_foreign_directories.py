@@ -4,7 +4,7 @@ import pytest
 
 from soapstone.protocol.messages import Heartbeat, Join
 from soapstone.protocol.versions import VERSIONS
-from tests.simulation.test_scenarios import start_job
+from tests.support.simulation.jobs import start_job
 from tests.support.simulation.world import World, build_node
 from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster
 

@@ -18,9 +18,9 @@ from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, EpochOrder, InputFile, Mixture, SampleSource
-from tests.controller.metadata.test_metadata import build_creation
-from tests.simulation.test_scenarios import finish_job, start_job
 from tests.support.commands import wait_until
+from tests.support.metadata_writes import build_creation
+from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 from tests.support.stores import build_retain

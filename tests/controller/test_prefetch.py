@@ -5,24 +5,15 @@ from contextlib import closing
 
 from soapstone.controller.log.stored_log import StoredLog
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.controller.records import specification
 from soapstone.controller.term import prefetch
 from soapstone.controller.term.election import Controller
 from soapstone.controller.upgrade.migration import upgrade_store
 from soapstone.protocol.identity import hash_bytes
-from tests.controller.metadata.test_file_lists import build_blob, build_sweep_job, build_write
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN
-
-
-class RecordingStore(SqliteStore):
-    read_keys = ()
-
-    def read_stored(self, ranges):
-        entries, revision = super().read_stored(ranges)
-        self.read_keys += tuple(key for key, _ in entries)
-        return entries, revision
+from tests.support.metadata_writes import build_blob, build_sweep_job, build_write
+from tests.support.recording_store import RecordingStore
 
 
 def test_a_standby_takes_over_with_the_specifications_that_it_has_followed(tmp_path, monkeypatch):

@@ -9,8 +9,8 @@ from soapstone.controller.dashboard.metrics import format_metrics
 from soapstone.controller.reports import listing
 from soapstone.controller.reports.listing_cache import ListingCache
 from soapstone.protocol.api import VerifyRequest
-from tests.simulation.test_archive import archive_jobs
-from tests.simulation.test_recomputation import wait_for_recomputed_step
+from tests.support.simulation.archive import archive_jobs
+from tests.support.simulation.recomputation import wait_for_recomputed_step
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 

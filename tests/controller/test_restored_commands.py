@@ -24,8 +24,8 @@ from soapstone.protocol.usage import Usage
 from soapstone.protocol.witness import Append, Change, Progress, ReadPage
 from soapstone.spec.attachments import hash_block
 from soapstone.spec.errors import InputError
-from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.support.commands import wait_until
+from tests.support.jobs import build_job_with_tokenizer
 from tests.support.stores import build_retain
 from tests.support.threaded_controller import ThreadedController
 from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster

@@ -16,7 +16,7 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.protocol.api import Specification
 from soapstone.spec.checkpoint_steps import count_required_checkpoints
 from soapstone.spec.job import Checkpoint, Resources
-from tests.jobs.test_sources import PLAIN_DATA, resolve_recipe
+from tests.support.recipes import PLAIN_DATA, resolve_recipe
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 

@@ -10,7 +10,7 @@ from soapstone.data import dataset as dataset_module
 from soapstone.data import fingerprints
 from soapstone.data.reader import SampleReader
 from soapstone.spec.errors import DataChangedError, DataUnavailableError
-from tests.data.test_hidden_edits import wait_for_clock_tick
+from tests.support.hidden_edits import wait_for_clock_tick
 from tests.support.token_files import (
     freeze_paths,
     generate_documents,

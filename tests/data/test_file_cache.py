@@ -16,8 +16,8 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.protocol.api import Specification
 from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import LEAF_BYTES, InputFile
-from tests.data.test_hidden_edits import wait_for_clock_tick
 from tests.support.commands import write_job_file
+from tests.support.hidden_edits import wait_for_clock_tick
 from tests.support.threaded_controller import ThreadedController
 from tests.support.token_files import write_megatron
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from soapstone.spec.errors import InputError, InputWarning
-from tests.data.test_selection import TOKENS, select_names, write_files
+from tests.support.file_selection import TOKENS, select_names, write_files
 from tests.support.token_files import freeze_paths, generate_documents, write_megatron
 
 

@@ -12,8 +12,7 @@ import pytest
 from soapstone.data.files import expand_pattern
 from soapstone.data.selection import select_files
 from soapstone.spec.errors import InputError, InputWarning
-from tests.data.test_remote import http_server, s3_server  # noqa: F401
-from tests.data.test_selection import select_names, write_files
+from tests.support.file_selection import select_names, write_files
 from tests.support.file_server import serve_directory
 
 NAMES = [
@@ -121,7 +120,7 @@ def test_refuses_a_failed_http_listing(tmp_path, file_server, answer):
         expand_pattern(f"{file_server.url}/*/*.bin")
 
 
-def test_refuses_a_failed_s3_listing(tmp_path, s3_server, monkeypatch):  # noqa: F811
+def test_refuses_a_failed_s3_listing(tmp_path, s3_server, monkeypatch):
     async def list_prefix(filesystem, path, *arguments, **options):
         if path.rstrip("/") == "corpus/code":
             raise OSError(errno.EBUSY, "SlowDown")
@@ -145,7 +144,7 @@ def test_a_validation_url_is_not_trained_in_another_spelling(tmp_path, file_serv
     assert selection.training == [f"{file_server.url}/train.bin"]
 
 
-def test_an_s3a_validation_url_is_not_trained(tmp_path, s3_server):  # noqa: F811
+def test_an_s3a_validation_url_is_not_trained(tmp_path, s3_server):
     write_files(tmp_path, "train.bin", "val.bin")
     s3_server.upload()
     with pytest.warns(InputWarning, match="validation only"):
@@ -160,7 +159,7 @@ def test_a_wider_validation_glob_is_compared_with_each_training_pattern(tmp_path
     assert selection == (["web/train.bin", "code/train.bin"], ["web/val.bin"])
 
 
-def test_a_key_may_have_an_empty_segment(tmp_path, s3_server):  # noqa: F811
+def test_a_key_may_have_an_empty_segment(tmp_path, s3_server):
     s3_server.upload()
     keys = ["a//a.bin", "a//b//c.bin", "a//b/d.bin", "a///e.bin", "a/f.bin"]
     for key in (*keys, "a/", "a//"):
@@ -171,7 +170,7 @@ def test_a_key_may_have_an_empty_segment(tmp_path, s3_server):  # noqa: F811
     assert expand_pattern("s3://corpus/*//b/*.bin") == ["s3://corpus/a//b/d.bin"]
 
 
-def test_a_bucket_pattern_matches_its_number_of_slashes(s3_server):  # noqa: F811
+def test_a_bucket_pattern_matches_its_number_of_slashes(s3_server):
     keys = ["a/1.bin", "a//2.bin", "a///3.bin", "a/////4.bin", "a//b/5.bin", "a///b//6.bin"]
     for key in (*keys, "a//", "a///", "a///b/"):
         fsspec.filesystem("s3").call_s3("put_object", Bucket="corpus", Key=key, Body=b"ab")

@@ -2,11 +2,9 @@
 
 import os
 import shutil
-import time
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from soapstone.data import block_checksums, files, fingerprints
 from soapstone.data import dataset as dataset_module
@@ -17,9 +15,14 @@ from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from tests.support.commands import write_job_file
 from tests.support.file_server import serve_directory
+from tests.support.hidden_edits import (
+    EDITED_SAMPLE,
+    TOKEN_COUNT,
+    edit_token,
+    open_copy,
+    wait_for_clock_tick,
+)
 
-TOKEN_COUNT = 1 << 21
-EDITED_SAMPLE = 40_000
 HASHED_KINDS = ["small", "medium", "large", "large with full_hash"]
 
 
@@ -39,25 +42,6 @@ def job_path(request, tmp_path, monkeypatch):
     shutil.copy2(tmp_path / "tokens.bin", tmp_path / "copy.bin")
     wait_for_clock_tick()
     return path
-
-
-def wait_for_clock_tick():
-    """Let later changes have later change times."""
-    time.sleep(0.03)
-
-
-def edit_token(path):
-    with path.open("r+b") as file:
-        file.seek(EDITED_SAMPLE * 64 + 2)
-        file.write(b"\1")
-    os.utime(path, (1, 1))
-
-
-def open_copy(job, path):
-    """Return the reader of a node at whose `data.paths` the file `path` is."""
-    (file,) = job.data.files
-    moved = replace(file, file=replace(file.file, url=str(path)))
-    return SampleReader(replace(job.data, files=(moved,)))
 
 
 def check_readable(reader):

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from soapstone.data.files import expand_pattern
-from tests.data.test_selection import write_files
+from tests.support.file_selection import write_files
 
 
 @pytest.mark.parametrize("pattern", ["**/*.bin", "b*/**/*.bin", "*/root/*/*.bin"])

@@ -9,7 +9,6 @@ import os
 import pickle
 import struct
 import tarfile
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -17,28 +16,15 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from soapstone.data.dataset import freeze_dataset
-from soapstone.data.selection import select_files
 from soapstone.jobs.compare import list_changes
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import InputError, InputWarning
 from tests.support.commands import write_job_file
+from tests.support.file_selection import TOKENS, select_names, write_files
 from tests.support.token_files import freeze_paths, write_numpy
 
-TOKENS = np.arange(100, dtype=np.uint16)
 TEXT = "Le café brûlant de la forêt.\n" * 200
 LFS_POINTER = b"version https://git-lfs.github.com/spec/v1\noid sha256:" + b"ab12" * 16 + b"\n"
-
-
-def write_files(directory, *names, content=None):
-    for name in names:
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_bytes(TOKENS.tobytes() if content is None else content)
-
-
-def select_names(directory, training, validation=()):
-    patterns = ([f"{directory}/{name}" for name in names] for names in (training, validation))
-    selection = select_files(*patterns)
-    return tuple([str(Path(url).relative_to(directory)) for url in urls] for urls in selection[:2])
 
 
 def test_a_file_with_several_names_counts_once(tmp_path):

@@ -2,19 +2,17 @@
 
 import json
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 from transformers import AutoTokenizer, GenerationConfig
 
-from soapstone.data.tokenize import tokenize_files
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.config import read_model
 from soapstone.spec.errors import InputError
 from tests.support.checkpoints import read_relative_tree, write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
-from tests.support.tokenizers import TEXT, write_tokenizer
+from tests.support.tokenizers import TEXT, tokenize_text, write_tokenizer
 
 pytestmark = pytest.mark.process
 
@@ -23,12 +21,6 @@ LEGACY_FILES = {
     "added_tokens.json": {"<turn>": 5},
     "special_tokens_map.json": {"pad_token": "it's", "additional_special_tokens": ["12345"]},
 }
-
-
-def tokenize_text(directory, tokenizer, text=TEXT, **options):
-    (directory / "a.txt").write_text(text, "utf-8")
-    result = tokenize_files([f"{directory}/a.txt"], str(tokenizer), directory / "a.bin", **options)
-    return np.fromfile(result.path, result.dtype).tolist()
 
 
 def encode_with_transformers(directory, text=TEXT):

@@ -13,8 +13,8 @@ from soapstone.jobs.backup import read_backup
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.end_to_end.test_shared_cluster import start_cluster
 from tests.support.commands import wait_until
+from tests.support.local_clusters import start_cluster
 
 
 @pytest.fixture(scope="module")

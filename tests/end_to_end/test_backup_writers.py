@@ -5,8 +5,8 @@ from contextlib import suppress
 import psutil
 
 from soapstone.node import backup_process
-from tests.end_to_end.test_cluster_commands import start_local
 from tests.support.commands import kill_member, read_json, wait_until, write_job_file
+from tests.support.local_clusters import start_local
 
 # The embedding and the head each fill a file.
 CONFIG = {"vocab_size": 40_000, "hidden_size": 216, "num_hidden_layers": 1}

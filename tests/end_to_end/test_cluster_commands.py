@@ -21,42 +21,12 @@ from tests.support.commands import (
     read_json,
     read_results,
     read_steps,
-    run_command,
     run_reference,
     wait_until,
-    wait_until_ended,
     write_job_file,
 )
 from tests.support.etcd import write_certificate
-
-
-class Session:
-    """A user's commands against one cluster."""
-
-    def __init__(self, address, token):
-        self.environment = {"SOAPSTONE_ADDRESS": address, "SOAPSTONE_TOKEN": token}
-
-    def run(self, *arguments, status=0) -> str:
-        return run_command(*arguments, status=status, environment=self.environment).stdout
-
-    def get_report(self, *arguments):
-        return json.loads(self.run(*arguments, "--json"))
-
-    def wait_for_step(self, job_id, step):
-        wait_until(lambda: self.get_report("status", job_id)["step"] >= step)
-
-
-@contextlib.contextmanager
-def start_local(directory, *options):
-    arguments = ["local", "--nodes", 3, "--cores-per-node", 1, "--directory", directory, *options]
-    with BackgroundCommand(directory.parent / "local.log", *arguments) as local:
-        local.wait_until((directory / "cluster.json").exists)
-        description = read_json(directory / "cluster.json")
-        yield Session(description["address"], description["token"])
-        processes = local.list_descendants()
-        local.process.terminate()
-        local.wait_for_exit()
-        wait_until_ended(processes)
+from tests.support.local_clusters import UserSession, start_local
 
 
 @pytest.fixture(scope="module")
@@ -208,7 +178,7 @@ def test_separately_started_members_with_tls(tmp_path):
         tls = ("--certificate-file", certificate, "--key-file", key)
         controller = start_member("controller", "controller", "--port", 0, *tls)
         controller.wait_until((tmp_path / "controller/address").exists)
-        session = Session((tmp_path / "controller/address").read_text().strip(), "t" * 32)
+        session = UserSession((tmp_path / "controller/address").read_text().strip(), "t" * 32)
         session.environment["SOAPSTONE_CA_FILE"] = str(certificate)
         environment = session.environment
         node = ("node", "--cores-per-node", 1, "--memory-per-node", "2GiB")

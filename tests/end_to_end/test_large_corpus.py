@@ -12,7 +12,6 @@ from soapstone.data.fingerprints import MAX_HASHED_BYTES
 from soapstone.jobs.resolve import resolve_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import InputError
-from tests.end_to_end.test_shared_cluster import start_cluster
 from tests.support.commands import (
     BackgroundCommand,
     get_refusal,
@@ -22,6 +21,7 @@ from tests.support.commands import (
     wait_until,
     write_job_file,
 )
+from tests.support.local_clusters import start_cluster
 from tests.support.token_files import extend_file
 
 UNHASHED_SETTINGS = {"steps": 1_000_000, "data": {"full_hash": False}}

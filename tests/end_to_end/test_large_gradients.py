@@ -2,7 +2,6 @@
 
 from soapstone.data.schedule import SampleSchedule
 from soapstone.jobs.resolve import resolve_job
-from tests.end_to_end.test_cluster_commands import start_local
 from tests.support.commands import (
     check_equals_reference,
     get_refusal,
@@ -14,6 +13,7 @@ from tests.support.commands import (
     write_job_file,
 )
 from tests.support.large_gradients import NON_FINITE_CONFIG, SPIKE_CONFIG, write_padded_tokens
+from tests.support.local_clusters import start_local
 
 NODE_OPTIONS = ("--nodes", 2, "--cores-per-node", 1)
 SMALL_SPIKE_CONFIG = SPIKE_CONFIG | {"rms_norm_eps": 1e-10}

@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from tests.end_to_end.test_cluster_commands import start_local
 from tests.support.commands import (
     read_json,
     read_results,
@@ -13,6 +12,7 @@ from tests.support.commands import (
     wait_until,
     write_job_file,
 )
+from tests.support.local_clusters import start_local
 
 
 @pytest.mark.parametrize("keep_every", [7, 100_000], ids=["from a kept step", "from the start"])

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import time
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -25,34 +24,11 @@ from soapstone.storage.errors import ChunksUnavailableError
 from soapstone.transport.connection import open_connection
 from soapstone.transport.handshake import AuthenticationError
 from tests.support.commands import (
-    BackgroundCommand,
-    read_json,
     read_tree,
-    run_command,
     wait_until,
     write_job_file,
 )
-
-
-@contextlib.contextmanager
-def start_cluster(directory):
-    job = resolve_job(write_job_file(directory / "data"), ())
-    path = directory / "cluster"
-    arguments = ("--nodes", 3, "--cores-per-node", 1, "--data-root", directory / "data")
-    with BackgroundCommand(directory / "log", "local", "--directory", path, *arguments) as local:
-        local.wait_until((path / "cluster.json").exists)
-        address, token = (read_json(path / "cluster.json")[key] for key in ("address", "token"))
-
-        def run(*arguments, token=token, status=0):
-            environment = {"SOAPSTONE_ADDRESS": address, "SOAPSTONE_TOKEN": token}
-            return run_command(*arguments, status=status, environment=environment).stdout
-
-        operator = Client(address, token, 120)
-        yield SimpleNamespace(
-            directory=directory, job=job, address=address, operator=operator, run=run
-        )
-        local.process.terminate()
-        local.process.wait()
+from tests.support.local_clusters import start_cluster, wait_for_end
 
 
 @pytest.fixture(scope="module")
@@ -64,11 +40,6 @@ def cluster(tmp_path_factory):
         cluster.job_id = cluster.alice.submit_job(cluster.job, idempotency_key="key")
         assert wait_for_end(cluster.alice, cluster.job_id).state == "finished"
         yield cluster
-
-
-def wait_for_end(client, job_id):
-    wait_until(lambda: client.get_status(job_id).is_final)
-    return client.get_status(job_id)
 
 
 def test_missing_wrong_and_revoked_tokens_are_refused(cluster):

@@ -12,7 +12,6 @@ from soapstone.models.config import attach_tokenizer
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputWarning
 from soapstone.spec.job import Invocation
-from tests.end_to_end.test_shared_cluster import start_cluster, wait_for_end
 from tests.support.commands import (
     BackgroundCommand,
     read_json,
@@ -20,6 +19,7 @@ from tests.support.commands import (
     wait_until,
     write_job_file,
 )
+from tests.support.local_clusters import start_cluster, wait_for_end
 from tests.support.unigram import UNPARSABLE_SCORE, write_t5_tokenizer
 
 

@@ -5,7 +5,6 @@ import shutil
 from contextlib import ExitStack, contextmanager
 
 from soapstone.client import Client
-from tests.end_to_end.test_cluster_commands import start_local
 from tests.support.commands import (
     BackgroundCommand,
     get_refusal,
@@ -13,6 +12,7 @@ from tests.support.commands import (
     wait_until,
     write_job_file,
 )
+from tests.support.local_clusters import start_local
 
 # Every node is wrong in step 3, until this file is deleted.
 DEFECTIVE_NODES = """

@@ -9,13 +9,13 @@ from soapstone.spec.job import Checkpoint
 from soapstone.storage import writer
 from soapstone.storage.cluster_identity import ClusterFile
 from soapstone.storage.replica_files import REPLICA_DIRECTORY_NAME
-from tests.storage.test_replica import ENTRIES, build_copy, open_files
 from tests.support.commands import read_tree, wait_until
 from tests.support.engines import run_reference
 from tests.support.faults import disks
 from tests.support.faults.cluster import Cluster
 from tests.support.faults.patches import wrap_function
 from tests.support.jobs import build_tiny_job
+from tests.support.replica_files import ENTRIES, build_copy, open_files
 
 
 def get_problem(scenario, node):

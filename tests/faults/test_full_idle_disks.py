@@ -14,10 +14,10 @@ from soapstone.models.attachments import collect_tokenizer
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
 from soapstone.storage import cluster_identity
 from soapstone.storage.replica import Replica
-from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.support.commands import wait_until
 from tests.support.faults.cluster import TOKEN, Cluster
 from tests.support.faults.patches import wrap_function
+from tests.support.jobs import build_job_with_tokenizer
 
 
 def refuse_writes(flag_path, pattern):

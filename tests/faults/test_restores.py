@@ -10,13 +10,12 @@ from soapstone.client import Client, ClusterUnavailableError
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
 from soapstone.storage.replica_files import DATABASE_NAME, REPLICA_DIRECTORY_NAME, RESERVE_NAME
-from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.support.commands import read_tree, run_command, wait_until
 from tests.support.faults import checker, disks
 from tests.support.faults.cluster import TOKEN, Cluster
 from tests.support.faults.patches import get_disk_fault_path
 from tests.support.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
-from tests.support.jobs import build_tiny_job
+from tests.support.jobs import build_job_with_tokenizer, build_tiny_job
 
 
 def run_operator_command(cluster, *arguments, status=0) -> str:

@@ -13,12 +13,14 @@ from soapstone.controller.metadata.checksums import append_checksum, verify_chec
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import Transaction
-from tests.controller.conftest import shared_etcd  # noqa: F401
 from tests.support import fixture_job
 from tests.support.commands import BackgroundCommand, read_json, wait_until
 from tests.support.commit_gate import get_metadata_path
 from tests.support.controllers import ControllerProcess
-from tests.support.etcd import call_until_available
+from tests.support.etcd import (
+    call_until_available,
+    shared_etcd,  # noqa: F401
+)
 
 pytestmark = pytest.mark.process
 

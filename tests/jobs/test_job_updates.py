@@ -15,9 +15,8 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import Planning, Specification
 from soapstone.protocol.updates import ReadHistory
 from soapstone.spec.errors import InputError
-from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.support.controllers import TOKEN
-from tests.support.jobs import build_tiny_job
+from tests.support.jobs import build_job_with_tokenizer, build_tiny_job
 from tests.support.threaded_controller import ThreadedController
 
 

@@ -9,8 +9,8 @@ from soapstone.client import Client
 from soapstone.jobs.backup import read_backup
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
-from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.support.checkpoints import write_constant_backup
+from tests.support.jobs import build_job_with_tokenizer
 
 
 @pytest.fixture(params=["job", "backup", "private backup"])

@@ -5,7 +5,6 @@ import re
 import warnings
 from collections import Counter, defaultdict
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,7 +13,6 @@ from soapstone.data.job_reader import JobReader
 from soapstone.data.roots import iterate_job_urls
 from soapstone.data.schedule import SampleSchedule
 from soapstone.jobs.compare import list_changes
-from soapstone.jobs.continuation import is_continuation
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_resume
 from soapstone.jobs.source_usage import describe_source_usage
@@ -22,27 +20,17 @@ from soapstone.outputs.protection import check_text_outputs
 from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import DataChangedError, InputError, InputWarning
 from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.spec.job import Job
 from soapstone.spec.job_checks import check_job_values
 from soapstone.spec.mode import Mode
 from soapstone.spec.step_sizes import compute_remaining_ratio
 from tests.support.engines import build_cluster
-from tests.support.recipes import PHASES, SOURCES, VALIDATED_SOURCES, write_recipe
-
-PLAIN_DATA = {"paths": ["web-[0-9].bin"]}
-
-
-def resolve_recipe(directory, sources=SOURCES, *overrides, origin=None, **settings):
-    """Return the job as a node decodes it, after checking that `train` can resume it."""
-    path = write_recipe(directory, sources, **settings)
-    job = resolve_job(path, overrides, origin=origin, continues_epoch=True)
-    assert origin is None or is_continuation(job, origin[0])
-    job = msgspec.json.decode(msgspec.json.encode(job), type=Job)
-    check_job_values(job)
-    repeated = resolve_job(path, overrides, previous=job)
-    assert list_changes(job, repeated) == []
-    assert compute_job_fingerprint(repeated) == compute_job_fingerprint(job)
-    return job
+from tests.support.recipes import (
+    PHASES,
+    PLAIN_DATA,
+    SOURCES,
+    VALIDATED_SOURCES,
+    resolve_recipe,
+)
 
 
 def read_steps(job, last_step=None):

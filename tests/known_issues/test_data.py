@@ -9,14 +9,14 @@ import pytest
 from soapstone.data import dataset, fingerprints
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import DataChangedError
-from tests.data.test_hidden_edits import (
+from tests.support.commands import write_job_file
+from tests.support.hidden_edits import (
     EDITED_SAMPLE,
     TOKEN_COUNT,
     edit_token,
     open_copy,
     wait_for_clock_tick,
 )
-from tests.support.commands import write_job_file
 
 
 @pytest.mark.xfail(

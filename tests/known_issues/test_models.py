@@ -7,10 +7,9 @@ import pytest
 from soapstone.jobs.resolve import resolve_job
 from soapstone.optimizer.adamw import build_update
 from soapstone.spec.metrics import StepMetrics
-from tests.optimizer.test_gradient_scale import check_first_gradient
-from tests.optimizer.test_refinement import resolve_job_with_tiny_row
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
+from tests.support.gradient_scale import check_first_gradient, resolve_job_with_tiny_row
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import PAD_TOKEN_ID
 

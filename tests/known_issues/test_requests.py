@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.controller.metadata.test_file_lists import build_sweep_job
-from tests.controller.test_prefetch import RecordingStore
+from tests.support.metadata_writes import build_sweep_job
+from tests.support.recording_store import RecordingStore
 from tests.support.threaded_controller import ThreadedController
 
 

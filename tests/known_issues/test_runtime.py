@@ -6,7 +6,7 @@ import pytest
 
 from soapstone.runtime.integrity import recomputation
 from soapstone.spec.errors import CorruptionError
-from tests.runtime.test_bit_flips import build_case, flip_once
+from tests.support.bit_flip_cases import build_case, flip_once
 from tests.support.engines import run_engines, run_reference
 
 

@@ -8,12 +8,11 @@ from tokenizers import Tokenizer
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import InputError, InputWarning
-from tests.data.test_tokenizer_parity import tokenize_text
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.hub import serve_hub
 from tests.support.jobs import build_tiny_job
-from tests.support.tokenizers import TEXT, write_tokenizer
+from tests.support.tokenizers import TEXT, tokenize_text, write_tokenizer
 
 pytestmark = pytest.mark.process
 

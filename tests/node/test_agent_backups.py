@@ -3,7 +3,7 @@
 import os
 import queue
 import threading
-from contextlib import closing, suppress
+from contextlib import suppress
 from unittest.mock import Mock
 
 import fsspec
@@ -12,18 +12,15 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.jobs.backup import MANIFEST_NAME
-from soapstone.models.build import build_graph
 from soapstone.node import backup_destination, backup_process, backup_uploads, backups
 from soapstone.node.backup_service import BackupService
-from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
-from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.errors import StoreError
 from tests.support import stores
+from tests.support.backups import run_backup, run_backup_in_process
 from tests.support.faults.recorder import compute_backup_digest
 from tests.support.jobs import build_tiny_job
 
-KEY = StateKey(3, 1)
 SYSTEM_CALL_NAMES = ("stat", "lstat", "mkdir", "scandir", "open")
 
 
@@ -31,55 +28,6 @@ SYSTEM_CALL_NAMES = ("stat", "lstat", "mkdir", "scandir", "open")
 def clear_memory_filesystem():
     """It outlives a test, and a later test may get the same `tmp_path`."""
     fsspec.filesystem("memory").store.clear()
-
-
-@pytest.fixture
-def store(tmp_path):
-    with closing(stores.ServedStore(tmp_path / "node")) as store:
-        store.apply_fence(1)
-        yield store
-
-
-@pytest.fixture(params=[1, 3], ids=["snapshot", "redo-log"])
-def backup_request(request, store, tmp_path):
-    job = build_tiny_job(tmp_path, "gpt2")
-    sizes = {chunk.number: chunk.region.element_count for chunk in build_graph(job).chunks}
-    training = stores.LoggedTraining(stores.generate_states(sizes))
-    for _ in range(KEY.step // request.param):
-        training.write_chains([store], request.param)
-    digest = stores.compute_digest(training.history[KEY.step], KEY.step)
-    return WriteBackup(
-        job_id=stores.JOB_ID,
-        generation=1,
-        copy_id=1,
-        source=stores.build_location([store], KEY, sizes),
-        job=compress_value(job),
-        digest=digest,
-        url=str(tmp_path / "backups/step-3"),
-    )
-
-
-def run_backup(store, request, is_cancelled=None):
-    backups.back_up_state(store.store, request, stores.SECRET, is_cancelled or threading.Event())
-
-
-def run_backup_in_process(store, request, is_cancelled=None):
-    """A child process would have a memory file system of its own."""
-
-    def record_progress(byte_count):
-        if is_cancelled is not None and is_cancelled.is_set():
-            raise StoreError("cancelled")
-
-    umask = os.umask(0o077)
-    try:
-        with store.store.disk.create_temporary_directory() as directory:
-            staging_directory = str(directory) if "://" in request.url else None
-            task = backup_process.BackupTask(
-                request, staging_directory, stores.SECRET, stores.TIMEOUT_SECONDS, ()
-            )
-            backup_process.run_task(task, record_progress)
-    finally:
-        os.umask(umask)
 
 
 def test_backup_to_a_path_restores_the_digest_and_is_written_once(store, backup_request, tmp_path):

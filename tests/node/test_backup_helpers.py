@@ -24,8 +24,8 @@ from soapstone.protocol.messages import BackupHelper, WriteBackup
 from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.job import Job
 from soapstone.storage.errors import StoreError
-from tests.node.test_agent_backups import run_backup_in_process
 from tests.support import stores
+from tests.support.backups import run_backup_in_process
 from tests.support.commands import wait_until
 from tests.support.faults.recorder import compute_backup_digest
 from tests.support.jobs import build_tiny_job

@@ -11,12 +11,7 @@ from msgspec.structs import replace
 from soapstone.data import roots
 from soapstone.node import backup_cleanup, backup_destination
 from soapstone.spec.errors import InputError
-from tests.node.test_agent_backups import (  # noqa: F401
-    backup_request,
-    run_backup,
-    run_backup_in_process,
-    store,
-)
+from tests.support.backups import run_backup, run_backup_in_process
 from tests.support.faults.recorder import compute_backup_digest
 
 JOB_ID = "job-0123456789ab"
@@ -32,11 +27,11 @@ def root(tmp_path):
 
 
 @pytest.fixture
-def request_under_root(backup_request, root):  # noqa: F811
+def request_under_root(backup_request, root):
     return replace(backup_request, url=str(root / "new/backups" / JOB_ID / "step-3"))
 
 
-def test_a_backup_under_a_root_is_private_and_written_once(store, request_under_root, root):  # noqa: F811
+def test_a_backup_under_a_root_is_private_and_written_once(store, request_under_root, root):
     for _ in range(2):
         run_backup(store, request_under_root)
     directory = root / "new/backups" / JOB_ID
@@ -46,7 +41,7 @@ def test_a_backup_under_a_root_is_private_and_written_once(store, request_under_
 
 @pytest.mark.parametrize("swap_index", [0, 1, 3])
 def test_a_link_that_is_swapped_in_after_a_check_redirects_no_write(
-    store,  # noqa: F811
+    store,
     request_under_root,
     root,
     monkeypatch,
@@ -86,7 +81,7 @@ def test_the_cleanup_after_a_failure_follows_no_link(root):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a directory away")
-def test_a_directory_of_another_account_is_refused(store, request_under_root, root):  # noqa: F811
+def test_a_directory_of_another_account_is_refused(store, request_under_root, root):
     directory = root / "new/backups" / JOB_ID
     directory.mkdir(parents=True)
     os.chown(directory, 12345, 12345)

@@ -11,8 +11,8 @@ from soapstone.protocol.versions import STORAGE_VERSION
 from soapstone.protocol.witness import FromWitness, ReadPage, ReadStatus
 from soapstone.storage.envelope import pack_envelope
 from soapstone.storage.identity import Identity, read_identity, save_identity
-from tests.storage.test_replica import ENTRIES, build_copy, build_state
 from tests.support.commands import read_tree
+from tests.support.replica_files import ENTRIES, build_copy, build_state
 from tests.support.scripted_controller import ScriptedController
 from tests.support.stores import JOB_ID, ServedStore, build_retain, wait_until
 

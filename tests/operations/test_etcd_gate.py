@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from soapstone.local.etcd_gate import USED_MARKER_NAME, may_start
-from tests.operations.test_site import servers  # noqa: F401
 from tests.support.commands import wait_until
 
 POSITIONS = {"old": (2, 10), "stale": (2, 20), "current": (3, 15)}
@@ -28,7 +27,7 @@ def test_the_first_majority_starts_in_the_order_of_its_logs(absent_urls, running
 
 
 @pytest.mark.process
-def test_an_old_disk_and_a_stale_member_wait_for_the_current_one(servers, tmp_path):  # noqa: F811
+def test_an_old_disk_and_a_stale_member_wait_for_the_current_one(servers, tmp_path):
     stale, old, current = servers.addresses
     old_directory = tmp_path / old / "state/etcd"
     for address in servers.addresses:
@@ -55,7 +54,7 @@ def test_an_old_disk_and_a_stale_member_wait_for_the_current_one(servers, tmp_pa
 
 
 @pytest.mark.process
-def test_a_member_whose_log_is_gone_does_not_start(servers, tmp_path):  # noqa: F811
+def test_a_member_whose_log_is_gone_does_not_start(servers, tmp_path):
     address = servers.addresses[0]
     directory = tmp_path / address / "state/etcd"
     servers.install_files(address)

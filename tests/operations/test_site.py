@@ -1,9 +1,5 @@
 """A cluster that runs from the units of `soapstone init`, on loopback addresses."""
 
-import json
-import os
-import random
-import shlex
 import shutil
 import socket
 import ssl
@@ -12,95 +8,12 @@ import subprocess
 import pytest
 
 from tests.support.commands import (
-    COMMAND,
     check_equals_reference,
     run_command,
     run_reference,
     wait_until,
     write_job_file,
 )
-from tests.support.services import start_unit
-
-
-class Servers:
-    """Three servers with all three roles. Random addresses keep the default ports free."""
-
-    def __init__(self, directory):
-        self.directory, self.processes = directory, {}
-        network = f"127.{random.SystemRandom().randrange(1, 255)}.{os.getpid() % 256}"
-        self.addresses = [f"{network}.{index}" for index in (1, 2, 3)]
-        executable = directory / "soapstone"
-        executable.write_text(f'#!/bin/sh\nexec {shlex.join(COMMAND)} "$@"\n')
-        executable.chmod(0o755)
-        self.run_init()
-        script = f". {directory}/site/operator.sh && env | grep -E '^(SOAPSTONE|ETCDCTL)_'"
-        lines = subprocess.check_output(script, shell=True, text=True).splitlines()
-        self.environment = dict(line.split("=", 1) for line in lines)
-
-    def run_init(self, *options):
-        directory = self.directory
-        run_command(
-            *("init", "--output", directory / "site", "--data-root", directory, *options),
-            *(f"--controller={address}" for address in self.addresses),
-            *("--executable", directory / "soapstone", "--etcd-executable", shutil.which("etcd")),
-            *("--config-directory", "/SERVER/config", "--state-directory", "/SERVER/state"),
-        )
-
-    def install_files(self, address):
-        root, site = self.directory / address, self.directory / "site"
-        for name in ("config", "state/etcd/member"):
-            (root / name).mkdir(parents=True)
-        for path in [*site.glob(f"controller-{address}/*"), *site.glob("node/*")]:
-            (root / "config" / path.name).write_text(path.read_text().replace("/SERVER", str(root)))
-        options = f"--name {address} --host {address} --bind {address} --cores-per-node 1"
-        self.append_settings(address, "node", f'OPTIONS="{options} --memory-per-node 2GiB"\n')
-
-    def append_settings(self, address, role, text):
-        with (self.directory / address / f"config/{role}.env").open("a") as file:
-            file.write(text)
-
-    def start_service(self, address, role):
-        root = self.directory / address
-        unit_path = root / f"config/soapstone-{role}.service"
-        self.processes[address, role] = start_unit(unit_path, root / f"{role}.log")
-
-    def stop_service(self, address, role):
-        process = self.processes.pop((address, role))
-        process.kill()
-        process.wait()
-
-    def run_etcdctl(self, *arguments):
-        """Repeat the command while etcd refuses a change so soon after the previous one."""
-        environment = os.environ | self.environment
-
-        def run_once():
-            command = ["etcdctl", *arguments]
-            result = subprocess.run(command, env=environment, capture_output=True, text=True)
-            return result.returncode == 0 and result.stdout
-
-        return wait_until(run_once, timeout_seconds=120)
-
-    def wait_for_problems(self, expected):
-        """Return the findings of `doctor` once exactly the `expected` checks are not "ok"."""
-
-        def run_doctor():
-            command, environment = [*COMMAND, "doctor", "--json"], os.environ | self.environment
-            result = subprocess.run(command, env=environment, capture_output=True, text=True)
-            findings = json.loads(result.stdout)
-            print(findings)
-            assert result.returncode == any(item["level"] == "error" for item in findings)
-            problems = {item["check"] for item in findings if item["level"] != "ok"}
-            return problems == expected and {item["check"]: item["message"] for item in findings}
-
-        return wait_until(run_doctor, timeout_seconds=300)
-
-
-@pytest.fixture
-def servers(tmp_path):
-    servers = Servers(tmp_path)
-    yield servers
-    for address, role in list(servers.processes):
-        servers.stop_service(address, role)
 
 
 def test_first_job_lost_disks_and_a_wiped_etcd_member(servers, tmp_path):

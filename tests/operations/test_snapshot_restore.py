@@ -14,11 +14,9 @@ from soapstone.client import Client, ClusterUnavailableError
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.controller.metadata.test_etcd_store import get_exception_text
-from tests.controller.test_attachments import build_job_with_tokenizer
-from tests.operations.test_site import servers  # noqa: F401
 from tests.support.commands import run_command, wait_until
-from tests.support.jobs import build_tiny_job
+from tests.support.errors import get_exception_text
+from tests.support.jobs import build_job_with_tokenizer, build_tiny_job
 
 pytestmark = pytest.mark.process
 
@@ -43,7 +41,7 @@ def describe_jobs(client):
     ]
 
 
-def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_path):  # noqa: F811
+def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_path):
     for address in servers.addresses:
         servers.install_files(address)
         for role in ("etcd", "controller", "node"):
@@ -105,7 +103,7 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
     run_command(*export, environment=environment | {"SOAPSTONE_TOKEN": ada_token})
 
 
-def test_a_member_that_missed_the_restore_does_not_rejoin(servers, tmp_path):  # noqa: F811
+def test_a_member_that_missed_the_restore_does_not_rejoin(servers, tmp_path):
     *restored, missed = servers.addresses
     for address in servers.addresses:
         servers.install_files(address)

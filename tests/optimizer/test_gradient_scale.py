@@ -3,12 +3,9 @@
 import itertools
 import math
 import threading
-from collections import Counter
 
 import numpy as np
 import pytest
-import torch
-import transformers
 from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
@@ -22,9 +19,14 @@ from soapstone.reference import ReferenceTrainer
 from soapstone.runtime.integrity import recomputation, slices
 from soapstone.runtime.integrity.activations import ActivationCheck
 from soapstone.spec.errors import CorruptionError, GradientOverflowError
-from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
+from tests.support.gradient_scale import (
+    PLANS,
+    CountingTrainer,
+    check_first_gradient,
+    list_exponents,
+)
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import (
     LARGE_CONFIG,
@@ -36,24 +38,7 @@ from tests.support.large_gradients import (
 )
 from tests.support.sharding import use_threads
 
-PLANS = [(name, 0) for name in ("data", "fsdp", "pipeline", "tensor")]
 PLANS += [("random", seed) for seed in range(4)]
-
-
-class CountingTrainer(ReferenceTrainer):
-    """Counts the computations of each step."""
-
-    def __init__(self, job):
-        super().__init__(job, 1)
-        self.counts = Counter()
-
-    def compute_gradients(self, step, scale):
-        self.counts[step] += 1
-        return super().compute_gradients(step, scale)
-
-
-def list_exponents(results):
-    return [metrics.gradient_exponent for metrics, _ in results]
 
 
 def corrupt_values(failpoint, value, count=1):
@@ -102,24 +87,6 @@ def sample_other_passes(monkeypatch, attempt_count):
     monkeypatch.setattr(check_type, "_choose_slices", choose_other_slices)
     monkeypatch.setattr(slices.PassSlice, "estimate_seconds", lambda *_: 0.0)  # Whole passes.
     return sampled_slices
-
-
-def check_first_gradient(job, directory, dtype=torch.float32):
-    """Compare the first step's loss and gradient with PyTorch's, and return its metrics."""
-    trainer = ReferenceTrainer(job, 1)
-    weights = [state.weights for state in trainer.states]
-    peer.export_tensors(job, trainer.graph, weights, directory / "initial")
-    model = transformers.AutoModelForCausalLM.from_pretrained(directory / "initial", dtype=dtype)
-    loss = peer.compute_peer_loss(model, peer.read_step_samples(job, 1))
-    loss.backward()
-    metrics, _ = trainer.run_step(1)
-    actual = peer.export_tensors(job, trainer.graph, trainer.gradients, directory / "gradients")
-    expected = {name: parameter.grad for name, parameter in model.named_parameters()}
-    assert peer.compute_relative_error(actual, expected) < 1e-4
-    assert metrics.loss == pytest.approx(loss.item(), rel=1e-5)
-    norm = torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0, error_if_nonfinite=True)
-    assert metrics.gradient_norm == pytest.approx(norm.item(), rel=1e-4)
-    return metrics
 
 
 def test_a_huge_gradient_equals_that_of_pytorch(tmp_path):

@@ -7,10 +7,10 @@ from safetensors.numpy import load_file, save_file
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import GradientOverflowError, InputError
-from tests.optimizer.test_gradient_scale import check_first_gradient
 from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
 from tests.support.engines import run_reference
+from tests.support.gradient_scale import check_first_gradient
 from tests.support.large_gradients import (
     NON_FINITE_CONFIG,
     PAD_TOKEN_ID,

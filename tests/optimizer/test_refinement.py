@@ -18,10 +18,10 @@ from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.job import Optimizer
-from tests.optimizer.test_gradient_scale import PLANS, CountingTrainer
 from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.gradient_scale import PLANS, CountingTrainer, resolve_job_with_tiny_row
 from tests.support.jobs import FAMILY_CONFIGS
 from tests.support.large_gradients import (
     PAD_TOKEN_ID,
@@ -42,21 +42,6 @@ def build_spike_job(directory, max_gradient_norm=0.0):
     optimizer = Optimizer(max_gradient_norm=max_gradient_norm)
     options = {"optimizer": optimizer, "gradient_version": 2, "last_step": 2}
     return build_padded_job(directory, SPIKE_CONFIG, 1, **options)[0]
-
-
-def resolve_job_with_tiny_row(directory, deviation, config, *overrides, token_ids=None):
-    """Return a job whose samples start with a token whose embedding has `deviation`.
-
-    With `token_ids`, the corpus repeats those.
-    """
-    path = write_job_file(directory, config=config)
-    write_padded_tokens(directory / "tokens.bin", range(240))
-    if token_ids:
-        np.resize(token_ids, 8000).astype("uint16").tofile(directory / "tokens.bin")
-    model = peer.create_peer_model(directory / "base", resolve_job(path).model.config)
-    model.get_input_embeddings().weight.data[PAD_TOKEN_ID].normal_(0, deviation)
-    model.save_pretrained(directory / "base")
-    return resolve_job(path, ["model.config=", "model.init_from=base", *overrides]), model
 
 
 def resolve_huge_row_job(directory, is_tied):

@@ -14,10 +14,10 @@ from soapstone.planner.planning import plan_job
 from soapstone.protocol.api import Specification, Submission
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.job import Optimizer
-from tests.optimizer.test_gradient_scale import PLANS, CountingTrainer, list_exponents
 from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
+from tests.support.gradient_scale import PLANS, CountingTrainer, list_exponents
 from tests.support.jobs import FAMILY_CONFIGS, build_tiny_job
 from tests.support.large_gradients import SPIKE_CONFIG, build_padded_job
 

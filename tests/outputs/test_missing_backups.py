@@ -6,7 +6,8 @@ import pytest
 
 from soapstone.outputs.follow import JobFollower
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_backup_visibility import finish_job, start_job, update_checkpoint
+from tests.support.simulation.actions import finish_job
+from tests.support.simulation.jobs import start_job, update_checkpoint
 from tests.support.simulation.world import World
 
 

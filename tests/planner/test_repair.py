@@ -5,7 +5,12 @@ from soapstone.planner import planning
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.replan import repair
 from soapstone.planner.search import finalists
-from tests.support.planning import describe_cluster, describe_job
+from tests.support.planning import (
+    build_two_groups,
+    describe_cluster,
+    describe_job,
+    list_replica_names,
+)
 
 
 @pytest.mark.parametrize("name", ["search", "fsdp", "pipeline"])
@@ -30,22 +35,6 @@ def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
     assert plan.schedule.micro_batch_count == 4
     assert plan.strategy.micro_batch_tokens == 2 * previous.strategy.micro_batch_tokens
     assert set(plan.list_owners()) == set(range(7))
-
-
-def build_two_groups(job, cluster, first_size):
-    """Return a plan of two stages: a few operators on `first_size` nodes, and the rest."""
-    strategy = plan_job(job, cluster, "data").strategy
-    (stage,) = strategy.stages
-    cut = len(stage.splits) * first_size // len(cluster.nodes)
-    stages = (
-        replace(stage, splits=stage.splits[:cut], replicas=stage.replicas[:first_size]),
-        replace(stage, splits=stage.splits[cut:], replicas=stage.replicas[first_size:]),
-    )
-    return build_plan(job, cluster, replace(strategy, stages=stages, micro_batch_tokens=256))
-
-
-def list_replica_names(plan):
-    return [[plan.nodes[node] for (node,) in stage.replicas] for stage in plan.strategy.stages]
 
 
 def test_a_spare_node_takes_the_role_of_a_lost_one():

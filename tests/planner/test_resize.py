@@ -8,8 +8,12 @@ from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.runtime.carryover import build_work_key
-from tests.planner.test_repair import build_two_groups, list_replica_names
-from tests.support.planning import describe_cluster, describe_job
+from tests.support.planning import (
+    build_two_groups,
+    describe_cluster,
+    describe_job,
+    list_replica_names,
+)
 
 JOB = describe_job(batch_size=48)
 CLUSTER = describe_cluster(10)

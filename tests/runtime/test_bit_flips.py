@@ -14,43 +14,16 @@ from soapstone.graph.operators import rotary
 from soapstone.graph.operators.rotary import list_rotary_tables
 from soapstone.kernels.threadpool import pool
 from soapstone.kernels.workspace import reserve_workspace
-from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.plan import Phase
+from tests.support.bit_flip_cases import build_case, flip_once
 from tests.support.bit_flips import flip_random_bit
-from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.engines import run_engines, run_reference
 from tests.support.jobs import build_tiny_job
 from tests.support.random_cases import draw_case
 
 EXPONENT_BIT = 30
 STEP_FAILPOINTS = ("engine.before_passes", "engine.after_passes", "engine.before_update")
-
-
-def flip_once(name, kind=None, *, seed=0, bit=None, **conditions):
-    """Flip a bit when the failpoint `name` first has `conditions`."""
-    generator = random.Random(seed)
-    lock = threading.Lock()
-
-    def handle_failpoint(**values):
-        arrays = values["memory"][kind] if kind else values["arrays"]
-        is_selected = all(values[key] == value for key, value in conditions.items())
-        if is_selected and arrays and lock.acquire(blocking=False):
-            flip_random_bit(arrays, generator, bit)
-
-    set_failpoint(name, handle_failpoint)
-
-
-def build_case(directory, strategy="data", precision="fp32", node_count=3, **strategy_changes):
-    job = build_tiny_job(
-        directory,
-        config={"num_hidden_layers": 1},
-        last_step=2,
-        precision=precision,
-        validation_token_count=200,
-        validate_every=2,
-    )
-    plan = plan_job(job, build_cluster(node_count), strategy)
-    return job, replace(plan, strategy=replace(plan.strategy, **strategy_changes))
 
 
 @pytest.mark.parametrize("bit", [0, EXPONENT_BIT])

@@ -6,8 +6,8 @@ from soapstone.controller.commands import job_commands
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.spec.job import Resources
-from tests.simulation.test_scenarios import finish_job, start_job
 from tests.support.simulation.actions import fail_over
+from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 

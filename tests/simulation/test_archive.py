@@ -1,6 +1,5 @@
 """Ended jobs leave the controller's memory, and keep every promise."""
 
-from functools import partial
 from math import inf
 
 import pytest
@@ -9,17 +8,21 @@ from msgspec.structs import replace
 from soapstone.controller.archive import archiver, takeover
 from soapstone.controller.commands import accounts, job_commands, reservations
 from soapstone.controller.metadata import archive
-from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages, specification_blobs
 from soapstone.protocol.record import Origin, Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Checkpoint, InputFile, Resources, TokenFile
-from tests.simulation.test_queue import submit_job
-from tests.simulation.test_scenarios import corrupt_chunk, list_holders, list_stored_steps
+from soapstone.spec.job import InputFile, TokenFile
 from tests.support.simulation.actions import retire_absent_nodes
-from tests.support.simulation.schedules import Schedule
+from tests.support.simulation.archive import (
+    ArchiveSchedule,
+    archive_jobs,
+    compact_jobs,
+    wait_for_archive,
+)
+from tests.support.simulation.shared_cluster import submit_job
+from tests.support.simulation.stored_steps import corrupt_chunk, list_holders, list_stored_steps
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 
@@ -34,23 +37,6 @@ def archive_every_ended_job(monkeypatch):
 @pytest.fixture
 def world():
     return World(seed=1, node_count=5)
-
-
-def wait_for_archive(world):
-    def is_archived():
-        return not any(key.startswith("jobs/") for key in world.store.entries)
-
-    world.run_until(lambda: is_archived() and not world.coordinator.jobs, 300)
-
-
-def archive_jobs(world, job_count=3, user="operator", **overrides):
-    checkpoint = Checkpoint(keep_every=2)
-    job_ids = []
-    for index in range(job_count):
-        job_ids.append(submit_job(world, user, str(index), 5, checkpoint=checkpoint, **overrides))
-        world.queue.run_for(0.1)
-    wait_for_archive(world)
-    return job_ids
 
 
 def load_job(world, job_id):
@@ -79,12 +65,6 @@ def list_page(world, after="", limit=100):
 
 def compact_archive(world):
     world.call_metadata(compact_jobs)
-
-
-def compact_jobs(metadata, term):
-    while compact_next_job(metadata.store, term):
-        if metadata.read_term() != term:
-            break  # A deposed controller's writes never apply.
 
 
 def test_a_takeover_and_node_restarts_write_nothing_about_archived_jobs(world):
@@ -349,32 +329,6 @@ def test_archived_jobs_share_a_file_list_until_the_last_is_deleted(world, monkey
         compact_archive(world)
     prefixes = ("file-lists/", "archive/file-list/", "blobs/", "history/")
     assert not [key for key in world.store.entries if key.startswith(prefixes)]
-
-
-class ArchiveSchedule(Schedule):
-    """Random faults and commands on a cluster that already has archived jobs."""
-
-    def inject_compaction(self):
-        for controller in self.world.list_serving_controllers()[-1:]:
-            controller.driver.start_call(
-                partial(compact_jobs, controller.metadata, controller.term)
-            )
-
-    def _submit_jobs(self):
-        for key in "ab":
-            job = build_job(3, checkpoint=Checkpoint(keep_every=2, backup_url="url"))
-            self._job_ids.append(self.world.submit_job(job, key))
-        wait_for_archive(self.world)
-        job = build_job(12, checkpoint=Checkpoint(backup_url="url"), resources=Resources(1, 2))
-        self._job_ids.append(self.world.submit_job(job, "running"))
-        self.world.run_until(lambda: len(self.world.checker.records) == len(self._job_ids))
-
-    def _send_command(self, command, *arguments, job_id=None):
-        job_id = job_id or self.random.choice(self._job_ids)
-        for controller in self.world.list_serving_controllers():
-            controller.coordinator.archive.load_job(job_id)
-        self.queue.run_for(0.3)
-        super()._send_command(command, *arguments, job_id=job_id)
 
 
 @pytest.mark.parametrize("first_seed", range(0, 200, 50))

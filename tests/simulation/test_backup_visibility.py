@@ -13,9 +13,9 @@ from soapstone.protocol.messages import Heartbeat, WriteBackup
 from soapstone.protocol.registry import Quarantine
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_copies import list_backup_steps, update_checkpoint
-from tests.simulation.test_scenarios import start_job
 from tests.support.simulation.actions import drop_messages, finish_job, retire_absent_nodes
+from tests.support.simulation.jobs import start_job, update_checkpoint
+from tests.support.simulation.stored_steps import list_backup_steps
 from tests.support.simulation.world import World
 
 

@@ -11,8 +11,8 @@ from soapstone.protocol.messages import StepWork
 from soapstone.protocol.registry import SuspectSteps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
-from tests.simulation.test_queue import submit_job
-from tests.simulation.test_scenarios import finish_job, start_job
+from tests.support.simulation.jobs import finish_job, start_job
+from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.world import World
 
 

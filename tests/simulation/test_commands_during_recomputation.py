@@ -12,15 +12,14 @@ from soapstone.protocol.record import PROGRESS_PIN, Pin
 from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_recomputation import (
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.jobs import finish_job, start_job, update_skip_steps
+from tests.support.simulation.recomputation import (
     run_verification,
     start_rebuild,
     wait_for_recomputed_step,
     wait_for_result,
 )
-from tests.simulation.test_scenarios import finish_job, start_job
-from tests.simulation.test_skip_steps import update_skip_steps
-from tests.support.simulation.actions import retire_absent_nodes
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 

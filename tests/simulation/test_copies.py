@@ -1,7 +1,6 @@
 """Surplus, lost and kept copies, and backups, in the simulator."""
 
 import pytest
-from msgspec.structs import replace
 
 from soapstone.controller.archive import archiver
 from soapstone.controller.backups.backup_schedule import MAX_WAITING_STEP_COUNT
@@ -11,20 +10,19 @@ from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.job import status
 from soapstone.controller.verdicts import quarantine
 from soapstone.operations.doctor import judge_kept_steps
-from soapstone.protocol import api, messages
+from soapstone.protocol import messages
 from soapstone.protocol.storage_notes import describe_lost_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_scenarios import (
+from tests.support.simulation.holders import list_host_sets
+from tests.support.simulation.jobs import finish_job, hold_job, start_job, update_checkpoint
+from tests.support.simulation.stored_steps import (
     corrupt_chunk,
-    finish_job,
     get_latest_key,
-    hold_job,
+    list_backup_steps,
     list_holders,
     list_stored_steps,
-    start_job,
 )
-from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 
@@ -32,17 +30,6 @@ from tests.support.simulation.world import World
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])
 def world(request):
     return World(seed=1, node_count=4, snapshot_interval=request.param)
-
-
-def update_checkpoint(world, job_id, **changes):
-    job = job_commands.find_job(world.coordinator, job_id).job
-    updated = replace(job, checkpoint=replace(job.checkpoint, **changes))
-    world.run_command(job_commands.update_job, job_id, api.Specification(updated))
-
-
-def list_backup_steps(world, backup_url):
-    urls = [url for url in world.backups if url.startswith(backup_url)]
-    return sorted(int(url.rpartition("-")[2]) for url in urls)
 
 
 def replace_holder(world, job_id):

@@ -15,41 +15,23 @@ from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages
 from soapstone.protocol.ranges import count_chunks
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_archive import wait_for_archive
-from tests.simulation.test_scenarios import (
-    finish_job,
-    get_latest_key,
-    hold_job,
-    list_holders,
-    start_job,
-)
 from tests.support.simulation import training
 from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.archive import wait_for_archive
+from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.stored_steps import (
+    STATE_BYTES,
+    count_racks,
+    get_latest_key,
+    list_holders,
+)
 from tests.support.simulation.training import CHUNK_COUNT
 from tests.support.simulation.world import World, build_node
-
-STATE_BYTES = 1000
 
 
 @pytest.fixture
 def archives_jobs(monkeypatch):
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
-
-
-def count_racks(world, job_id):
-    """Return the least number of racks that hold a chunk of a stored step."""
-    return min(
-        len(
-            {
-                agent.node.rack
-                for agent in world.agents.values()
-                if agent.is_alive
-                and chunk in agent.store.disk.list_valid_chunks(job_id, stored.checkpoint.key)
-            }
-        )
-        for stored in world.checker.records[job_id].list_checkpoints()
-        for chunk in range(CHUNK_COUNT)
-    )
 
 
 def add_rack(world, **fields):

@@ -13,16 +13,17 @@ from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_archive import ArchiveSchedule
-from tests.simulation.test_recomputation import (
+from tests.support.simulation import schedules
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.archive import ArchiveSchedule
+from tests.support.simulation.jobs import finish_job, start_job
+from tests.support.simulation.outcome import wait_for_service
+from tests.support.simulation.recomputation import (
     replace_nodes,
     wait_for_recomputed_step,
     wait_for_result,
 )
-from tests.simulation.test_scenarios import finish_job, list_stored_steps, start_job
-from tests.support.simulation import schedules
-from tests.support.simulation.actions import retire_absent_nodes
-from tests.support.simulation.outcome import wait_for_service
+from tests.support.simulation.stored_steps import list_stored_steps
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 

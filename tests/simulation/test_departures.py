@@ -3,7 +3,7 @@
 import pytest
 
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_scenarios import finish_job, start_job
+from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 

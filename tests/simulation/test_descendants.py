@@ -17,8 +17,14 @@ from soapstone.protocol.messages import StepWork, WorkerFailed
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import InitialState, InputFile
-from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.support.simulation.actions import finish_job
+from tests.support.simulation.faulty_nodes import (
+    build_child,
+    quarantine_node,
+    start_job_on_faulty_node,
+    train_parent,
+)
+from tests.support.simulation.jobs import delete_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 
@@ -26,17 +32,6 @@ from tests.support.simulation.world import World, build_node
 @pytest.fixture
 def world():
     return World(seed=1, node_count=3)
-
-
-def build_child(step, **overrides):
-    return build_job(step + 3, start_step=step, start_position=4 * step, **overrides)
-
-
-def train_parent(world, wrong_steps=(14,)):
-    job_id = start_job(world, min_step=30, wrong_steps=wrong_steps)
-    finish_job(world, job_id)
-    world.miscompute = lambda name, step: 0
-    return job_id
 
 
 def train_child(world, parent_id, step):
@@ -56,11 +51,6 @@ def start_verification(world, job_id):
     machine = load_job(world, job_id)
     world.run_until(lambda: machine.replicas.is_surveyed)
     verify_job(machine, VerifyRequest())
-
-
-def delete_job(world, job_id):
-    job_commands.delete_job(world.coordinator, job_id).flush()
-    world.queue.run_for(3)
 
 
 def archive_jobs(world, monkeypatch):
@@ -171,7 +161,7 @@ def test_an_init_from_of_a_wrong_step_fails_or_is_refused(world, monkeypatch, is
 
 
 def test_an_init_from_of_a_suspect_step_is_suspect(world):
-    parent_id = start_job(world)
+    parent_id = start_job_on_faulty_node(world)
     job_commands.cancel_job(world.coordinator.jobs[parent_id])
     step = world.wait_for_status(parent_id, "cancelled").step
     job = build_fine_tuning(world, parent_id, step)
@@ -181,7 +171,7 @@ def test_an_init_from_of_a_suspect_step_is_suspect(world):
 
 
 def test_a_child_is_suspect_until_its_cancelled_parent_is_verified(world):
-    parent_id = start_job(world)
+    parent_id = start_job_on_faulty_node(world)
     world.run_command(job_commands.cancel_job, parent_id)
     world.queue.run_for(5)
     child_id = train_child(world, parent_id, 20)
@@ -230,7 +220,7 @@ def test_a_clean_check_outlasts_its_controller(world, monkeypatch):
 
 
 def test_a_report_that_no_controller_has_stored_returns_with_the_node(world):
-    job_id = start_job(world, wrong_steps=[14])
+    job_id = start_job_on_faulty_node(world, wrong_steps=[14])
     world.controllers[-1].kill()
     report = WorkerFailed(job_id=job_id, generation=1, kind="miscomputation", reason="core 3")
     world.agents["node0"].store.disk.miscomputation = report

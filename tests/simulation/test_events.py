@@ -8,8 +8,8 @@ from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.controller.job import loss_spikes
 from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_queue import submit_job
-from tests.simulation.test_scenarios import finish_job, start_job
+from tests.support.simulation.jobs import finish_job, start_job
+from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.world import World
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from soapstone.protocol import messages
-from tests.simulation.test_scenarios import start_job
 from tests.support.simulation.actions import drop_messages, fail_over
+from tests.support.simulation.jobs import start_job
 from tests.support.simulation.world import World
 
 

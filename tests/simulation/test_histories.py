@@ -3,7 +3,7 @@
 import pytest
 
 from soapstone.protocol import registry
-from tests.support.simulation.history import History, list_cases
+from tests.support.simulation.history import TWO_TIMELINES, History, list_cases
 
 PAUSED_JOB = (
     "nodes 3; drain 2; submit; train 3; (cancel; archive|wait 0); snapshot; resume; train 20; "
@@ -13,11 +13,6 @@ CANCELLED_JOB = "nodes 3; submit keep_every=10; train 12; pin best 10; cancel; s
 LOSE_COMMAND = "kill 0; restore; start 1 2; served"
 WRONG_JOB = "nodes 3; submit keep_every=10; miscompute 14; finish; export 20"
 OVERRIDE = "kill all; restore; start 3 4; refused; override"
-TWO_TIMELINES = (
-    "nodes 3; submit keep_every=10; (miscompute 14|wait 0); train 5; pause; snapshot; resume; "
-    "train 25; pause; pin old; export; snapshot old; kill all; restore; start 3 4; refused; "
-    "override; continue; resume; train 12; pause; pin new; snapshot new"
-)
 
 RESTORES = {
     "a_frozen_controller_wakes_in_its_restored_term": (

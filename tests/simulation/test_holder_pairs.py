@@ -13,16 +13,15 @@ from soapstone.controller.replication.trimming import plan_trim
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Shard
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_copy_placement import STATE_BYTES, count_racks
-from tests.simulation.test_full_disk_recovery import LimitedDisk
-from tests.simulation.test_scenarios import (
-    finish_job,
-    get_latest_key,
-    hold_job,
-    list_holders,
-    start_job,
-)
 from tests.support.simulation.holders import list_host_sets
+from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.limited_disk import LimitedDisk
+from tests.support.simulation.stored_steps import (
+    STATE_BYTES,
+    count_racks,
+    get_latest_key,
+    list_holders,
+)
 from tests.support.simulation.training import CHUNK_COUNT
 from tests.support.simulation.world import World, build_node
 

@@ -9,8 +9,8 @@ from soapstone.controller.job.run import Run
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_queue import submit_job
-from tests.simulation.test_scenarios import finish_job
+from tests.support.simulation.jobs import finish_job
+from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.world import World
 
 

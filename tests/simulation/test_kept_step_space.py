@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from soapstone.protocol import messages
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_copy_placement import STATE_BYTES
-from tests.simulation.test_scenarios import start_job
+from tests.support.simulation.jobs import start_job
+from tests.support.simulation.stored_steps import STATE_BYTES
 from tests.support.simulation.world import World
 
 

@@ -13,8 +13,8 @@ from soapstone.protocol import messages
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_copies import list_backup_steps, update_checkpoint
-from tests.simulation.test_scenarios import finish_job, hold_job, list_stored_steps, start_job
+from tests.support.simulation.jobs import finish_job, hold_job, start_job, update_checkpoint
+from tests.support.simulation.stored_steps import list_backup_steps, list_stored_steps
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 

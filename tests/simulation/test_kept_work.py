@@ -4,10 +4,10 @@ import pytest
 
 from soapstone.controller.job.faults import REPORTED_FAULT_COUNT
 from soapstone.runtime import kept_work
-from tests.simulation.test_scenarios import finish_job, start_job
 from tests.support.simulation import training
 from tests.support.simulation.agent import Worker
 from tests.support.simulation.events import ViolationError
+from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.schedules import ChurnSchedule
 from tests.support.simulation.world import World
 

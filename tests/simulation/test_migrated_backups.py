@@ -7,9 +7,9 @@ from soapstone.controller.commands import job_commands
 from soapstone.controller.upgrade.legacy_values import LegacyRecord, LegacyRegistry, convert_record
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_copies import list_backup_steps, update_checkpoint
-from tests.simulation.test_scenarios import hold_job, start_job
 from tests.support.simulation.actions import drop_messages, fail_over, finish_job
+from tests.support.simulation.jobs import hold_job, start_job, update_checkpoint
+from tests.support.simulation.stored_steps import list_backup_steps
 from tests.support.simulation.world import World
 
 

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
-from tests.simulation.test_descendants import build_child, train_parent
 from tests.support.simulation.actions import finish_job
+from tests.support.simulation.faulty_nodes import build_child, train_parent
 from tests.support.simulation.training import compute_reference_digest
 from tests.support.simulation.world import World
 

@@ -7,7 +7,7 @@ from soapstone.protocol.api import PinRequest, Specification, Submission
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_queue import submit_job
+from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 

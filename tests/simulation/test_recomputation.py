@@ -12,54 +12,25 @@ from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_queue import submit_job
-from tests.simulation.test_scenarios import finish_job, hold_job, list_stored_steps, start_job
-from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.recomputation import (
+    replace_nodes,
+    run_verification,
+    start_child,
+    start_rebuild,
+    wait_for_recomputed_step,
+    wait_for_result,
+)
 from tests.support.simulation.schedules import Schedule
+from tests.support.simulation.shared_cluster import submit_job
+from tests.support.simulation.stored_steps import list_stored_steps
 from tests.support.simulation.training import build_job
-from tests.support.simulation.world import World, build_node
+from tests.support.simulation.world import World
 
 
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])
 def world(request):
     return World(seed=1, node_count=2, snapshot_interval=request.param)
-
-
-def replace_nodes(world, job_id):
-    """Take both holders of every chunk away, and add two empty nodes."""
-    for index in range(2):
-        world.agents[f"node{index}"].kill()
-        world.add_node(build_node(f"node{index + 2}"))
-    retire_absent_nodes(world)
-    world.queue.run_for(3)
-    return world.get_status(job_id).step
-
-
-def wait_for_recomputed_step(world, job_id, step):
-    def has_step():
-        recomputation = world.checker.records[job_id].recomputation
-        return recomputation is not None and recomputation.step >= step
-
-    world.run_until(has_step, 120)
-
-
-def wait_for_result(world, job_id):
-    writer = world.coordinator.jobs[job_id].writer
-    world.run_until(lambda: writer.is_idle and not writer.desired.is_recomputing, 200)
-    return world.wait_for_status(job_id)
-
-
-def run_verification(world, job_id, from_step=None, to_step=None):
-    world.run_command(verify_job, job_id, VerifyRequest(from_step, to_step))
-    return wait_for_result(world, job_id)
-
-
-def start_rebuild(world, recomputed_step=20):
-    job_id = start_job(world, min_step=110, last_step=120, checkpoint=Checkpoint(keep_latest=0))
-    step = replace_nodes(world, job_id)
-    world.run_command(rebuild_job, job_id)
-    wait_for_recomputed_step(world, job_id, recomputed_step)
-    return job_id, step
 
 
 def wait_for_load(world, job_id):
@@ -135,15 +106,6 @@ def test_a_rebuild_restores_the_kept_steps_that_it_passes(world):
     counts = {key.step: world.checker.count_copies(job_id, key) for key in keys}
     assert counts == {10: 2, 20: 2, 30: 2}
     assert all(key.generation > 1 for key in keys)
-
-
-def start_child(world):
-    parent_id = start_job(world, last_step=10)
-    finish_job(world, parent_id)
-    job = build_job(40, start_step=10, start_position=40, checkpoint=Checkpoint(keep_every=20))
-    job_id = world.submit_job(job, "child", Origin(parent_id, 10))
-    world.wait_for_status(job_id, min_step=14)
-    return parent_id, job_id
 
 
 def test_a_rebuild_without_its_origin_is_refused_and_loses_nothing(world):

@@ -8,14 +8,14 @@ from soapstone.protocol.api import VerifyRequest
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_recomputation import (
+from tests.support.simulation.actions import retire_absent_nodes
+from tests.support.simulation.jobs import finish_job, start_job
+from tests.support.simulation.recomputation import (
     replace_nodes,
     start_child,
     wait_for_recomputed_step,
     wait_for_result,
 )
-from tests.simulation.test_scenarios import finish_job, start_job
-from tests.support.simulation.actions import retire_absent_nodes
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 

@@ -4,9 +4,8 @@ import random
 
 import pytest
 
-from tests.simulation.test_histories import TWO_TIMELINES
-from tests.simulation.test_scenarios import list_stored_steps
-from tests.support.simulation.history import History
+from tests.support.simulation.history import TWO_TIMELINES, History
+from tests.support.simulation.stored_steps import list_stored_steps
 
 
 def draw_start_order(generator, node_count):

@@ -1,7 +1,7 @@
 """A job grows and shrinks at a commit, and keeps its workers."""
 
 from soapstone.spec.job import Resources
-from tests.simulation.test_scenarios import finish_job, start_job
+from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 

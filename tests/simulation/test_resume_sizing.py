@@ -11,7 +11,7 @@ from soapstone.controller.planning.estimates import Estimates
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
-from tests.simulation.test_queue import submit_job
+from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.world import World
 
 

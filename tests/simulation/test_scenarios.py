@@ -14,6 +14,13 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Model, Resources
 from tests.support.simulation.disk import CORRUPT
+from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.stored_steps import (
+    corrupt_chunk,
+    get_latest_key,
+    list_holders,
+    list_stored_steps,
+)
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 
@@ -21,48 +28,6 @@ from tests.support.simulation.world import World, build_node
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])
 def world(request):
     return World(seed=1, node_count=4, snapshot_interval=request.param)
-
-
-def start_job(world, min_step=3, last_step=30, **overrides):
-    job_id = world.submit_job(build_job(last_step, **overrides))
-    world.wait_for_status(job_id, "running", min_step)
-    return job_id
-
-
-def finish_job(world, job_id):
-    status = world.wait_for_status(job_id, "finished", seconds=200)
-    world.queue.run_for(1)
-    world.checker.check_history(job_id)
-    return status
-
-
-def get_latest_key(world, job_id):
-    return world.checker.records[job_id].latest.checkpoint.key
-
-
-def list_holders(world, job_id, chunk=0):
-    key = get_latest_key(world, job_id)
-    agents = world.agents.items()
-    return [
-        name for name, item in agents if chunk in item.store.disk.list_valid_chunks(job_id, key)
-    ]
-
-
-def list_stored_steps(world, job_id):
-    disks = [agent.store.disk for agent in world.agents.values()]
-    return sorted({segment.key.step for disk in disks for segment in disk.segments[job_id]})
-
-
-def corrupt_chunk(world, job_id, name, chunk=0):
-    for values in world.agents[name].store.disk.segments[job_id].values():
-        if chunk in values:
-            values[chunk] = CORRUPT
-
-
-def hold_job(world, job_id):
-    world.run_command(job_commands.pause_job, job_id)
-    world.wait_for_status(job_id, "paused")
-    world.queue.run_for(1)
 
 
 def test_a_job_without_faults_keeps_only_its_last_step(world):

@@ -3,19 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.commands import job_commands
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.errors import InputError
+from tests.support.simulation.jobs import update_skip_steps
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
-
-
-def update_skip_steps(world, job_id, *steps):
-    def run_update(machine):
-        job = replace(machine.job, skip_steps=steps)
-        job_commands.update_job(machine, replace(machine.specification, job=job))
-
-    world.run_command(run_update, job_id)
 
 
 def test_only_uncommitted_steps_can_change():

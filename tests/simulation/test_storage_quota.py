@@ -11,9 +11,8 @@ from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Model
-from tests.simulation.test_copies import update_checkpoint
-from tests.simulation.test_queue import submit_job
-from tests.simulation.test_scenarios import finish_job, hold_job
+from tests.support.simulation.jobs import finish_job, hold_job, update_checkpoint
+from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.world import World
 
 STEP_BYTES = 2000

@@ -7,8 +7,8 @@ from soapstone.controller.commands import job_commands
 from soapstone.protocol import api, messages
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES, DEFAULT_IDLE_MEMORY_BYTES
 from soapstone.spec.job import Checkpoint, Resources
-from tests.simulation.test_scenarios import start_job
 from tests.support.simulation import training
+from tests.support.simulation.jobs import start_job
 from tests.support.simulation.world import World
 
 

@@ -9,7 +9,7 @@ from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.stragglers import adaptation
 from soapstone.protocol import messages
 from soapstone.spec.job import Resources
-from tests.simulation.test_scenarios import start_job
+from tests.support.simulation.jobs import start_job
 from tests.support.simulation.schedules import Schedule
 from tests.support.simulation.world import World
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from soapstone.controller.commands import job_commands, recomputation_commands
 from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_scenarios import hold_job, start_job
-from tests.simulation.test_suspect_steps import quarantine_node
 from tests.support.simulation.actions import finish_job, kill_nodes
+from tests.support.simulation.faulty_nodes import quarantine_node
+from tests.support.simulation.jobs import hold_job, start_job
 from tests.support.simulation.outcome import wait_for_service
 from tests.support.simulation.witness import ReplicaFile
 from tests.support.simulation.world import World

@@ -12,13 +12,13 @@ from soapstone.protocol.api import PinRequest
 from soapstone.protocol.messages import StepWork
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
-from soapstone.spec.job import Checkpoint
-from tests.simulation.test_recomputation import (
+from tests.support.simulation.faulty_nodes import quarantine_node, start_job_on_faulty_node
+from tests.support.simulation.jobs import finish_job, hold_job
+from tests.support.simulation.recomputation import (
     run_verification,
     start_child,
     wait_for_recomputed_step,
 )
-from tests.simulation.test_scenarios import finish_job, hold_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 
@@ -26,19 +26,6 @@ from tests.support.simulation.world import World
 @pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])
 def world(request):
     return World(seed=1, node_count=3, snapshot_interval=request.param)
-
-
-def start_job(world, min_step=22, wrong_steps=()):
-    world.miscompute = lambda name, step: int(name == "node0" and step in wrong_steps)
-    job_id = world.submit_job(build_job(30, checkpoint=Checkpoint(keep_every=10)))
-    if wrong_steps:
-        world.checker.miscomputed_job_ids.add(job_id)
-    world.wait_for_status(job_id, min_step=min_step)
-    return job_id
-
-
-def quarantine_node(world):
-    quarantine.quarantine_node(world.coordinator, "node0", "core 3 is wrong")
 
 
 def pause_and_resume(world, job_id):
@@ -51,7 +38,7 @@ def kill_controller(world, job_id):
 
 
 def test_a_job_stops_by_itself_if_a_quarantined_node_has_committed_a_wrong_step(world):
-    job_id = start_job(world, wrong_steps=[14])
+    job_id = start_job_on_faulty_node(world, wrong_steps=[14])
     world.agents["node0"].worker.fail("miscomputation")
     status = world.wait_for_status(job_id, "failed")
     assert (status.wrong_step, status.suspect_steps) == (14, None)
@@ -60,7 +47,7 @@ def test_a_job_stops_by_itself_if_a_quarantined_node_has_committed_a_wrong_step(
 
 def test_only_the_steps_since_the_kept_one_before_the_last_clean_check_are_verified(world):
     world.work["node0"] = StepWork(recomputation_count=CLEAN_RECOMPUTATION_COUNT // 5)
-    job_id = start_job(world)
+    job_id = start_job_on_faulty_node(world)
     quarantine_node(world)
     status = finish_job(world, job_id)
     assert (status.recomputation.first_step, status.suspect_steps) == (11, None)
@@ -69,7 +56,7 @@ def test_only_the_steps_since_the_kept_one_before_the_last_clean_check_are_verif
 
 @pytest.mark.parametrize("interrupt", [pause_and_resume, kill_controller])
 def test_an_interrupted_verification_continues(world, interrupt):
-    job_id = start_job(world, wrong_steps=[14])
+    job_id = start_job_on_faulty_node(world, wrong_steps=[14])
     world.miscompute = lambda name, step: 0
     quarantine_node(world)
     wait_for_recomputed_step(world, job_id, 3)
@@ -78,7 +65,7 @@ def test_an_interrupted_verification_continues(world, interrupt):
 
 
 def test_a_successor_that_finds_only_the_quarantine_verifies_its_steps(world):
-    job_id = start_job(world, wrong_steps=[14])
+    job_id = start_job_on_faulty_node(world, wrong_steps=[14])
     world.controllers[-1].write_record = lambda write: None
     quarantine_node(world)
     world.wait_for_registry()
@@ -90,7 +77,7 @@ def test_a_successor_that_finds_only_the_quarantine_verifies_its_steps(world):
 def test_a_finished_job_is_verified(world, monkeypatch, resident_count):
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", resident_count)
     world.work["node0"] = StepWork(recomputation_count=CLEAN_RECOMPUTATION_COUNT // 5)
-    job_id = start_job(world, min_step=30, wrong_steps=[28])
+    job_id = start_job_on_faulty_node(world, min_step=30, wrong_steps=[28])
     world.queue.run_for(20)
     assert (job_id in world.coordinator.jobs) == bool(resident_count)
     quarantine_node(world)
@@ -98,7 +85,7 @@ def test_a_finished_job_is_verified(world, monkeypatch, resident_count):
 
 
 def test_unverified_steps_outlast_the_quarantine_and_need_an_explicit_step(world):
-    job_id = start_job(world)
+    job_id = start_job_on_faulty_node(world)
     quarantine_node(world)
     wait_for_recomputed_step(world, job_id, 3)
     world.run_command(cancel_verification, job_id)
@@ -141,7 +128,7 @@ def test_a_restore_keeps_the_resume_over_steps_that_cannot_be_recomputed(world):
 
 
 def test_a_users_verification_postpones_the_automatic_one(world):
-    job_id = start_job(world, wrong_steps=[14])
+    job_id = start_job_on_faulty_node(world, wrong_steps=[14])
     quarantine_node(world)
     wait_for_recomputed_step(world, job_id, 3)
     run_verification(world, job_id, 21, 21)
@@ -149,7 +136,7 @@ def test_a_users_verification_postpones_the_automatic_one(world):
 
 
 def test_a_job_that_has_resumed_from_a_wrong_step_fails_too(world):
-    parent_id = start_job(world, min_step=30, wrong_steps=[14])
+    parent_id = start_job_on_faulty_node(world, min_step=30, wrong_steps=[14])
     world.miscompute = lambda name, step: 0
     job_ids = {}
     for step in (10, 20):
@@ -165,7 +152,7 @@ def test_a_job_that_has_resumed_from_a_wrong_step_fails_too(world):
 
 
 def test_an_earlier_wrong_step_releases_the_step_that_was_taken_for_verified(world):
-    job_id = start_job(world, min_step=30, wrong_steps=[14, 24])
+    job_id = start_job_on_faulty_node(world, min_step=30, wrong_steps=[14, 24])
     assert run_verification(world, job_id, 21).wrong_step == 24
     assert run_verification(world, job_id).wrong_step == 14
     names = {pin.name for pin in world.checker.records[job_id].pins}

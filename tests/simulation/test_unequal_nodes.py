@@ -16,10 +16,10 @@ from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
-from tests.simulation.test_queue import SharedSchedule, submit_job, wait_for_node_count
-from tests.simulation.test_scenarios import finish_job, start_job
 from tests.support.planning import describe_cluster, describe_job
 from tests.support.simulation import training
+from tests.support.simulation.jobs import finish_job, start_job
+from tests.support.simulation.shared_cluster import SharedSchedule, submit_job, wait_for_node_count
 from tests.support.simulation.world import World, build_node
 
 GIB = 2**30

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.commands import job_commands
 from soapstone.spec.job import Resources
-from tests.simulation.test_scenarios import finish_job, start_job
+from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.world import World
 
 

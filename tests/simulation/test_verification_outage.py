@@ -5,10 +5,10 @@ import pytest
 from soapstone.controller.commands.reservations import set_drained
 from soapstone.protocol.record import Origin
 from soapstone.spec.job import Checkpoint
-from tests.simulation.test_descendants import delete_job, train_parent
-from tests.simulation.test_recomputation import wait_for_recomputed_step
-from tests.simulation.test_suspect_steps import quarantine_node
 from tests.support.simulation.actions import kill_nodes, restart_nodes
+from tests.support.simulation.faulty_nodes import quarantine_node, train_parent
+from tests.support.simulation.jobs import delete_job
+from tests.support.simulation.recomputation import wait_for_recomputed_step
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 

@@ -5,8 +5,8 @@ import pytest
 from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.protocol.api import VerifyRequest
 from soapstone.spec.errors import InputError
-from tests.simulation.test_recomputation import run_verification
 from tests.support.simulation.actions import finish_job
+from tests.support.simulation.recomputation import run_verification
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 

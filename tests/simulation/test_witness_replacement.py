@@ -1,7 +1,7 @@
 """A takeover replaces a witness whose disk is new, before the coordinator runs."""
 
-from tests.simulation.test_scenarios import start_job
 from tests.support.simulation.actions import finish_job
+from tests.support.simulation.jobs import start_job
 from tests.support.simulation.world import World
 
 

@@ -14,8 +14,7 @@ from soapstone.storage import compaction
 from soapstone.storage.errors import DiskError
 from soapstone.storage.service import StoreService
 from soapstone.storage.writer import AppliedGradient
-from tests.storage.test_discarding import discard_numbers
-from tests.storage.test_redo_log import copy_state
+from tests.support.store_operations import copy_state, discard_numbers
 from tests.support.stores import (
     SECRET,
     TIMEOUT_SECONDS,

@@ -15,7 +15,7 @@ from soapstone.storage.concurrent_writer import ConcurrentWriter
 from soapstone.storage.errors import StoreWriteError
 from soapstone.storage.replayer import serve_replays
 from soapstone.storage.writer import AppliedGradient, StateWriter
-from tests.storage.test_replayer import use_replayer
+from tests.support.store_operations import use_replayer
 from tests.support.stores import (
     JOB_ID,
     SECRET,

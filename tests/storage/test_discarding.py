@@ -8,9 +8,8 @@ from pathlib import Path
 import pytest
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.messages import DiscardChunks, Fence, Holding
-from soapstone.protocol.ranges import build_ranges, iterate_chunks
-from soapstone.storage.discarding import discard_chunks
+from soapstone.protocol.messages import Fence
+from tests.support.store_operations import discard_numbers
 from tests.support.stores import (
     JOB_ID,
     LoggedTraining,
@@ -21,14 +20,6 @@ from tests.support.stores import (
 )
 
 KEY = StateKey(1, 1)
-
-
-def discard_numbers(served, key, numbers, generation=1, is_cancelled=None):
-    """Return the chunks that remain."""
-    holding = Holding(key, build_ranges(numbers))
-    request = DiscardChunks(job_id=JOB_ID, generation=generation, holding=holding)
-    reply = discard_chunks(served.store, request, is_cancelled or threading.Event())
-    return list(iterate_chunks(reply.remaining.chunks))
 
 
 def test_a_segment_is_rewritten_without_its_surplus_chunks(open_store, states):

@@ -4,7 +4,6 @@ import errno
 import os
 import subprocess
 import sys
-import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,13 +11,12 @@ import pytest
 
 from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.messages import CopyChunks
 from soapstone.storage.client import StateReader
-from soapstone.storage.copying import copy_chunks
 from soapstone.storage.errors import ChunksUnavailableError, StoreWriteError
 from soapstone.storage.snapshots import SnapshotSchedule
 from soapstone.storage.writer import AppliedGradient
 from tests.support.planning import describe_job
+from tests.support.store_operations import ALL_CHUNKS, copy_state
 from tests.support.stores import (
     JOB_ID,
     SECRET,
@@ -32,7 +30,6 @@ from tests.support.stores import (
     write_states,
 )
 
-ALL_CHUNKS = [0, 1, 2, 7]
 OFFSET_IN_CHUNK_1 = 100
 
 
@@ -43,12 +40,6 @@ def training(states):
 
 def list_steps(store):
     return sorted(int(path.name.split("-")[0]) for path in store.list_files())
-
-
-def copy_state(target, sources, key, generation=1, chunks=ALL_CHUNKS):
-    source = build_location(sources, key, chunks)
-    request = CopyChunks(job_id=JOB_ID, generation=generation, copy_id=1, source=source)
-    copy_chunks(target.store, request, SECRET, threading.Event())
 
 
 def scrub_store(store):

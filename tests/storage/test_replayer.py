@@ -1,9 +1,7 @@
 """A holder replays every extended chain before its owner reports the step."""
 
 import os
-import socket
 import threading
-from contextlib import closing, contextmanager
 from multiprocessing.connection import wait
 
 import numpy as np
@@ -15,11 +13,9 @@ from soapstone.storage import replayer
 from soapstone.storage.client import StateReader
 from soapstone.storage.errors import StoreWriteError
 from soapstone.storage.replayer import serve_replays
-from soapstone.storage.server import StoreServer
 from soapstone.storage.writer import AppliedGradient
-from soapstone.transport.address import get_listener_address, open_listener
-from soapstone.transport.connection import Connection
 from tests.support.commands import wait_until
+from tests.support.store_operations import use_replayer
 from tests.support.stores import (
     SECRET,
     TIMEOUT_SECONDS,
@@ -34,30 +30,6 @@ from tests.support.stores import (
 @pytest.fixture
 def stores(open_store):
     return [open_store(name, 1) for name in "ab"]
-
-
-def use_replayer(store, run_child):
-    """Run `run_child` on a thread in place of each child process. Return the list of threads."""
-    threads = []
-
-    @contextmanager
-    def start_child():
-        parent, child = map(Connection, socket.socketpair())
-
-        def run_and_close():
-            with closing(child):
-                run_child(child)
-
-        threads.append(threading.Thread(target=run_and_close))
-        threads[-1].start()
-        with closing(parent):
-            yield parent
-
-    listener = open_listener("127.0.0.1")
-    store.server.close()
-    store.address = get_listener_address(listener)
-    store.server = StoreServer(store.store, listener, SECRET, start_child)
-    return threads
 
 
 def count_links(store, key, number):

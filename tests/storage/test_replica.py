@@ -14,7 +14,6 @@ from soapstone.protocol.witness import (
     MAX_PAGE_BYTES,
     Append,
     Change,
-    LogState,
     Page,
     Position,
     Progress,
@@ -24,19 +23,8 @@ from soapstone.protocol.witness import (
 )
 from soapstone.storage.errors import DiskError
 from soapstone.storage.replica import Replica
-from soapstone.storage.replica_files import DATABASE_NAME, RESERVE_NAME, ReplicaFiles
-
-RESERVE_BYTES = 4 << 20
-ENTRIES = {f"jobs/{index:03}": random.Random(index).randbytes(index * 5) for index in range(150)}
-
-
-def build_state(sequence, epoch=1):
-    return LogState(log_id="log", position=Position(0, epoch, sequence), epoch_ends=(Position(),))
-
-
-def build_copy(entries, sequence=1, epoch=1, **fields):
-    state = build_state(sequence, epoch)
-    return Append(epoch=epoch, state=state, change=Change(entries), **{"previous": None} | fields)
+from soapstone.storage.replica_files import DATABASE_NAME, RESERVE_NAME
+from tests.support.replica_files import ENTRIES, RESERVE_BYTES, build_copy, build_state, open_files
 
 
 def build_append(sequence, **change):
@@ -56,10 +44,6 @@ def read_entries(files):
             return entries
         entries |= page.entries
     return None
-
-
-def open_files(directory):
-    return closing(ReplicaFiles(directory, RESERVE_BYTES))
 
 
 @pytest.fixture

@@ -2,18 +2,23 @@
 
 import contextlib
 import re
+import shutil
 import signal
 import socket
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from soapstone.controller.metadata.checksummed_store import select_key
 from soapstone.controller.metadata.etcd_member import EtcdMember, MemberError
 from soapstone.controller.metadata.etcd_store import EtcdStore
-from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
 from soapstone.controller.options import EtcdOptions
 from soapstone.local.etcd import build_etcd_command, create_etcd_options
 from tests.support.commands import wait_until
+
+RECORD_KEY = "keys/record-key"
 
 
 def write_certificate(directory: Path) -> tuple[Path, Path]:
@@ -133,3 +138,28 @@ class EtcdCluster:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         return reservation.getsockname()[1]
+
+
+@pytest.fixture(scope="module")
+def shared_etcd(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("etcd")
+    with EtcdCluster(directory) as cluster:
+        yield cluster
+    for path in directory.glob("etcd*/member"):  # Each preallocates 128 MB.
+        shutil.rmtree(path)
+
+
+@contextlib.contextmanager
+def run_etcd_cluster(directory, arguments=()):
+    with EtcdCluster(directory, arguments=arguments) as cluster:
+        yield cluster
+    for name in cluster.names:  # Each preallocates 128 MB.
+        shutil.rmtree(directory / name)
+
+
+def corrupt_member(cluster, directory, index, pattern):
+    call_until_available(
+        EtcdStore(cluster.options).apply, Transaction(puts={RECORD_KEY: b"record-0"})
+    )
+    with cluster.stop_members(index):
+        assert flip_database_byte(directory / cluster.names[index], pattern) > 0

@@ -4,9 +4,11 @@ import json
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from soapstone.data.dataset import freeze_dataset
 from soapstone.kernels.constants import ARITHMETIC_VERSION
+from soapstone.models.config import attach_tokenizer
 from soapstone.spec.job import Job, Model, Optimizer
 
 EOS_TOKEN_ID = 0
@@ -168,3 +170,11 @@ def compute_reference_digests(job: Job) -> list[str]:
 
     trainer = ReferenceTrainer(job, thread_count=1)
     return [trainer.run_step(step)[1] for step in range(job.start_step + 1, job.last_step + 1)]
+
+
+def build_job_with_tokenizer(directory, content):
+    job = build_tiny_job(directory)
+    (directory / "tokenizer").mkdir(exist_ok=True)
+    (directory / "tokenizer/tokenizer.model").write_bytes(content)
+    files = {"tokenizer.model": content}
+    return replace(job, model=attach_tokenizer(job.model, str(directory / "tokenizer"), files))

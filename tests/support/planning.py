@@ -74,3 +74,19 @@ def build_deferring_plan(job, cluster, name, seed=0):
     stages = tuple(replace(stage, defer_weight_gradients=True) for stage in strategy.stages)
     tokens = strategy.micro_batch_tokens if name == "random" else job.data.max_sample_tokens
     return build_plan(job, cluster, replace(strategy, stages=stages, micro_batch_tokens=tokens))
+
+
+def build_two_groups(job, cluster, first_size):
+    """Return a plan of two stages: a few operators on `first_size` nodes, and the rest."""
+    strategy = plan_job(job, cluster, "data").strategy
+    (stage,) = strategy.stages
+    cut = len(stage.splits) * first_size // len(cluster.nodes)
+    stages = (
+        replace(stage, splits=stage.splits[:cut], replicas=stage.replicas[:first_size]),
+        replace(stage, splits=stage.splits[cut:], replicas=stage.replicas[first_size:]),
+    )
+    return build_plan(job, cluster, replace(strategy, stages=stages, micro_batch_tokens=256))
+
+
+def list_replica_names(plan):
+    return [[plan.nodes[node] for (node,) in stage.replicas] for stage in plan.strategy.stages]

@@ -1,5 +1,13 @@
 """Job files with weighted sources on generated token files."""
 
+import msgspec
+
+from soapstone.jobs.compare import list_changes
+from soapstone.jobs.continuation import is_continuation
+from soapstone.jobs.resolve import resolve_job
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.job import Job
+from soapstone.spec.job_checks import check_job_values
 from tests.support.commands import write_job_file
 from tests.support.jobs import EOS_TOKEN_ID, generate_tokens
 
@@ -19,6 +27,7 @@ PHASES = [
     {"start_step": 5, "weights": {"web": 0, "code": 4}},
     {"start_step": 6, "weights": {"web": 1}, "global_batch_size": 3},
 ]
+PLAIN_DATA = {"paths": ["web-[0-9].bin"]}
 
 
 def write_recipe(directory, sources=SOURCES, *, data=None, **settings):
@@ -33,3 +42,16 @@ def write_recipe(directory, sources=SOURCES, *, data=None, **settings):
             tokens[:token_count].tofile(directory / f"{name}.bin")
             tokens[token_count:].tofile(directory / f"{name}-validation.bin")
     return path
+
+
+def resolve_recipe(directory, sources=SOURCES, *overrides, origin=None, **settings):
+    """Return the job as a node decodes it, after checking that `train` can resume it."""
+    path = write_recipe(directory, sources, **settings)
+    job = resolve_job(path, overrides, origin=origin, continues_epoch=True)
+    assert origin is None or is_continuation(job, origin[0])
+    job = msgspec.json.decode(msgspec.json.encode(job), type=Job)
+    check_job_values(job)
+    repeated = resolve_job(path, overrides, previous=job)
+    assert list_changes(job, repeated) == []
+    assert compute_job_fingerprint(repeated) == compute_job_fingerprint(job)
+    return job

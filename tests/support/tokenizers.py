@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import numpy as np
 from tokenizers import (
     AddedToken,
     Tokenizer,
@@ -12,6 +13,8 @@ from tokenizers import (
     processors,
     trainers,
 )
+
+from soapstone.data.tokenize import tokenize_files
 
 TEXT = "red kite 12345, cafe\u0301 <turn> a</s> it's <|endoftext|>\n\n  red"
 SPECIAL_TOKENS = ["<unk>", "<s>", "</s>"]
@@ -41,3 +44,9 @@ def write_tokenizer(directory, style="words", files=None, **settings) -> Path:
     for name, values in ({"tokenizer_config.json": settings} | (files or {})).items():
         (directory / name).write_text(json.dumps(values))
     return directory
+
+
+def tokenize_text(directory, tokenizer, text=TEXT, **options):
+    (directory / "a.txt").write_text(text, "utf-8")
+    result = tokenize_files([f"{directory}/a.txt"], str(tokenizer), directory / "a.bin", **options)
+    return np.fromfile(result.path, result.dtype).tolist()

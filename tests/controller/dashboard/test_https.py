@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import Error, expect
 
-from tests.controller.dashboard.conftest import issue_trusted_certificate, open_page, sign_in
+from tests.support.browser import issue_trusted_certificate, open_page, sign_in
 from tests.support.controllers import TOKEN, ControllerProcess
 
 pytestmark = pytest.mark.process

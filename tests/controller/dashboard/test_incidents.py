@@ -21,12 +21,12 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.jobs.resolve import resolve_job
 from soapstone.protocol.messages import Heartbeat
 from soapstone.spec.job import Resources
-from tests.controller.dashboard.conftest import issue_trusted_certificate, open_page, sign_in
-from tests.end_to_end.test_cluster_commands import Session
+from tests.support.browser import issue_trusted_certificate, open_page, sign_in
 from tests.support.commands import BackgroundCommand, kill_member, wait_until, write_job_file
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.ended_jobs import write_finished_jobs
 from tests.support.etcd import EtcdCluster
+from tests.support.local_clusters import UserSession
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import build_node
 from tests.support.stub_nodes import run_stub_nodes
@@ -57,7 +57,7 @@ def test_a_killed_node_a_missing_file_and_a_failover(page, tls_files, tmp_path):
         standby = stack.enter_context(ControllerProcess(tmp_path / "second", **options))
         addresses = f"{active.address},{standby.address}"
         client = Client(addresses, TOKEN, 120, tls_files["certificate_file"])
-        session = Session(addresses, TOKEN)
+        session = UserSession(addresses, TOKEN)
         session.environment["SOAPSTONE_CA_FILE"] = str(tls_files["certificate_file"])
         nodes = {}
         for name in ("node0", "node1", "node2"):

@@ -22,12 +22,12 @@ from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import Heartbeat
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
-from tests.controller.dashboard.conftest import sign_in
-from tests.end_to_end.test_cluster_commands import start_local
+from tests.support.browser import sign_in
 from tests.support.commands import wait_until, write_job_file
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.history import generate_row, store_rows
 from tests.support.jobs import build_tiny_job
+from tests.support.local_clusters import start_local
 from tests.support.simulation.world import build_node
 from tests.support.stub_nodes import run_stub_nodes
 

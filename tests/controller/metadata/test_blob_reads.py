@@ -9,7 +9,7 @@ from soapstone.controller.metadata.blobs import get_blob_prefix, read_blobs, spl
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MAX_VALUE_BYTES, Transaction
 from soapstone.protocol.identity import hash_bytes
-from tests.controller.metadata.test_metadata import build_creation
+from tests.support.metadata_writes import build_creation
 
 
 class LimitedStore(SqliteStore):

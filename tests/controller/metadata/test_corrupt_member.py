@@ -1,6 +1,5 @@
 """One corrupt byte in the database of one of three real etcd members."""
 
-import contextlib
 import itertools
 import shutil
 import signal
@@ -19,38 +18,28 @@ from soapstone.controller.upgrade.migration import upgrade_store
 from soapstone.local.etcd import build_check_argument, list_lagging_members
 from soapstone.operations.etcd_checks import check_etcd
 from tests.support.commands import wait_until
-from tests.support.etcd import EtcdCluster, call_until_available, flip_database_byte
+from tests.support.etcd import (
+    RECORD_KEY,
+    call_until_available,
+    corrupt_member,
+    flip_database_byte,
+    run_etcd_cluster,
+)
 
 pytestmark = pytest.mark.process
-
-KEY = "keys/record-key"
-
-
-@contextlib.contextmanager
-def run_cluster(directory, arguments=()):
-    with EtcdCluster(directory, arguments=arguments) as cluster:
-        yield cluster
-    for name in cluster.names:  # Each preallocates 128 MB.
-        shutil.rmtree(directory / name)
-
-
-def corrupt_member(cluster, directory, index, pattern):
-    call_until_available(EtcdStore(cluster.options).apply, Transaction(puts={KEY: b"record-0"}))
-    with cluster.stop_members(index):
-        assert flip_database_byte(directory / cluster.names[index], pattern) > 0
 
 
 def commit_steps(store, first_step, last_step):
     for step in range(first_step, last_step + 1):
-        puts = {KEY: b"record-%d" % step, f"history/{step}": b"row"}
-        transaction = Transaction({KEY: b"record-%d" % (step - 1)}, puts)
+        puts = {RECORD_KEY: b"record-%d" % step, f"history/{step}": b"row"}
+        transaction = Transaction({RECORD_KEY: b"record-%d" % (step - 1)}, puts)
         outcome = call_until_available(store.apply, transaction)
-        assert outcome.is_applied or outcome.values[KEY] == puts[KEY]
+        assert outcome.is_applied or outcome.values[RECORD_KEY] == puts[RECORD_KEY]
 
 
 def check_steps(store, step):
     assert len(call_until_available(store.read_range, "history/", "", 100)) == step
-    assert call_until_available(store.read_value, KEY) == b"record-%d" % step
+    assert call_until_available(store.read_value, RECORD_KEY) == b"record-%d" % step
 
 
 @pytest.mark.parametrize(
@@ -58,7 +47,7 @@ def check_steps(store, step):
 )
 def test_a_corrupt_member_is_outvoted_and_named(tmp_path, index, pattern):
     """The member skips every commit, and its history, though empty, has no invalid checksum."""
-    with run_cluster(tmp_path) as cluster:
+    with run_etcd_cluster(tmp_path) as cluster:
         corrupt_member(cluster, tmp_path, index, pattern)
         commit_steps(EtcdStore(cluster.options), 1, 5)
         store = EtcdStore(cluster.options)
@@ -76,9 +65,9 @@ def test_a_corrupt_member_is_outvoted_and_named(tmp_path, index, pattern):
 @pytest.mark.parametrize("index", [0, 1], ids=["writer", "witness"])
 def test_one_members_inflated_revision_causes_no_rollback(tmp_path, index):
     """A starting member takes its revision from the last key of its database."""
-    with run_cluster(tmp_path) as cluster:
+    with run_etcd_cluster(tmp_path) as cluster:
         store = EtcdStore(cluster.options)
-        call_until_available(store.apply, Transaction(puts={KEY: b"record-0"}))
+        call_until_available(store.apply, Transaction(puts={RECORD_KEY: b"record-0"}))
         check_steps(store, 0)
         with cluster.stop_members(index):
             pattern = store.mark.revision.to_bytes(8) + b"_"
@@ -86,7 +75,7 @@ def test_one_members_inflated_revision_causes_no_rollback(tmp_path, index):
         store = EtcdStore(cluster.options)
         commit_steps(store, 1, 3)
         check_steps(store, 3)
-        assert store.members[index].read_ranges([select_key(KEY)]).revision > 2**16
+        assert store.members[index].read_ranges([select_key(RECORD_KEY)]).revision > 2**16
         cluster.processes[index].kill()
         commit_steps(store, 4, 5)
         check_steps(store, 5)
@@ -95,20 +84,20 @@ def test_one_members_inflated_revision_causes_no_rollback(tmp_path, index):
 @pytest.mark.parametrize("is_read", [False, True])
 def test_a_revision_below_the_mark_on_all_members_is_a_rollback(etcd_options, is_read):
     store = EtcdStore(etcd_options)
-    transaction = Transaction({KEY: None}, {KEY: b"record-0"})
-    assert store.read_value(KEY) is None
+    transaction = Transaction({RECORD_KEY: None}, {RECORD_KEY: b"record-0"})
+    assert store.read_value(RECORD_KEY) is None
     revision = store.mark.revision
     store.apply(transaction)
     assert store.mark.revision == revision + 1
     store.mark.raise_revision(revision + 100)
     with pytest.raises(RolledBackError):
-        store.read_value(KEY) if is_read else store.apply(transaction)
+        store.read_value(RECORD_KEY) if is_read else store.apply(transaction)
 
 
 def test_version_1_is_migrated_from_the_majority(tmp_path):
-    with run_cluster(tmp_path) as cluster:
+    with run_etcd_cluster(tmp_path) as cluster:
         store = EtcdStore(cluster.options)
-        values = {"version": b"1", "term": encode(Term(1, "old")), KEY: b"record-0"}
+        values = {"version": b"1", "term": encode(Term(1, "old")), RECORD_KEY: b"record-0"}
         call_until_available(store.apply_stored, Transaction(puts=values))
         with cluster.stop_members(0):
             for pattern in (b"record-0", b"/soapstone/version"):
@@ -129,7 +118,7 @@ def test_a_replaced_member_is_used_again(etcd_options):
 
 
 def test_the_alarm_of_etcds_own_check_stops_no_write(tmp_path):
-    with run_cluster(tmp_path, [build_check_argument("etcd", "1s")]) as cluster:
+    with run_etcd_cluster(tmp_path, [build_check_argument("etcd", "1s")]) as cluster:
         corrupt_member(cluster, tmp_path, 0, b"record-0")
         store = EtcdStore(cluster.options)
         wait_until(lambda: any("alarm:CORRUPT" in f.message for f in check_etcd(cluster.options)))
@@ -140,20 +129,20 @@ def test_the_alarm_of_etcds_own_check_stops_no_write(tmp_path):
 
 def test_no_intact_member_is_suspected_while_keys_change(etcd_options):
     store = EtcdStore(etcd_options)
-    store.apply(Transaction(puts={KEY: b"record-0"}))
+    store.apply(Transaction(puts={RECORD_KEY: b"record-0"}))
     with ThreadPoolExecutor() as executor:
         commits = executor.submit(commit_steps, EtcdStore(etcd_options), 1, 300)
         while not commits.done():
             list(scrub_pages(store))
-            assert store.read_value(KEY).startswith(b"record-")
+            assert store.read_value(RECORD_KEY).startswith(b"record-")
             assert store.corrupt_members == {}
         commits.result()
 
 
 def test_a_rolled_back_member_is_not_in_the_first_majority_with_a_stale_one(tmp_path):
-    with run_cluster(tmp_path) as cluster:
+    with run_etcd_cluster(tmp_path) as cluster:
         store = EtcdStore(cluster.options)
-        call_until_available(store.apply, Transaction(puts={KEY: b"record-0"}))
+        call_until_available(store.apply, Transaction(puts={RECORD_KEY: b"record-0"}))
         cluster.processes[0].kill()
         shutil.copytree(
             tmp_path / "etcd1", tmp_path / "old", ignore=shutil.ignore_patterns("*.tmp")
@@ -169,8 +158,10 @@ def test_a_rolled_back_member_is_not_in_the_first_majority_with_a_stale_one(tmp_
 
 
 def test_no_read_waits_for_the_timeout_of_a_frozen_witness(tmp_path):
-    with ThreadPoolExecutor() as executor, run_cluster(tmp_path) as cluster:
+    with ThreadPoolExecutor() as executor, run_etcd_cluster(tmp_path) as cluster:
         cluster.processes[1].send_signal(signal.SIGSTOP)
-        call_until_available(EtcdStore(cluster.options).apply, Transaction(puts={KEY: b"value"}))
+        call_until_available(
+            EtcdStore(cluster.options).apply, Transaction(puts={RECORD_KEY: b"value"})
+        )
         store = EtcdStore(replace(cluster.options, timeout_seconds=3600))
-        assert executor.submit(store.read_value, KEY).result(timeout=120) == b"value"
+        assert executor.submit(store.read_value, RECORD_KEY).result(timeout=120) == b"value"

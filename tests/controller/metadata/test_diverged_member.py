@@ -5,8 +5,7 @@ import pytest
 from soapstone.controller.metadata.etcd_member import MemberError
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
-from tests.controller.metadata.test_corrupt_member import KEY, corrupt_member, run_cluster
-from tests.support.etcd import call_until_available
+from tests.support.etcd import RECORD_KEY, call_until_available, corrupt_member, run_etcd_cluster
 
 pytestmark = pytest.mark.process
 
@@ -19,11 +18,11 @@ def refuse_request(*_):
 def cluster(tmp_path_factory):
     """Member 0 has skipped the change of `term` from old to new."""
     directory = tmp_path_factory.mktemp("etcd")
-    with run_cluster(directory) as cluster:
+    with run_etcd_cluster(directory) as cluster:
         store = EtcdStore(cluster.options)
         call_until_available(store.apply, Transaction(puts={"term": b"old"}))
         corrupt_member(cluster, directory, 0, b"record-0")
-        takeover = Transaction({"term": b"old", KEY: b"record-0"}, {"term": b"new"})
+        takeover = Transaction({"term": b"old", RECORD_KEY: b"record-0"}, {"term": b"new"})
         call_until_available(store.apply, takeover)
         yield cluster
 

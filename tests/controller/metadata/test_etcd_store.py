@@ -17,6 +17,7 @@ from soapstone.controller.options import EtcdOptions
 from soapstone.spec.errors import InputError
 from tests.support.commands import wait_until
 from tests.support.controllers import TOKEN, ControllerProcess
+from tests.support.errors import get_exception_text
 from tests.support.etcd import EtcdCluster, call_until_available
 from tests.support.simulation.training import build_job
 
@@ -29,15 +30,6 @@ def post_request(options, path, **body):
         response = session.post(f"{options.endpoints[0]}/v3/{path}", json=body, timeout=60)
     response.raise_for_status()
     return response.json()
-
-
-def get_exception_text(error_type, function, *arguments):
-    """Return the message of the `error_type` that `function` raises, or an empty string."""
-    try:
-        function(*arguments)
-    except error_type as error:
-        return str(error)
-    return ""
 
 
 def test_reads_are_ordered_by_the_log_and_make_no_revision(etcd_options):

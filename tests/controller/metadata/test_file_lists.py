@@ -7,7 +7,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.environment import RecordWrite
 from soapstone.controller.metadata.blobs import read_blobs
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
@@ -22,24 +21,11 @@ from soapstone.protocol.specification_blobs import (
     decode_segments,
     split_segments,
 )
-from soapstone.spec.job import InputFile, TokenFile
-from tests.controller.metadata.test_metadata import build_creation
 from tests.support.commands import wait_until
-from tests.support.simulation.training import build_job
+from tests.support.metadata_writes import build_blob, build_sweep_job, build_write
 from tests.support.threaded_controller import ThreadedController
 
 PREFIXES = ["blobs/", "file-list"]
-
-
-def build_sweep_job(seed, corpus="corpus"):
-    files = (
-        TokenFile(InputFile(f"/{corpus}/{i}", 200, "0"), "uint16", 0, 100) for i in range(1000)
-    )
-    return build_job(seed=seed, data=replace(build_job().data, files=tuple(files)))
-
-
-def build_blob(seed, corpus="corpus"):
-    return compress_specification(Specification(build_sweep_job(seed, corpus)))
 
 
 def test_a_takeover_reads_the_file_list_of_a_sweep_once(tmp_path, monkeypatch):
@@ -100,16 +86,6 @@ def repeat_call(function, *arguments):
             return function(*arguments)
         except MetadataUnavailableError:
             continue
-
-
-def build_write(job_id, previous, blob):
-    """Create or update a job, or delete it if `blob` is None."""
-    record = previous or replace(build_creation().record, job_id=job_id)
-    record = replace(record, sequence=record.sequence + 1, is_deleted=blob is None)
-    if blob is None:
-        return RecordWrite(expected=previous, record=record)
-    record = replace(record, specification_id=hash_bytes(blob))
-    return RecordWrite(expected=previous, record=record, blobs={hash_bytes(blob): blob})
 
 
 @pytest.mark.parametrize("seed", range(5))

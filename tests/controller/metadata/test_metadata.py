@@ -9,48 +9,14 @@ from msgspec.structs import replace
 from soapstone.controller.environment import RecordWrite
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import Transaction
-from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
-from soapstone.protocol.record import JobRecord
-from soapstone.spec.metrics import StepMetrics
+from tests.support.metadata_writes import begin_term, build_change, build_creation, build_row
 from tests.support.simulation.world import build_node
 
 
 @pytest.fixture
 def metadata(store):
     return Metadata(store)
-
-
-def begin_term(metadata, controller="first"):
-    return metadata.begin_term(metadata.read_leadership(), controller)
-
-
-def build_creation(blob=b"specification"):
-    record = JobRecord(
-        job_id="job",
-        name="name",
-        submitted_at=0.0,
-        start_step=0,
-        last_step=9,
-        specification_id=hash_bytes(blob),
-    )
-    return RecordWrite(expected=None, record=record, blobs={record.specification_id: blob})
-
-
-def build_change(previous, rows=(), blobs=None, **changes):
-    record = replace(previous.record, sequence=previous.record.sequence + 1, **changes)
-    return RecordWrite(expected=previous.record, record=record, rows=rows, blobs=blobs or {})
-
-
-def build_row(step):
-    return HistoryRow(
-        metrics=StepMetrics(step, 1.0, 1.0, 0.1, 8),
-        digest="0",
-        generation=1,
-        node_count=2,
-        committed_at=0.0,
-        step_seconds=1.0,
-    )
 
 
 def test_only_one_of_two_candidates_wins_and_a_pulse_defeats_both(metadata):

@@ -17,13 +17,8 @@ from soapstone.controller.metadata.store import MAX_OPERATIONS, MAX_VALUE_BYTES,
 from soapstone.protocol.checkpoint import Checkpoint, StateKey
 from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.protocol.registry import Account, Quarantine, Registry, Reservation
-from tests.controller.metadata.test_metadata import (
-    begin_term,
-    build_change,
-    build_creation,
-    build_row,
-)
 from tests.support.etcd import EtcdCluster, call_until_available
+from tests.support.metadata_writes import begin_term, build_change, build_creation, build_row
 
 PIN_COUNT = 301  # 100 of users, 100 origins, 64 kept steps, 32 of `keep_steps` and 5 backups.
 

@@ -51,6 +51,11 @@ from tests.support.simulation.world import World, build_node
 REFUSAL_SECONDS = 40.0
 SERVICE_SECONDS = 60.0
 TIMEOUT_SECONDS = 200.0
+TWO_TIMELINES = (
+    "nodes 3; submit keep_every=10; (miscompute 14|wait 0); train 5; pause; snapshot; resume; "
+    "train 25; pause; pin old; export; snapshot old; kill all; restore; start 3 4; refused; "
+    "override; continue; resume; train 12; pause; pin new; snapshot new"
+)
 
 
 def list_cases(histories):

@@ -1,0 +1,61 @@
+"""A simulated disk with limited space."""
+
+import errno
+import os
+
+from msgspec.structs import replace
+
+from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.ranges import build_ranges, iterate_chunks, subtract_ranges
+from tests.support.simulation.stored_steps import STATE_BYTES
+from tests.support.simulation.training import CHUNK_COUNT
+
+CHUNK_BYTES = STATE_BYTES / CHUNK_COUNT
+
+
+class LimitedDisk:
+    """Makes `agent` report its free space, and end each copy at the first chunk that does not fit.
+
+    While it `is_full`, its heartbeats report a failed write.
+    """
+
+    def __init__(self, agent, job_id, capacity_bytes):
+        self.is_full = False
+        self.capacity_bytes = capacity_bytes
+        self._disk, self._job_id = agent.store.disk, job_id
+        self._send, self._receive = agent.send, agent.receive
+        self._partial_results, self._incoming_counts = {}, {}
+        agent.send, agent.receive = self._send_message, self._receive_message
+
+    def count_free_bytes(self):
+        """Count each chunk once, because only a simulated store copies those that it has."""
+        segments = self._disk.segments[self._job_id]
+        chunk_count = len({(item.key, number) for item in segments for number in segments[item]})
+        return int(self.capacity_bytes - chunk_count * CHUNK_BYTES)
+
+    def _send_message(self, message):
+        if isinstance(message, messages.Heartbeat):
+            error = os.strerror(errno.ENOSPC) if self.is_full else None
+            message = replace(message, free_disk_bytes=self.count_free_bytes(), store_error=error)
+        elif isinstance(message, messages.CopyFinished):
+            self._incoming_counts.pop(message.copy_id, None)
+            if (chunks := self._partial_results.pop(message.copy_id, None)) is not None:
+                message = replace(message, error="no space", stored_chunks=chunks)
+        self._send(message)
+
+    def _receive_message(self, session, message):
+        if isinstance(message, messages.CopyChunks):
+            source = message.source
+            numbers = {n for shard in source.shards for n in iterate_chunks(shard.chunks)}
+            new = sorted(numbers.difference(self._disk.list_valid_chunks(self._job_id, source.key)))
+            spare_count = int((self.count_free_bytes() - message.reserved_bytes) // CHUNK_BYTES)
+            count = min(len(new), max(0, spare_count - sum(self._incoming_counts.values())))
+            self._incoming_counts[message.copy_id] = count
+            if skipped := build_ranges(new[count:]):
+                self._partial_results[message.copy_id] = build_ranges(numbers - set(new[count:]))
+                shards = [
+                    Shard(subtract_ranges(s.chunks, skipped), s.holders) for s in source.shards
+                ]
+                message = replace(message, source=replace(source, shards=tuple(shards)))
+        self._receive(session, message)
