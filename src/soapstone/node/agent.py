@@ -7,7 +7,6 @@ import logging
 import os
 import random
 import resource
-import signal
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -22,6 +21,7 @@ from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
 from soapstone.node.speed_probe import ComputeSpeed
+from soapstone.node.stop_signals import start_exit_timer, watch_stop_signals
 from soapstone.node.supervisor import Supervisor
 from soapstone.node.topology import add_siblings
 from soapstone.node.witness import WitnessService
@@ -106,8 +106,18 @@ class _Agent:
         task = asyncio.current_task()
         assert task is not None
         loop = asyncio.get_running_loop()
-        loop.add_signal_handler(signal.SIGINT, task.cancel)
-        loop.add_signal_handler(signal.SIGTERM, self._handle_termination, task.cancel)
+
+        def exit_node() -> None:
+            start_exit_timer()
+            task.cancel()
+
+        def forward_signal(is_final: bool) -> None:
+            try:
+                loop.call_soon_threadsafe(self._handle_signal, is_final, exit_node)
+            except RuntimeError:  # The event loop is closed.
+                start_exit_timer()
+
+        watch_stop_signals(forward_signal)
         with suppress(asyncio.CancelledError):
             async with asyncio.TaskGroup() as task_group:
                 for url in self._options.controllers if self._options.may_be_witness else ():
@@ -128,9 +138,9 @@ class _Agent:
                 self._meter.measure_memory(supervisor.worker_id)
                 supervisor.enforce_memory_limit(self._session.join.node.memory_bytes)
 
-    def _handle_termination(self, exit_node: Callable[[], object]) -> None:
-        """Call `exit_node` after a handover, or at once if no controller can direct one."""
-        grace_seconds = self._options.grace_seconds
+    def _handle_signal(self, is_final: bool, exit_node: Callable[[], object]) -> None:
+        """Call `exit_node` after a handover, or at once if `is_final` or without a controller."""
+        grace_seconds = 0 if is_final else self._options.grace_seconds
         if grace_seconds and self._session and self._session.begin_handover(exit_node):
             logger.info("handing over work and copies for up to %g s", grace_seconds)
             asyncio.get_running_loop().call_later(grace_seconds, exit_node)

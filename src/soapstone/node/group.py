@@ -9,9 +9,8 @@ from contextlib import suppress
 from soapstone.node.agent import run_node
 from soapstone.node.options import NodeOptions
 from soapstone.node.processes import fork_child
+from soapstone.node.stop_signals import STOP_SIGNALS
 from soapstone.node.zygote import prepare_kernels
-
-_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
 def run_nodes(
@@ -42,7 +41,7 @@ def run_nodes(
                 os.kill(process_id, signal_number)
                 os.killpg(process_id, signal.SIGCONT)
 
-    for signal_number in _STOP_SIGNALS:
+    for signal_number in STOP_SIGNALS:
         signal.signal(signal_number, stop_nodes)
     while indices:
         process_id, status = os.wait()

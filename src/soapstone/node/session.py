@@ -124,9 +124,9 @@ class Session:
     def begin_handover(self, exit_node: Callable[[], object]) -> bool:
         """Ask to leave, and call `exit_node` at `MayLeave` or at the end of the session.
 
-        Return False, and do nothing, unless the session is joined and has not asked before.
+        Return False, and do nothing, unless the session is joined.
         """
-        if not self.is_joined or self._exit_node is not None:
+        if not self.is_joined:
             return False
         self._exit_node = exit_node
         self._send_heartbeat()

@@ -20,6 +20,7 @@ import msgspec
 
 from soapstone.node.processes import REPLAYER_PROCESS_NAME, fork_child
 from soapstone.node.speed_probe import ComputeSpeed, measure_quickly, measure_sustained
+from soapstone.node.stop_signals import STOP_SIGNALS
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.replayer import serve_replays
 from soapstone.transport.connection import Connection
@@ -121,10 +122,7 @@ class Zygote:
 
 
 def _run_zygote(agent_socket: socket.socket) -> None:
-    for signal_number in (
-        signal.SIGINT,
-        signal.SIGTERM,
-    ):  # The agent decides when its children end.
+    for signal_number in STOP_SIGNALS:  # The agent decides when its children end.
         signal.signal(signal_number, signal.SIG_IGN)
 
     def send_reply(reply: ComputeSpeed | int | str | list[int]) -> None:

@@ -1,0 +1,46 @@
+"""Receives SIGINT and SIGTERM on a thread, so that a blocked node still exits in time."""
+
+import os
+import signal
+import threading
+from collections.abc import Callable
+
+from soapstone.storage.service import start_daemon
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+EXIT_TIMEOUT_SECONDS = 3.0
+"""The limit of an orderly exit. A node tolerates being killed at any point, so none is needed."""
+
+
+def start_exit_timer() -> None:
+    """End this process after `EXIT_TIMEOUT_SECONDS`, whatever its other threads are blocked on."""
+    timer = threading.Timer(EXIT_TIMEOUT_SECONDS, os._exit, [0])
+    timer.daemon = True
+    timer.start()
+
+
+def watch_stop_signals(handle_signal: Callable[[bool], object]) -> None:
+    """Call `handle_signal(is_final)` on a thread for each stop signal. Call on the main thread.
+
+    SIGINT and a second SIGTERM are final, and start the exit timer.
+    """
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    signal.set_wakeup_fd(write_descriptor)  # Written even while no Python handler can run.
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, lambda *_: None)
+
+    def receive_signals() -> None:
+        signal_count = 0
+        while True:
+            (signal_number,) = os.read(read_descriptor, 1)
+            if signal_number not in STOP_SIGNALS:
+                continue
+            signal_count += 1
+            is_final = signal_number == signal.SIGINT or signal_count > 1
+            if is_final:
+                start_exit_timer()
+            handle_signal(is_final)
+
+    start_daemon("stop-signals", receive_signals)
