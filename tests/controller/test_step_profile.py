@@ -113,6 +113,17 @@ def test_a_slow_link_is_named():
     assert profile_step(reports).slowdown == "the link of node3 carries less than 10 MB/s"
 
 
+def test_a_slow_link_that_delays_no_write_is_named():
+    reports = {
+        name: replace(
+            report, received_bytes=3 * 10**8, receive_rate=3e7 if name == "node3" else 2e8
+        )
+        for name, report in build_reports(12.0, WaitReason.TRANSFER).items()
+    }
+    replace_work(reports, "node1", busy_seconds=8.5)
+    assert profile_step(reports).slowdown == "the link of node3 carries 30 MB/s"
+
+
 def test_a_wait_at_the_barrier_is_drain_while_another_node_has_tasks():
     reports = build_reports(12.0, WaitReason.GRADIENTS)
     for name in reports:

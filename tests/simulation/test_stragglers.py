@@ -149,3 +149,42 @@ def test_other_slow_cpus_are_left_to_the_search(monkeypatch, busy_seconds, slow_
     slow_down_steps(world, busy_seconds, slow_seconds)
     world.wait_for_status(job_id, "running", world.get_status(job_id).step + 4, seconds=150)
     assert world.coordinator.jobs[job_id].run is run
+
+
+def report_receive_rate(agent, rates):
+    """Make the workers of `agent` report 400 MB at their node's entry of `rates`, or at 1 GB/s."""
+    send = agent.send
+
+    def send_message(message):
+        if isinstance(message, messages.StepStored):
+            rate = rates.get(agent.name, 1e9)
+            message = replace(message, received_bytes=4 * 10**8, receive_rate=rate)
+        send(message)
+
+    agent.send = send_message
+
+
+@pytest.mark.parametrize(
+    ("slow_rates", "busy_seconds", "expected_count"),
+    [
+        ({"node2": 3e7}, [1, 1, 1, 1], 3),
+        ({"node2": 2e8}, [1, 1, 1, 1], 4),
+        ({f"node{index}": 3e7 for index in range(4)}, [1, 1, 1, 1], 4),
+        ({"node2": 3e7, "node0": 1e8, "node1": 1e8, "node3": 1e8}, [1, 1, 2, 1], 4),
+    ],
+    ids=["slow link", "short delay", "all slow", "slower CPU"],
+)
+def test_a_slow_link_is_left_out_after_two_steps(
+    monkeypatch, slow_rates, busy_seconds, expected_count
+):
+    monkeypatch.setattr(adaptation, "MIN_SEARCH_INTERVAL_SECONDS", 1000)
+    world = World(seed=1)
+    rates = {}
+    for agent in world.agents.values():
+        report_receive_rate(agent, rates)
+    job_id = start_job(world, last_step=100_000)
+    rates |= slow_rates
+    slow_down_steps(world, busy_seconds, 16)
+    world.wait_for_status(job_id, "running", world.get_status(job_id).step + 4, seconds=100)
+    workers = world.coordinator.jobs[job_id].run.outline.nodes
+    assert len(workers) == expected_count and ("node2" in workers) == (expected_count == 4)

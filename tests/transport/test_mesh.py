@@ -5,6 +5,7 @@ import random
 import socket
 import struct
 import threading
+import time
 import tracemalloc
 from contextlib import closing
 
@@ -17,6 +18,7 @@ from soapstone.transport.encryption import TAG_BYTES, TagError
 from soapstone.transport.frames import ChecksumError, FrameError, Prefix, add_prefix, encode_prefix
 from soapstone.transport.handshake import AuthenticationError
 from soapstone.transport.mesh import Mesh
+from soapstone.transport.receive_meter import MIN_PEER_BYTES
 from soapstone.transport.streams import MAX_HEADER_BYTES
 from tests.support.mesh import create_mesh_factories
 
@@ -97,6 +99,18 @@ def test_on_sent_releases_a_payload_of_many_typed_buffers(start_mesh):
     assert is_sent.wait(TIMEOUT)
     values[:] = 0
     assert handler.messages.get(timeout=TIMEOUT) == (0, bytes(MAX_HEADER_BYTES), expected)
+
+
+def test_payloads_of_two_peers_give_a_receive_rate(start_mesh):
+    (receiver, handler), *senders = map(start_mesh, create_mesh_factories(3))
+    payload = memoryview(bytes(2 * MIN_PEER_BYTES))
+    start_time = time.perf_counter()
+    for sender, _ in senders:
+        sender.send(0, 1, b"header", [payload])
+        handler.messages.get(timeout=TIMEOUT)
+    byte_count, rate = receiver.receive_meter.pop_rate()
+    assert byte_count == pytest.approx(2 * len(payload), rel=0.05)
+    assert rate >= byte_count / (time.perf_counter() - start_time)
 
 
 def test_peer_may_create_its_mesh_after_the_send(start_mesh):

@@ -567,6 +567,8 @@ class StepStored(JobMessage, frozen=True, kw_only=True):
     Every worker sends it, also one without chunks. `holders` are the names in the stores'
     acknowledgements. To send `stored_bytes` to each, the worker waited `store_seconds[holder]`.
     That holder's disk took `disk_seconds[holder]`, also while the worker waited for the other.
+    In the step, `received_bytes` of payloads arrived, at best at `receive_rate` bytes a second,
+    which is 0 if it is unknown.
     """
 
     metrics: StepMetrics
@@ -576,6 +578,8 @@ class StepStored(JobMessage, frozen=True, kw_only=True):
     stored_bytes: int = 0
     store_seconds: dict[str, float] = {}
     disk_seconds: dict[str, float] = {}
+    received_bytes: int = 0
+    receive_rate: float = 0.0
 
 
 class StepCommitted(JobMessage, frozen=True, kw_only=True):

@@ -334,6 +334,8 @@ class _Worker:
         work: messages.StepWork,
     ) -> None:
         try:
+            assert self._mesh is not None
+            received = self._mesh.receive_meter.pop_rate()
             with self._pacer.pace_commit():
                 partial_digest, holders = write_state()
             self._link.send_report(
@@ -345,6 +347,8 @@ class _Worker:
                 stored_bytes=writer.sent_bytes,
                 store_seconds=writer.holder_seconds,
                 disk_seconds=writer.disk_seconds,
+                received_bytes=received.byte_count,
+                receive_rate=received.bytes_per_second,
             )
         except CancelledError:
             pass

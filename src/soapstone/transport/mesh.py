@@ -13,6 +13,7 @@ from contextlib import suppress
 from soapstone.transport.address import Address
 from soapstone.transport.encryption import PIECE_BYTES
 from soapstone.transport.handshake import ClientHandshake
+from soapstone.transport.receive_meter import ReceiveMeter
 from soapstone.transport.streams import (
     LANE_COUNT,
     MAX_HEADER_BYTES,
@@ -61,6 +62,7 @@ class Mesh:
         self._read_buffer = memoryview(bytearray(PIECE_BYTES))
         self._is_closed = False
         self.progress_count = 0
+        self.receive_meter = ReceiveMeter()
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._poller = select.epoll()
         for stream in (listener, self._wakeup_reader):
@@ -206,7 +208,9 @@ class Mesh:
         try:
             while True:
                 connection, _ = self._listener.accept()
-                stream = InboundStream(connection, self._secret, label, self._handler)
+                stream = InboundStream(
+                    connection, self._secret, label, self._handler, self.receive_meter
+                )
                 self._register_stream(stream, connection)
         except (BlockingIOError, ConnectionAbortedError):
             pass

@@ -18,6 +18,7 @@ from soapstone.transport import frames, handshake
 from soapstone.transport.address import configure_socket
 from soapstone.transport.encryption import MAX_RECORD_BYTES, PIECE_BYTES, TAG_BYTES, Decryptor
 from soapstone.transport.frames import MAX_IO_VECTORS, FrameError, advance_buffers, cast_to_bytes
+from soapstone.transport.receive_meter import ReceiveMeter
 
 LANE_COUNT = 2
 MAX_HEADER_BYTES = 1 << 20
@@ -136,8 +137,15 @@ class InboundStream:
     _decryptor: Decryptor
 
     def __init__(
-        self, stream: socket.socket, secret: str, label: str, handler: MeshHandler
+        self,
+        stream: socket.socket,
+        secret: str,
+        label: str,
+        handler: MeshHandler,
+        meter: ReceiveMeter,
     ) -> None:
+        self._meter = meter
+        self._read_time = 0.0
         self.socket = stream
         self.peer: int | None = None
         self.lane = 0
@@ -158,6 +166,10 @@ class InboundStream:
         data = buffer[: self.socket.recv_into(buffer)]
         if not data:
             raise ConnectionResetError("the peer closed the connection")
+        now = time.perf_counter()
+        if self._buffers and self.peer is not None:
+            self._meter.add_read(self.peer, len(data), self._read_time, now)
+        self._read_time = now
         while data:
             if self._buffers:
                 data = data[self._decryptor.decrypt_payload(data, self._buffers) :]

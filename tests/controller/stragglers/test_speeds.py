@@ -13,9 +13,10 @@ NODES = {node.name: node for node in describe_cluster(6).nodes}
 STORED_BYTES = 10**9
 
 
-def sample_stores(get_seconds):
-    """Return the speeds after a 10 s step in which each node also writes to the next one."""
+def sample_stores(get_seconds, partner_indices=(1, 2, 3, 4, 5, 0), receive_rates=(0,) * 6):
+    """Return the speeds after a 10 s step in which each node also writes to its partner."""
     names, sampler = list(NODES), SpeedSampler()
+    partners = [names[index] for index in partner_indices]
     reports = {
         name: StepStored(
             job_id="job",
@@ -26,8 +27,9 @@ def sample_stores(get_seconds):
             work=StepWork(5.0, 500.0),
             stored_bytes=STORED_BYTES,
             store_seconds={holder: get_seconds(name, holder) for holder in (name, partner)},
+            receive_rate=rate,
         )
-        for name, partner in zip(names, names[1:] + names[:1], strict=True)
+        for name, partner, rate in zip(names, partners, receive_rates, strict=True)
     }
     sampler.add_step(reports, 10.0)
     return {
@@ -47,6 +49,14 @@ def test_a_slow_link_is_blamed_on_the_node_that_all_slow_writes_share():
     speeds = sample_stores(lambda *ends: 8.2 if ends.count("node2") == 1 else 1.0)
     assert list(speeds) == ["node2"]
     assert speeds["node2"].get_departure(Speed(link=0.1)) == pytest.approx(1)
+
+
+def test_the_receive_rates_show_which_of_two_partners_has_the_slow_link():
+    rates = [1.2e8 if name == "node2" else 1e9 for name in NODES]
+    speeds = sample_stores(
+        lambda *ends: 8.2 if ends.count("node2") == 1 else 1.0, (1, 0, 3, 2, 5, 4), rates
+    )
+    assert list(speeds) == ["node2"]
 
 
 def test_store_delays_that_are_short_beside_the_step_are_ignored():

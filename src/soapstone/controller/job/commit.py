@@ -62,17 +62,19 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
 
 
 def _avoid_slow_nodes(machine: "JobMachine", run: Run, step: StoredStep) -> Restart | None:
-    """Avoid nodes with slow disks or CPUs, except workers that are needed or contribute more.
+    """Avoid nodes with slow disks, CPUs or links, except workers that are worth their delay.
 
-    Return a restart if a slow CPU is left out, because the next step would wait for it.
+    Return a restart if a slow CPU or link is left out, because the next step would wait for it.
     """
     avoidance = machine.policy.avoidance
     delays = avoidance.slow_disks.add_step(step.reports, step.seconds)
-    cpu_delays = {}
+    worker_delays = {}
     if machine.specification.planning.is_searching:
-        speeds = machine.context.membership.speeds.get_recent(run.outline.nodes)
-        cpu_delays = find_slow_cpus(speeds, step.seconds, run.outline.step_seconds)
-    delays |= cpu_delays
+        membership = machine.context.membership
+        seconds = (step.seconds, run.outline.step_seconds)
+        worker_delays = avoidance.slow_links.add_step(step.reports, membership.known, *seconds)
+        worker_delays |= find_slow_cpus(membership.speeds.get_recent(run.outline.nodes), *seconds)
+    delays |= worker_delays
     if not delays:
         return None
     workers = set(run.outline.nodes)
@@ -95,7 +97,7 @@ def _avoid_slow_nodes(machine: "JobMachine", run: Run, step: StoredStep) -> Rest
             if name not in workers or (may_move and fraction > lost_fraction)
         ]
     )
-    evicted = sorted(set(avoidance.list_avoided()).difference(avoided_before) & cpu_delays.keys())
+    evicted = sorted((worker_delays.keys() - avoided_before).intersection(avoidance.list_avoided()))
     return Restart("starting", f"leaving out the slow node {evicted[0]}") if evicted else None
 
 

@@ -9,6 +9,7 @@ from soapstone.controller.job.run import StoredStep
 from soapstone.controller.nodes.calibration import NodeWork
 from soapstone.controller.nodes.speeds import Speeds, SpeedSampler
 from soapstone.controller.stragglers.slow_disks import compute_write_delays
+from soapstone.controller.stragglers.slow_links import compute_link_delays
 from soapstone.protocol.api import StepProfile
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.spec.cluster import Node
@@ -81,6 +82,7 @@ def build_step_profile(
         causes = [
             *_list_compute_causes(works, planned),
             *_list_store_causes(step.reports, step_seconds),
+            *_list_link_causes(step.reports, nodes, step_seconds),
         ]
         cause = max(causes, default=_Cause(0.0, ""))
         is_explained = cause.excess_seconds >= MIN_EXPLAINED_FRACTION * excess_seconds
@@ -162,6 +164,16 @@ def _list_store_causes(reports: Mapping[str, StepStored], step_seconds: float) -
             description = f"the link of {name} carries less than {1e-6 / byte_seconds:.3g} MB/s"
             causes.append(_Cause(min(seconds, step_seconds), description))
     return causes
+
+
+def _list_link_causes(
+    reports: Mapping[str, StepStored], nodes: Mapping[str, Node], step_seconds: float
+) -> list[_Cause]:
+    """Return the delays of links, as the payloads between workers show them."""
+    return [
+        _Cause(seconds, f"the link of {name} carries {reports[name].receive_rate / 1e6:.3g} MB/s")
+        for name, seconds in compute_link_delays(reports, nodes, step_seconds).items()
+    ]
 
 
 def _describe_waits(wait_seconds: Mapping[WaitReason, float], works: Mapping[str, StepWork]) -> str:

@@ -28,6 +28,9 @@ LASTING_SAMPLE_COUNT = 5
 MIN_STORE_DELAY_FRACTION = 0.25
 """A store or link that delays a write by less than this part of a step counts as normal."""
 
+MAX_RECEIVE_RATE_RATIO = 2.0
+"""A link that receives at a larger multiple of a slow write's rate has not delayed that write."""
+
 IDLE_RISE = log(1.5)
 """The rise in each sample of the recent speed of a worker without a share, until it gets one."""
 
@@ -60,11 +63,13 @@ class SpeedSampler:
         self._idle_shares: dict[str, list[float]] = defaultdict(list)
         self._stored_bytes: dict[str, int] = defaultdict(int)
         self._store_seconds: dict[tuple[str, str], float] = defaultdict(float)
+        self._receive_rates: dict[str, float] = defaultdict(float)
 
     def add_step(self, reports: Mapping[str, StepStored], step_seconds: float) -> None:
         """Add the `reports` of all workers, by node name."""
         self.seconds += step_seconds
         for name, report in reports.items():
+            self._receive_rates[name] = max(self._receive_rates[name], report.receive_rate)
             if report.work.gflop_per_core > 0 and report.work.busy_seconds > 0:
                 self._work[name].append(report.work)
             elif report.work.idle_cpu_share:
@@ -111,7 +116,9 @@ class SpeedSampler:
         for (owner, holder), delay in self._compute_delays(is_local=False).items():
             unexplained = 0.0 if disk_delays.get(holder) else delay
             for name in (owner, holder):
-                link_delays[name] = min(link_delays.get(name, unexplained), unexplained)
+                is_faster = self._receive_rates[name] * unexplained > MAX_RECEIVE_RATE_RATIO
+                own_delay = 0.0 if is_faster else unexplained
+                link_delays[name] = min(link_delays.get(name, own_delay), own_delay)
         return disk_delays, link_delays
 
     def _compute_delays(self, is_local: bool) -> dict[tuple[str, str], float]:
