@@ -1,7 +1,10 @@
-"""Tests and benchmarks share code only through tests/support."""
+"""No source files import each other, and tests share code only through tests/support."""
 
 import ast
+from graphlib import TopologicalSorter
 from pathlib import Path
+
+import grimp
 
 REPOSITORY_PATH = Path(__file__).parents[1]
 
@@ -30,3 +33,9 @@ def test_only_support_modules_are_imported():
         if name.startswith(("tests.", ".")) and not name.startswith("tests.support.")
     }
     assert imports == ALLOWED_IMPORTS
+
+
+def test_no_source_files_import_each_other():
+    graph = grimp.build_graph("soapstone", cache_dir=None)
+    imports = {name: graph.find_modules_directly_imported_by(name) for name in graph.modules}
+    assert set(TopologicalSorter(imports).static_order()) == graph.modules  # Or `CycleError`.

@@ -6,7 +6,6 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.archive.entries import build_tombstone
 from soapstone.controller.environment import ArchiveJobs, RecordWrite, RestoreJobs
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
@@ -17,6 +16,7 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MetadataUnavailableError, Transaction
 from soapstone.controller.metadata.threads import CallKind, classify_write
+from soapstone.controller.records.tombstones import build_tombstone
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import InputFile, TokenFile

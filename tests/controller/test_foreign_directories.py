@@ -87,7 +87,7 @@ def test_a_late_node_and_one_that_the_snapshot_lacks_are_accepted_after_a_restor
 def test_a_directory_without_its_cluster_file_joins_and_keeps_its_unknown_jobs(world):
     commit_step(world)
     join_node(world, build_join("a", "random", has_cluster_file=False))
-    assert world.coordinator.unknown_job_ids == {"job-1"}
+    assert world.coordinator.table.unknown_job_ids == {"job-1"}
     assert world.coordinator.check_join(build_join("b", "random")).is_foreign
 
 

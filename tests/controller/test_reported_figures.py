@@ -38,7 +38,7 @@ def test_a_repaired_archived_job_is_listed_with_two_copies(monkeypatch):
     entry = coordinator.archive.index.entries[job_id]
 
     def list_copy_count():
-        coordinator.listing_version += 1
+        coordinator.table.listing_version += 1
         return msgspec.json.decode(cache.encode_listing("all", lambda: [entry]))[0]["copy_count"]
 
     job_ids = coordinator.membership.members["node1"].job_ids

@@ -14,7 +14,6 @@ from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller.archive import archiver
 from soapstone.controller.metadata.checksums import append_checksum, verify_checksum
 from soapstone.controller.metadata.values import decode_stored, encode_stored
-from soapstone.controller.verdicts.quarantine import quarantine_node
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.identity import hash_token
@@ -310,7 +309,7 @@ def test_a_quarantined_host_is_expected_to_store_a_command(tmp_path):
         controller = cluster.controller
         job_id = cluster.client.submit_job(WAITING_JOB)
         controller.call_in_loop(
-            lambda active: quarantine_node(active.coordinator, "node0", "wrong")
+            lambda active: active.coordinator.quarantines.quarantine_node("node0", "wrong")
         )
         cluster.client.list_users()
         cluster.disconnect_nodes(["node0"])

@@ -5,7 +5,8 @@ import platform
 import pytest
 
 from soapstone.kernels import self_test
-from soapstone.kernels.jit.cache import get_cache_directory, has_cpu_feature
+from soapstone.kernels.jit.cache import get_cache_directory
+from soapstone.kernels.jit.target import has_cpu_feature
 from soapstone.kernels.simd import paths
 from tests.support.kernel_processes import run_python
 

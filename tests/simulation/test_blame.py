@@ -2,10 +2,10 @@
 
 import pytest
 
-from soapstone.controller.job import status
+from soapstone.controller.commands import node_commands
 from soapstone.controller.job.phases import JobPhase
 from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
-from soapstone.controller.verdicts import quarantine
+from soapstone.controller.reports import node_reports
 from soapstone.operations.doctor import judge_nodes
 from soapstone.protocol.messages import StepWork
 from soapstone.protocol.registry import SuspectSteps
@@ -17,7 +17,7 @@ from tests.support.simulation.world import World
 
 
 def list_problems(world):
-    statuses = status.list_nodes(world.coordinator)
+    statuses = node_reports.list_nodes(world.coordinator)
     return {item.node.name: item.problem for item in statuses if item.problem}
 
 
@@ -176,12 +176,12 @@ def test_a_miscomputing_node_is_quarantined_until_an_operator_lifts_it():
     running = world.wait_for_status(job_id, "running", step + 20)
     assert running.nodes == ("node0", "node1", "node3")
     assert running.quarantines["node2"].suspect_steps == (SuspectSteps(job_id, 1, step),)
-    (finding,) = judge_nodes(status.list_nodes(world.coordinator))
+    (finding,) = judge_nodes(node_reports.list_nodes(world.coordinator))
     assert "node2 (quarantined: core 3 is wrong" in finding.message
     assert f"soapstone verify {job_id} --from-step 1 --to-step {step}" in finding.message
     with pytest.raises(InputError, match="no node named 'node9'"):
-        quarantine.lift_quarantine(world.coordinator, "node9")
-    quarantine.lift_quarantine(world.coordinator, "node2")
+        node_commands.lift_quarantine(world.coordinator, "node9")
+    node_commands.lift_quarantine(world.coordinator, "node2")
     assert finish_job(world, job_id).latest.node_count == 4
 
 

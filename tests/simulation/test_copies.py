@@ -6,9 +6,7 @@ from soapstone.controller.archive import archiver
 from soapstone.controller.backups.backup_schedule import MAX_WAITING_STEP_COUNT
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.reservations import set_drained
-from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.job import status
-from soapstone.controller.verdicts import quarantine
 from soapstone.operations.doctor import judge_kept_steps
 from soapstone.protocol import messages
 from soapstone.protocol.storage_notes import describe_lost_steps
@@ -112,8 +110,8 @@ def test_a_step_without_copies_blocks_only_the_drain_of_its_holders(monkeypatch,
         world.agents[name].kill()
     set_drained(world.coordinator, [*holders, other], True)
     world.queue.run_for(20)
-    assert find_drain_blocker(world.coordinator, other) is None
-    blocker = find_drain_blocker(world.coordinator, holders[0])
+    assert world.coordinator.find_drain_blocker(other) is None
+    blocker = world.coordinator.find_drain_blocker(holders[0])
     assert blocker.is_permanent
     assert f"of job {job_id} has no other copy" in blocker.reason
 
@@ -197,7 +195,7 @@ def test_a_pending_backup_without_any_node_has_an_error_until_they_return(world)
 
 
 def test_a_quarantined_node_writes_no_backup(world):
-    quarantine.quarantine_node(world.coordinator, "node0", "core 3 is wrong")
+    world.coordinator.quarantines.quarantine_node("node0", "core 3 is wrong")
     world.agents["node0"].read_chunks = lambda source: pytest.fail("node0 has read a step")
     finish_job(world, start_job(world, checkpoint=Checkpoint(backup_url="/a", backup_every=10)))
     world.run_until(lambda: list_backup_steps(world, "/a") == [10, 20, 30])

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from soapstone.controller.archive import archiver
 from soapstone.controller.commands import job_commands, reservations
-from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages
@@ -125,7 +124,7 @@ def test_a_holder_whose_store_hung_when_its_job_ended_is_not_drained(archives_jo
     for agent in world.agents.values():
         agent.kill()
     move_witnesses(world)
-    assert find_drain_blocker(world.coordinator, "node1").is_permanent
+    assert world.coordinator.find_drain_blocker("node1").is_permanent
 
 
 def test_a_node_whose_store_hangs_is_not_drained_with_the_only_copy():
@@ -139,7 +138,7 @@ def test_a_node_whose_store_hangs_is_not_drained_with_the_only_copy():
     retire_absent_nodes(world)
     reservations.set_drained(world.coordinator, ["node0"], True)
     world.queue.run_for(20)
-    blocker = find_drain_blocker(world.coordinator, "node0")
+    blocker = world.coordinator.find_drain_blocker("node0")
     assert f"of job {job_id} has no other copy" in blocker.reason
     agent.receive = receive
     world.run_until(lambda: queue_reports.is_drained(world.coordinator, "node0"))
@@ -156,7 +155,7 @@ def test_a_holder_that_was_down_when_its_job_was_archived_is_not_drained(monkeyp
     wait_for_archive(world)
     world.agents["node0"].kill()
     move_witnesses(world)
-    assert find_drain_blocker(world.coordinator, "node1").is_permanent
+    assert world.coordinator.find_drain_blocker("node1").is_permanent
 
 
 def test_archived_holders_that_return_on_one_host_get_another_copy(archives_jobs):

@@ -7,9 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.archive import archiver
-from soapstone.controller.commands import job_commands
+from soapstone.controller.commands import job_commands, node_commands
 from soapstone.controller.commands.recomputation_commands import rebuild_job, verify_job
-from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
@@ -114,12 +113,12 @@ class DeletionSchedule(ArchiveSchedule):
         name = self._choose_agent().name
         for controller in self.world.list_serving_controllers()[-1:]:
             coordinator = controller.coordinator
-            quarantine.quarantine_node(coordinator, name, "simulated")
+            coordinator.quarantines.quarantine_node(name, "simulated")
             self.queue.schedule(8.0, self._lift_quarantine, coordinator, name)
 
     def _lift_quarantine(self, coordinator, name):
         with contextlib.suppress(InputError):
-            quarantine.lift_quarantine(coordinator, name)
+            node_commands.lift_quarantine(coordinator, name)
 
     def _heal_faults(self):
         """The controller that has quarantined a node may be gone."""

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.archive import archiver
-from soapstone.controller.commands import job_commands
+from soapstone.controller.commands import job_commands, node_commands
 from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.controller.commands.reservations import set_drained
 from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT
@@ -202,7 +202,7 @@ def test_a_quarantine_without_a_clean_check_reaches_an_archived_job(world, monke
     archive_jobs(world, monkeypatch)
     quarantine_node(world)
     if is_lifted:
-        quarantine.lift_quarantine(world.coordinator, "node0")
+        node_commands.lift_quarantine(world.coordinator, "node0")
     assert world.wait_for_status(job_id, "failed").wrong_step == 14
 
 
@@ -225,7 +225,7 @@ def test_a_report_that_no_controller_has_stored_returns_with_the_node(world):
     report = WorkerFailed(job_id=job_id, generation=1, kind="miscomputation", reason="core 3")
     world.agents["node0"].store.disk.miscomputation = report
     assert world.wait_for_status(job_id, "failed").wrong_step == 14
-    quarantine.lift_quarantine(world.coordinator, "node0")
+    node_commands.lift_quarantine(world.coordinator, "node0")
     world.restart_node("node0")
     world.queue.run_for(10)
     assert not world.coordinator.queue.registry.quarantines
@@ -262,7 +262,7 @@ def test_a_quarantine_suspects_no_deleted_job_that_the_node_never_computed(world
         world.add_node(build_node("idle"))
         world.queue.run_for(3)
     delete_job(world, parent_id)
-    quarantine.quarantine_node(world.coordinator, "idle", "core 3 is wrong")
+    world.coordinator.quarantines.quarantine_node("idle", "core 3 is wrong")
     world.queue.run_for(10)
     assert world.get_status(child_id).suspect_steps is None
 
@@ -271,7 +271,7 @@ def test_a_lifted_quarantine_suspects_no_deleted_job_that_was_submitted_after_it
     world.queue.run_for(3)
     quarantine_node(world)
     world.queue.run_for(3)
-    quarantine.lift_quarantine(world.coordinator, "node0")
+    node_commands.lift_quarantine(world.coordinator, "node0")
     parent_id = train_parent(world, wrong_steps=())
     child_id = train_child(world, parent_id, 20)
     delete_job(world, parent_id)

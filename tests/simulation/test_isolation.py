@@ -47,8 +47,7 @@ def test_an_exception_fails_only_its_job(monkeypatch, caplog, owner, name):
     original = getattr(owner, name)
 
     def raise_for_one_job(self, *arguments, **keywords):
-        context = self._machine.context if owner is QueueView else self._context
-        if context.job_id == failing:
+        if self._context.job_id == failing:
             raise RecursionError("injected")
         return original(self, *arguments, **keywords)
 

@@ -3,7 +3,6 @@
 import pytest
 
 from soapstone.controller.commands import job_commands
-from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.protocol.record import PROGRESS_PIN
 from tests.support.simulation.history import History
@@ -66,8 +65,8 @@ def test_no_drain_relies_on_a_deletion_that_a_failover_could_undo(history):
     history.run_events("nodes 2; submit; finish; drain 0")
     world = history.world
     job_commands.delete_job(world.coordinator, history.job_id).flush()
-    assert find_drain_blocker(world.coordinator, "node0") is not None
-    world.run_until(lambda: find_drain_blocker(world.coordinator, "node0") is None)
+    assert world.coordinator.find_drain_blocker("node0") is not None
+    world.run_until(lambda: world.coordinator.find_drain_blocker("node0") is None)
 
 
 @pytest.mark.parametrize("event", ["wait 0", "archive"])
@@ -76,5 +75,5 @@ def test_no_absent_node_is_drained_while_a_restored_step_has_no_copy(history, ev
     history.world.agents["node2"].store.disk.segments.clear()
     history.run_events("restore; start 2; refused 0 1; override; drain 0 1; wait 30")
     history.run_events(event)
-    reason = find_drain_blocker(history.world.coordinator, "node1").reason
+    reason = history.world.coordinator.find_drain_blocker("node1").reason
     assert f"step 30 of job {history.job_id} has no other copy" in reason

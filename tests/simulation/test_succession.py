@@ -31,8 +31,8 @@ def accept_loss(world, snapshot, wiped_names=()):
     world.queue.run_for(2)
     world.controllers[-1].log.override()
     coordinator = wait_for_service(world).coordinator
-    world.run_until(lambda: coordinator.list_successors() is not None)
-    return coordinator.list_successors()
+    world.run_until(lambda: coordinator.succession.list_successors() is not None)
+    return coordinator.succession.list_successors()
 
 
 def get_record(world, job_id):

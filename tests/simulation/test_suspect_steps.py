@@ -3,10 +3,9 @@
 import pytest
 
 from soapstone.controller.archive import archiver
-from soapstone.controller.commands import job_commands
+from soapstone.controller.commands import job_commands, node_commands
 from soapstone.controller.commands.recomputation_commands import cancel_verification
 from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT
-from soapstone.controller.verdicts import quarantine
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol.api import PinRequest
 from soapstone.protocol.messages import StepWork
@@ -89,7 +88,7 @@ def test_unverified_steps_outlast_the_quarantine_and_need_an_explicit_step(world
     quarantine_node(world)
     wait_for_recomputed_step(world, job_id, 3)
     world.run_command(cancel_verification, job_id)
-    quarantine.lift_quarantine(world.coordinator, "node0")
+    node_commands.lift_quarantine(world.coordinator, "node0")
     status = finish_job(world, job_id)
     assert not status.is_awaiting_verification
     with pytest.raises(SoapstoneError, match=r"steps 4 to 22 may be wrong.*cancelled by a user"):

@@ -9,13 +9,13 @@ from typing import Protocol
 
 import msgspec
 
-from soapstone.controller.nodes.speeds import Speeds
 from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.messages import ToAgent
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.specification_blobs import BlobTable
+from soapstone.protocol.speed import Speeds
 from soapstone.spec.cluster import Cluster
 
 

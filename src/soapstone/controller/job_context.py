@@ -7,7 +7,6 @@ from itertools import count
 from soapstone.controller.environment import Environment
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.records.writer import RecordWriter
-from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.events import EventKind
 
@@ -16,7 +15,7 @@ from soapstone.protocol.events import EventKind
 class JobContext:
     """The controller's environment and membership, and the writer of the job's record.
 
-    `reserve_taken_at` has, by node, the time of the job's last copy into reserved disk space.
+    `copy_ids` numbers the copies and backups of all jobs during one term.
     A job that `is_sealed` is of an earlier timeline: it never trains, and keeps all its files.
     """
 
@@ -26,8 +25,6 @@ class JobContext:
     membership: Membership
     writer: RecordWriter
     copy_ids: Iterator[int] = field(default_factory=count)
-    paused_steps: PausedSteps = field(default_factory=PausedSteps)
-    reserve_taken_at: dict[str, float] = field(default_factory=dict)
     is_sealed: bool = False
 
     def record_event(

@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections.abc import Sequence
 
 CLUSTER_FILE_NAME = "cluster_identity.json"
 """The file in a node's directory that names its cluster."""
@@ -44,3 +45,10 @@ def replace_timeline(job_id: str, timeline: int) -> str:
     """Return the id that the owner and the idempotency key of `job_id` have in `timeline`."""
     base_id = _TIMELINE_SUFFIX.sub("", job_id)
     return f"{base_id}-{timeline:x}" if timeline else base_id
+
+
+def list_later_ids(timelines: Sequence[int], job_id: str) -> list[str]:
+    """Return the ids that the successors of `job_id` would have in `timelines`, oldest first."""
+    own_timeline = get_timeline(job_id)
+    start = timelines.index(own_timeline) + 1 if own_timeline in timelines else 0
+    return [replace_timeline(job_id, timeline) for timeline in timelines[start:]]

@@ -55,3 +55,7 @@ class Speed(msgspec.Struct, frozen=True):
         """Return the largest factor by which one of the rates differs from that of `other`."""
         ratios = (self.cpu / other.cpu, self.link / other.link, self.disk / other.disk)
         return max(*ratios, 1 / min(ratios))
+
+
+Speeds = dict[str, Speed]
+"""By node name. A node without an entry has the speed of its profile."""

@@ -176,7 +176,13 @@ class SimulatedController(Process):
             log_id=self.log.state.log_id,
         )
         store = self._archive_store = ArchiveStore(self.metadata, self.term)
-        add_stored_jobs(coordinator, self.metadata.load_jobs(), store.totals, store.execute_request)
+        add_stored_jobs(
+            coordinator.table,
+            coordinator.archive,
+            self.metadata.load_jobs(),
+            store.totals,
+            store.execute_request,
+        )
         membership.start_timers()
         self.listing = JobListing(coordinator)
         self.coordinator = coordinator

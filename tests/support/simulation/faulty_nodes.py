@@ -1,6 +1,5 @@
 """Simulated jobs for which a node computes wrong steps, and their child jobs."""
 
-from soapstone.controller.verdicts import quarantine
 from soapstone.spec.job import Checkpoint
 from tests.support.simulation.actions import finish_job
 from tests.support.simulation.training import build_job
@@ -16,7 +15,7 @@ def start_job_on_faulty_node(world, min_step=22, wrong_steps=()):
 
 
 def quarantine_node(world):
-    quarantine.quarantine_node(world.coordinator, "node0", "core 3 is wrong")
+    world.coordinator.quarantines.quarantine_node("node0", "core 3 is wrong")
 
 
 def build_child(step, **overrides):

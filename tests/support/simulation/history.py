@@ -22,13 +22,12 @@ from soapstone.controller.archive import archiver
 from soapstone.controller.commands import (
     accounts,
     job_commands,
+    node_commands,
     recomputation_commands,
     reservations,
 )
-from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.log.stored_log import read_head
 from soapstone.controller.records.ancestry import extend_ancestors
-from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR, hash_token
 from soapstone.protocol.record import Origin
@@ -283,7 +282,7 @@ class History:
     def handle_override(self):
         self.handle_attempt_override()
         coordinator = wait_for_service(self.world).coordinator
-        self._wait_until(lambda: coordinator.list_successors() is not None, "successors")
+        self._wait_until(lambda: coordinator.succession.list_successors() is not None, "successors")
 
     def handle_continue(self):
         """Select the successor of the sealed job, after a `rebuild` if it has no complete step."""
@@ -400,10 +399,14 @@ class History:
         self.world.controllers[-1].log.retire_nodes(self._list_names(nodes))
 
     def handle_quarantine(self, node):
-        self._change_registry(quarantine.quarantine_node, f"node{node}", "core 3 is wrong")
+        self._change_registry(
+            lambda coordinator: coordinator.quarantines.quarantine_node(
+                f"node{node}", "core 3 is wrong"
+            )
+        )
 
     def handle_unquarantine(self, node):
-        self._change_registry(quarantine.lift_quarantine, f"node{node}")
+        self._change_registry(node_commands.lift_quarantine, f"node{node}")
 
     def handle_reserve(self, name):
         reservation = Reservation(users=(OPERATOR,), node_count=1)
@@ -456,7 +459,7 @@ class History:
     def handle_wait_for_drain(self, *nodes):
         for name in self._list_names(nodes):
             self._wait_until(
-                lambda name=name: not find_drain_blocker(self.world.coordinator, name), "drain"
+                lambda name=name: not self.world.coordinator.find_drain_blocker(name), "drain"
             )
 
     def handle_wait_for_recomputation(self):

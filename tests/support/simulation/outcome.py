@@ -3,12 +3,11 @@
 import contextlib
 from functools import partial
 
-from soapstone.controller.commands import job_commands
+from soapstone.controller.commands import job_commands, node_commands
 from soapstone.controller.commands.recomputation_commands import rebuild_job
 from soapstone.controller.commands.reservations import set_drained
 from soapstone.controller.job.status import is_served
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.verdicts import quarantine
 from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.spec.errors import InputError
 from tests.support.simulation.events import require
@@ -62,7 +61,7 @@ def check_commands(world, client):
 def _enable_nodes(coordinator):
     set_drained(coordinator, coordinator.queue.registry.drained_nodes, False)
     for name in list(coordinator.queue.registry.quarantines):
-        quarantine.lift_quarantine(coordinator, name)
+        node_commands.lift_quarantine(coordinator, name)
 
 
 def _finish_jobs(world, client, may_lose_chunks):

@@ -12,13 +12,17 @@ from functools import partial
 from msgspec.structs import replace
 
 from soapstone.controller.archive import archiver
-from soapstone.controller.commands import accounts, job_commands, recomputation_commands
+from soapstone.controller.commands import (
+    accounts,
+    job_commands,
+    node_commands,
+    recomputation_commands,
+)
 from soapstone.controller.commands.reservations import set_drained
 from soapstone.controller.job.status import is_served
 from soapstone.controller.log import stored_log
 from soapstone.controller.log.stored_log import HEAD_KEY, JOURNAL_LENGTH
 from soapstone.controller.records.ancestry import extend_ancestors
-from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.protocol.identity import get_timeline, hash_token
 from soapstone.protocol.record import Origin
@@ -286,10 +290,12 @@ class RestoreSchedule(ProcessFaults):
 
     def command_quarantine(self, controller, machine):
         if names := list(controller.coordinator.queue.registry.quarantines):
-            self._change_registry(controller, quarantine.lift_quarantine, names[0])
+            self._change_registry(controller, node_commands.lift_quarantine, names[0])
         elif self.random.random() < 0.3:
             name = self._choose_agent().name
-            self._change_registry(controller, quarantine.quarantine_node, name, "core 3 is wrong")
+            quarantine_node = controller.coordinator.quarantines.quarantine_node
+            command = partial(quarantine_node, name, "core 3 is wrong")
+            self.client.send_registry_command(controller, command)
 
     @property
     def _is_restoring(self):

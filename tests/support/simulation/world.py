@@ -4,7 +4,6 @@ import dataclasses
 import itertools
 
 from soapstone.controller.commands import job_commands
-from soapstone.controller.coordination.succession import find_newest_id
 from soapstone.controller.log.takeover import Evidence
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError
@@ -193,7 +192,7 @@ class World:
 
     def find_job_id(self, key, controller):
         """Return the id that a submission of `key` gets, or None while the archive is read."""
-        return find_newest_id(controller.coordinator, derive_job_id(key))
+        return controller.coordinator.succession.find_newest_id(derive_job_id(key))
 
     def get_seed(self, job_id):
         return self.seeds[replace_timeline(job_id, 0)]

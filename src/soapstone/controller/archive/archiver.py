@@ -5,27 +5,29 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import islice
-from typing import TYPE_CHECKING
 
 from soapstone.controller.archive.audit import ArchiveAudit
-from soapstone.controller.archive.entries import build_entry, build_tombstone, is_archivable
+from soapstone.controller.archive.entries import build_entry, is_archivable
 from soapstone.controller.archive.index import ArchiveIndex
 from soapstone.controller.archive.redundancy import RedundancyMonitor
 from soapstone.controller.environment import (
     ArchiveJobs,
     ArchiveRequest,
     ArchiveResult,
+    Environment,
     IndexPage,
     ReadIndex,
     RestoredJobs,
     RestoreJobs,
 )
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.nodes.membership import Membership
+from soapstone.controller.records.tombstones import build_tombstone
+from soapstone.controller.resident.table import JobTable
+from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
 from soapstone.protocol.record import FINAL_STATES, JobRecord
-
-if TYPE_CHECKING:
-    from soapstone.controller.coordination.coordinator import Coordinator
+from soapstone.protocol.registry import Registry
 
 logger = logging.getLogger(__name__)
 
@@ -42,19 +44,23 @@ _JOB_ID = re.compile(r"[a-z0-9-]+")
 
 
 class Archiver:
-    """Keeps the coordinator's jobs down to those that need a state machine.
+    """Keeps the jobs of `table` down to those that need a state machine.
 
-    Every job is either among the coordinator's or in the archive, which `totals` sums up. At most
+    Every job is either in `table` or in the archive, which `totals` sums up. At most
     one request is in flight, so no result is stale.
     """
 
-    def __init__(self, coordinator: "Coordinator") -> None:
+    def __init__(
+        self, environment: Environment, timeouts: Timeouts, membership: Membership, table: JobTable
+    ) -> None:
         self.totals = ArchiveTotals()
         self.index = ArchiveIndex()
-        self.redundancy = RedundancyMonitor(self.index, coordinator.membership)
-        self.audit = ArchiveAudit(coordinator.environment, self.index, self._handle_unlisted_job)
-        self._coordinator = coordinator
-        self._environment = coordinator.environment
+        self.redundancy = RedundancyMonitor(self.index, membership)
+        self.audit = ArchiveAudit(environment, self.index, self._handle_unlisted_job)
+        self._environment = environment
+        self._timeouts = timeouts
+        self._membership = membership
+        self._table = table
         self._request: ArchiveRequest | None = None
         self._restoring_ids: dict[str, None] = {}
         self._absent_ids: set[str] = set()
@@ -83,9 +89,8 @@ class Archiver:
         self.totals = totals
         self.index.is_complete = totals.sequence == 0
 
-    def count_stored_bytes(self) -> Counter[str]:
+    def count_stored_bytes(self, registry: Registry) -> Counter[str]:
         """Return the disk space of the archived jobs, by the user whose quota they count for."""
-        registry = self._coordinator.queue.registry
         stored_bytes: Counter[str] = Counter()
         for owner, byte_count in self.totals.stored_bytes.items():
             stored_bytes[registry.get_charged_user(owner)] += byte_count
@@ -94,7 +99,7 @@ class Archiver:
     def load_job(self, job_id: str) -> bool:
         """Restore `job_id` if it is archived, and keep it out of the archive for a while.
 
-        Return whether the coordinator now has the job, or it is known not to be archived.
+        Return whether the job is now resident, or it is known not to be archived.
         """
         if not _JOB_ID.fullmatch(job_id):
             return True
@@ -117,11 +122,11 @@ class Archiver:
             self.audit.mismatched_ids[job_id] = None
 
     def try_build_entry(self, job_id: str) -> tuple[JobRecord, ArchiveEntry] | None:
-        """Return the record and entry of a job of the coordinator, unless a blob is corrupt."""
-        if (writer := self._coordinator.deleted.get(job_id)) is not None:
+        """Return the record and entry of a resident job, unless a blob is corrupt."""
+        if (writer := self._table.deleted.get(job_id)) is not None:
             return writer.desired, build_tombstone(writer.desired)
         if job_id not in self._unarchivable_ids:
-            machine = self._coordinator.jobs[job_id]
+            machine = self._table.jobs[job_id]
             try:
                 return machine.record, build_entry(machine)
             except Exception as error:
@@ -147,9 +152,9 @@ class Archiver:
         self._send_next_read()
 
     def remove_jobs(self, jobs: list[tuple[JobRecord, ArchiveEntry]]) -> ArchiveJobs:
-        """Take `jobs` from the coordinator, and return the request that stores this."""
+        """Remove `jobs` from the table, and return the request that stores this."""
         for record, entry in jobs:
-            self._coordinator.remove_job(record.job_id)
+            self._table.remove_job(record.job_id)
             self._absent_ids.discard(record.job_id)
             self.index.add_entry(entry)
         self.totals = self.totals.add_entries((entry for _, entry in jobs), 1)
@@ -176,7 +181,7 @@ class Archiver:
 
     def _may_be_archived(self, job_id: str) -> bool:
         """The index does not decide this: it may be incomplete, or have lost a corrupt entry."""
-        is_resident = job_id in self._coordinator.jobs or job_id in self._coordinator.deleted
+        is_resident = job_id in self._table
         return self.totals.sequence > 0 and not is_resident and job_id not in self._absent_ids
 
     def _handle_unlisted_job(self, name: str, job_id: str) -> None:
@@ -184,12 +189,19 @@ class Archiver:
             self._holders_of_unlisted_jobs.setdefault(job_id, []).append(name)
             self._restoring_ids[job_id] = None
         else:
-            self._coordinator.reconcile_stored_job(name, job_id)
+            self._reconcile_stored_job(name, job_id)
+
+    def _reconcile_stored_job(self, name: str, job_id: str) -> None:
+        """Act on a job that node `name` stored when it joined, and that is not in the archive."""
+        if job_id in self._table.deleted:
+            self._table.delete_stored_job(job_id, [name])
+        elif job_id not in self._table.jobs and job_id not in self.index.entries:
+            self._table.unknown_job_ids.add(job_id)
 
     def _add_jobs(self, result: RestoredJobs) -> None:
         self.totals = result.totals
         for record, blobs in result.jobs:
-            self._coordinator.add_job(record, blobs, is_new=False)
+            self._table.add_job(record, blobs, is_new=False)
 
     def _forget_entry(self, job_id: str) -> None:
         del self._restoring_ids[job_id]
@@ -199,8 +211,8 @@ class Archiver:
         if job_id in self._used_at:
             self._absent_ids.add(job_id)
         for name in self._holders_of_unlisted_jobs.pop(job_id, ()):
-            if name in self._coordinator.membership.members:
-                self._coordinator.reconcile_stored_job(name, job_id)
+            if name in self._membership.members:
+                self._reconcile_stored_job(name, job_id)
 
     def _send_next_read(self) -> None:
         if self._request is not None:
@@ -216,10 +228,10 @@ class Archiver:
 
     def _start_repairs(self, now: float) -> None:
         for job_id in list(self._repair_started_at):
-            machine = self._coordinator.jobs.get(job_id)
+            machine = self._table.jobs.get(job_id)
             if job_id not in self._restoring_ids and (machine is None or _is_idle(machine)):
                 del self._repair_started_at[job_id]
-        deadline = now - self._coordinator.timeouts.stall_seconds
+        deadline = now - self._timeouts.stall_seconds
         free_count = MAX_CONCURRENT_REPAIRS - sum(
             started_at > deadline for started_at in self._repair_started_at.values()
         )
@@ -234,12 +246,11 @@ class Archiver:
 
     def _select_jobs(self, machines: Iterable[JobMachine]) -> list[tuple[JobRecord, ArchiveEntry]]:
         """Return the surplus deleted jobs and `machines` that are idle and unused."""
-        coordinator = self._coordinator
         ended = [m.record for m in machines if is_archivable(m.record) and _is_idle(m)]
-        if not ended and len(coordinator.deleted) <= RESIDENT_JOB_COUNT:
+        if not ended and len(self._table.deleted) <= RESIDENT_JOB_COUNT:
             return []
-        deleted = [writer.desired for writer in coordinator.deleted.values() if writer.is_idle]
-        records = [machine.writer.desired for machine in coordinator.jobs.values()]
+        deleted = [writer.desired for writer in self._table.deleted.values() if writer.is_idle]
+        records = [machine.writer.desired for machine in self._table.jobs.values()]
         surplus_ids = find_surplus_jobs(records + deleted) - self._used_at.keys()
         idle = deleted + ended
         jobs = (

@@ -1,4 +1,4 @@
-"""Reduces an ended or deleted job to its `ArchiveEntry`."""
+"""Reduces an ended job to its `ArchiveEntry`."""
 
 from collections import Counter, defaultdict
 
@@ -25,21 +25,6 @@ def is_archivable(record: JobRecord) -> bool:
         )
         and find_backup_pin(record.pins) is None
         and all(pin.lifetime_seconds is None for pin in record.pins)
-    )
-
-
-def build_tombstone(record: JobRecord) -> ArchiveEntry:
-    """Return the entry of a deleted job."""
-    sort_key = format_sort_key(record.submitted_at, record.job_id)
-    return ArchiveEntry(
-        job_id=record.job_id,
-        sort_key=sort_key,
-        owner=record.owner,
-        state=None,
-        examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
-        deleted_steps=record.deleted_steps,
-        wrong_step=record.wrong_step,
-        suspect_steps=record.suspect_steps,
     )
 
 

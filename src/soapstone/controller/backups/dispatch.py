@@ -52,7 +52,7 @@ class Backups:
 
     def __init__(self, context: JobContext) -> None:
         self.error: str | None = None
-        self.digests = CommittedDigests(context)
+        self.digests = CommittedDigests(context.environment, context.writer)
         self._context = context
         self._active: tuple[int, Transfer, Pin] | None = None
         self._result: CopyFinished | None = None

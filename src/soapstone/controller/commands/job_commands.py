@@ -13,10 +13,11 @@ from soapstone.controller.backups.backup_schedule import (
 )
 from soapstone.controller.commands.idempotency import check_repetition, hash_submission
 from soapstone.controller.coordination.coordinator import Coordinator
-from soapstone.controller.coordination.succession import SEALED_REASON, find_newest_id
+from soapstone.controller.coordination.origins import needs_origin
 from soapstone.controller.job import updates
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import VERIFIED_PREFIX
+from soapstone.controller.job.sealing import SEALED_REASON
 from soapstone.controller.records import ancestry
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.replication import retention
@@ -72,7 +73,7 @@ def submit_job(
     """Create the job of `submission`, unless `user` has used its idempotency key before."""
     registry = coordinator.queue.registry
     base_id = derive_job_id(submission.idempotency_key, registry.get_owner(user))
-    if (job_id := find_newest_id(coordinator, base_id)) is None:
+    if (job_id := coordinator.succession.find_newest_id(base_id)) is None:
         raise InProgressError("the archive is being read; repeat the request")
     job = submission.specification.job
     if job_id in coordinator.deleted:
@@ -104,7 +105,7 @@ def submit_job(
             submission_hash=hash_submission(submission),
             reason="waiting for nodes",
         )
-        coordinator.add_job(record, {record.specification_id: blob}, is_new=True)
+        coordinator.table.add_job(record, {record.specification_id: blob}, is_new=True)
     else:
         machine = coordinator.jobs[job_id]
         check_repetition(submission, machine.record, machine.job)
@@ -146,7 +147,7 @@ def _check_quotas(
         for key, machine in coordinator.jobs.items()
         if registry.get_charged_user(machine.record.owner) == user and key != job_id
     ]
-    archived_bytes = coordinator.archive.count_stored_bytes()[user]
+    archived_bytes = coordinator.archive.count_stored_bytes(coordinator.queue.registry)[user]
     machine = coordinator.jobs.get(job_id)
     limits = registry.get_limits(user)
     admission.check_limits(job, sizing, user, limits, others, archived_bytes, machine)
@@ -248,7 +249,9 @@ def delete_job(coordinator: Coordinator, job_id: str, is_forced: bool = False) -
             raise InputError(f"job {job_id} is {record.state}; cancel it before deleting it")
         for pin in record.pins:
             child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
-            if child_id != pin.name and coordinator.needs_origin(child_id):
+            if child_id != pin.name and needs_origin(
+                coordinator.table, coordinator.archive.index, child_id
+            ):
                 raise InputError(
                     f"job {child_id} still needs step {pin.stored.step} of {job_id}, also to be "
                     "resumed if it has stopped; let it commit a step, or delete it first"

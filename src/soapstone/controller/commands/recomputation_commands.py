@@ -53,7 +53,7 @@ def rebuild_job(
     step = max(lost_steps)
     if backup is not None and backup.step > get_max_backup_step(machine, resumes_job):
         backup = None  # A holder has returned since it was chosen.
-    source = None if backup else machine.startup.find_earlier_state(step - 1)
+    source = None if backup else machine.sources.find_earlier_state(step - 1)
     is_lost = isinstance(source, Source) and source.survey.is_complete and not source.is_available
     if is_lost and record.origin is not None:
         origin = f"step {record.start_step} of job {record.origin.job_id}"
@@ -85,11 +85,11 @@ def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
         last_step = min(last_step, record.wrong_step - 1)
     if first_step > last_step:  # All of them are known to be wrong.
         return
-    source = machine.startup.find_earlier_state(first_step - 1)
+    source = machine.sources.find_earlier_state(first_step - 1)
     if isinstance(source, BlockedReason):
         steps = sorted({item.step for item in record.list_checkpoints() if item.step < last_step})
         if request.from_step is None and steps:
-            source = machine.startup.find_earlier_state(steps[0])
+            source = machine.sources.find_earlier_state(steps[0])
             first_step = steps[0] + 1
     if record.is_recomputing and not machine.recomputer.current.is_automatic:
         current = machine.recomputer.current

@@ -1,57 +1,41 @@
 """Decides whether a drained node can be switched off without leaving a chunk short of copies."""
 
 from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING
 
+from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
+from soapstone.controller.resident.table import JobTable
 from soapstone.protocol.api import DrainBlocker
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
-from soapstone.spec.errors import InputError
-
-if TYPE_CHECKING:
-    from soapstone.controller.coordination.coordinator import Coordinator
 
 
-def find_drain_blocker(coordinator: "Coordinator", name: str) -> DrainBlocker | None:
+def find_drain_blocker(
+    membership: Membership, table: JobTable, archive: Archiver, name: str
+) -> DrainBlocker | None:
     """Return why node `name` is still needed, or None. A permanent reason comes last."""
     permanent = None
-    for blocker in filter(None, _iterate_blockers(coordinator, name)):
+    for blocker in filter(None, _iterate_blockers(membership, table, archive, name)):
         if not blocker.is_permanent:
             return blocker
         permanent = permanent or blocker
     return permanent
 
 
-def remove_nodes(coordinator: "Coordinator", names: Sequence[str]) -> None:
-    """Forget the profiles of all of `names`, or raise InputError. The names stay drained."""
-    membership = coordinator.membership
-    for name in names:
-        if name not in membership.drained_by_operator:
-            if name not in membership.known:
-                raise InputError(f"there is no node named {name!r}")
-            raise InputError(f"node {name} is in service; run `soapstone drain {name} --wait`")
-        if name in membership.members:
-            raise InputError(f"node {name} is connected; stop it first")
-        if name in membership.known and (blocker := find_drain_blocker(coordinator, name)):
-            raise InputError(f"node {name} is still needed: {blocker.reason}")
-    membership.forget_nodes(names)
-
-
-def _iterate_blockers(coordinator: "Coordinator", name: str) -> Iterator[DrainBlocker | None]:
-    membership = coordinator.membership
+def _iterate_blockers(
+    membership: Membership, table: JobTable, archive: Archiver, name: str
+) -> Iterator[DrainBlocker | None]:
     is_working = membership.has_working_store(name)
     stored_ids = membership.members[name].job_ids if name in membership.members else set()
-    archive = coordinator.archive
     if not (membership.has_started() and archive.is_surveyed):
         yield DrainBlocker("the controller is counting the copies")
-    for job_id in coordinator.deleting:
+    for job_id in table.deleting:
         yield DrainBlocker(f"job {job_id} is being deleted")
     if name in membership.needed_witnesses:
         yield DrainBlocker(membership.log_problem or "its copy of the metadata is being moved")
-    for job_id, machine in coordinator.jobs.items():
+    for job_id, machine in table.jobs.items():
         if not is_working or job_id in stored_ids:
             yield from _iterate_job_blockers(machine, name)
     for job_id in archive.redundancy.degraded_ids:

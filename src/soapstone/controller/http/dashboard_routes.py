@@ -13,8 +13,8 @@ from soapstone.controller.dashboard.metrics import format_metrics
 from soapstone.controller.dashboard.picture import draw_job_plan
 from soapstone.controller.http import routes
 from soapstone.controller.http.listing_routes import list_unfinished_jobs
-from soapstone.controller.job import status
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.reports import node_reports
 from soapstone.controller.term.active import ActiveController
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.plan import Prediction
@@ -76,7 +76,7 @@ async def get_picture(active: ActiveController, request: web.Request) -> PlanPic
 async def get_metrics(active: ActiveController, request: web.Request) -> web.Response:
     listing = active.listing
     jobs = list(map(listing.build_status, await list_unfinished_jobs(active)))
-    nodes = status.list_nodes(active.coordinator)
+    nodes = node_reports.list_nodes(active.coordinator)
     body = await asyncio.to_thread(format_metrics, listing.build_summary(), jobs, nodes)
     return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 

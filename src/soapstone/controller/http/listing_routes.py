@@ -8,7 +8,6 @@ import msgspec
 from aiohttp import web
 
 from soapstone.controller.commands.job_commands import UnknownJobError
-from soapstone.controller.coordination.succession import find_newest_id
 from soapstone.controller.http.authorization import authenticate_user
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.reports.listing import ListedJob
@@ -74,7 +73,7 @@ async def find_listed_job(active: ActiveController, job_id: str) -> ListedJob:
 async def find_submission_id(active: ActiveController, idempotency_key: str, user: str) -> str:
     """Return the id of the job that `user` has submitted, or would, with `idempotency_key`."""
     base_id = derive_job_id(idempotency_key, active.coordinator.queue.registry.get_owner(user))
-    while (job_id := find_newest_id(active.coordinator, base_id)) is None:
+    while (job_id := active.coordinator.succession.find_newest_id(base_id)) is None:
         await active.wait_for_advance()
     return job_id
 

@@ -86,7 +86,7 @@ async def get_metadata_health(controller: Controller, request: web.Request) -> a
         has_alarm=time.monotonic() - store.alarm_seen_at < 1.5 * ETCD_CHECK_SECONDS,
         repaired_keys=tuple(sorted(store.repaired_keys)),
         lost_keys=tuple(sorted(store.lost_keys)),
-        unknown_job_ids=tuple(sorted(active.coordinator.unknown_job_ids)) if active else (),
+        unknown_job_ids=tuple(sorted(active.coordinator.table.unknown_job_ids)) if active else (),
         log=controller.log.status if controller.log else api.LogStatus(problem=controller.problem),
     )
 
@@ -118,9 +118,9 @@ async def accept_loss(controller: Controller, request: web.Request) -> api.Recov
     active = controller.active
     assert active is not None
     await active.verify_term()
-    if not active.coordinator.timeline:
+    if not active.coordinator.table.timeline:
         raise InputError("there is no loss to accept: the metadata is complete")
-    while (successors := active.coordinator.list_successors()) is None:
+    while (successors := active.coordinator.succession.list_successors()) is None:
         await active.wait_for_advance()
     return api.Recovery(successors=successors)
 

@@ -4,8 +4,7 @@ from functools import partial
 
 from aiohttp import web
 
-from soapstone.controller.commands import accounts, reservations
-from soapstone.controller.coordination import draining
+from soapstone.controller.commands import accounts, node_commands, reservations
 from soapstone.controller.http.ordering import apply_registry_command
 from soapstone.controller.http.routes import Handler, confirm_registry_value, read_body
 from soapstone.controller.reports import queue_reports
@@ -101,7 +100,7 @@ async def set_drained(active: ActiveController, request: web.Request) -> None:
 async def remove_nodes(active: ActiveController, request: web.Request) -> None:
     """Apply a `NodeRemoval`."""
     names = (await read_body(request, api.NodeRemoval)).names
-    command = partial(draining.remove_nodes, active.coordinator, names)
+    command = partial(node_commands.remove_nodes, active.coordinator, names)
     await apply_registry_command(active, request, command)
     await active.maintenance.store_changed_nodes()
 
@@ -111,7 +110,7 @@ async def list_drain_blockers(
 ) -> dict[str, api.DrainBlocker | None]:
     """Return each drained node's `DrainBlocker`, or null."""
     names = active.coordinator.queue.registry.drained_nodes
-    blockers = {name: draining.find_drain_blocker(active.coordinator, name) for name in names}
+    blockers = {name: active.coordinator.find_drain_blocker(name) for name in names}
     return await confirm_registry_value(active, blockers)
 
 

@@ -24,7 +24,7 @@ async def find_rebuild_backup(
     record = machine.record
     root = get_backup_root(machine.job)
     lost_step = max(list_lost_steps(machine), default=0)
-    source = machine.startup.find_earlier_state(lost_step - 1)
+    source = machine.sources.find_earlier_state(lost_step - 1)
     source_step = source.stored.step if isinstance(source, Source) else record.start_step
     steps = range(source_step + 1, get_max_backup_step(machine, resumes_job) + 1)
     if root is None or not steps:

@@ -6,13 +6,12 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from soapstone.controller.commands import recomputation_commands
+from soapstone.controller.commands import node_commands, recomputation_commands
 from soapstone.controller.http.ordering import apply_job_command, apply_registry_command
 from soapstone.controller.http.rebuild_backup import find_rebuild_backup
 from soapstone.controller.http.routes import Handler, confirm_and_report, find_served_job, read_body
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.term.active import ActiveController
-from soapstone.controller.verdicts import quarantine
 from soapstone.protocol import api
 from soapstone.protocol.storage_notes import describe_inherited_suspicion
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor
@@ -81,7 +80,7 @@ async def get_verdict(active: ActiveController, request: web.Request) -> api.Anc
 
 async def lift_quarantine(active: ActiveController, request: web.Request) -> None:
     """End a node's quarantine."""
-    command = partial(quarantine.lift_quarantine, active.coordinator, request.match_info["name"])
+    command = partial(node_commands.lift_quarantine, active.coordinator, request.match_info["name"])
     await apply_registry_command(active, request, command)
 
 

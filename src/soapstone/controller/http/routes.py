@@ -36,6 +36,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.nodes.speeds import scale_cluster
 from soapstone.controller.planning.deferred_admission import exceeds_node_quota
 from soapstone.controller.records.ancestry import extend_ancestors
+from soapstone.controller.reports import node_reports
 from soapstone.controller.shared_calls import InProgressError, compute_for_job
 from soapstone.controller.term.active import ActiveController
 from soapstone.jobs.continuation import is_continuation
@@ -401,7 +402,7 @@ async def list_nodes(active: ActiveController, request: web.Request) -> object:
 
     No write is awaited, since an operator needs the list most while the log is blocked.
     """
-    return status.list_nodes(active.coordinator, active.released_registry)
+    return node_reports.list_nodes(active.coordinator, active.released_registry)
 
 
 async def get_cluster(active: ActiveController, request: web.Request) -> object:

@@ -6,23 +6,29 @@ from contextlib import contextmanager
 from typing import assert_never
 
 from soapstone.controller.backups.dispatch import Backups
+from soapstone.controller.job import commit
 from soapstone.controller.job.adoption import Adoption, may_adopt_run
-from soapstone.controller.job.commit import handle_stored_step
+from soapstone.controller.job.execution import Execution
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
+from soapstone.controller.job.parent import ParentJob, StoredJob
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.recovery import BlockedReason, Source
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job.slow_nodes import avoid_slow_nodes
+from soapstone.controller.job.sources import SourceSelector
 from soapstone.controller.job.startup import Startup
+from soapstone.controller.job.step_profile import build_step_profile
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
 from soapstone.controller.job.suspect_steps import start_due_verification
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.records.participation import Participation
 from soapstone.controller.records.specification import SpecificationCache
+from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.retention import (
     PinTimers,
@@ -48,8 +54,9 @@ class JobMachine:
     """Drives one job from its record.
 
     Handlers record what has happened, and `advance` runs the step function of the `phase`. The
-    coordinator calls `writer.flush` after either. `run` exists in the phases `LOADING` and
-    `RUNNING`. `moved_bytes` is the stored state that loads and copies have sent between nodes.
+    coordinator calls `writer.flush` after either. Each component gets the state and the
+    components that it uses, and asks for a transition by returning a `Restart`. `moved_bytes` is
+    the stored state that loads and copies have sent between nodes.
 
     An ended job keeps its generation: constructing its machine changes no field of the record
     and decodes no blob. So does a running job, if its `adoption` succeeds, which ends with the
@@ -57,31 +64,50 @@ class JobMachine:
     """
 
     def __init__(
-        self, context: JobContext, controller: str, get_job: Callable[[str], "JobMachine | None"]
+        self,
+        context: JobContext,
+        controller: str,
+        get_job: Callable[[str], StoredJob | None],
+        paused_steps: PausedSteps,
     ) -> None:
         self.context = context
         self.writer = context.writer
         self.created_at = context.environment.get_time()
-        self.phase = get_initial_phase(self.record)
-        self.run: Run | None = None
-        self.adoption: Adoption | None = None
+        self._execution = Execution(get_initial_phase(self.record))
         self.moved_bytes = 0
-        self.replicas = Replicas(context, self._count_reserved_bytes)
+        self.replicas = Replicas(context, self._count_reserved_bytes, paused_steps)
         self.plans = PlanSelector(context)
         self.backups = Backups(context)
         self.pin_timers = PinTimers()
         self.policy = FaultPolicy(context)
         self.participation = Participation(self.writer)
-        self.recomputer = Recomputer(self)
-        self.queue_view = QueueView(self)
         self._specifications = SpecificationCache(self.writer)
-        self.startup = Startup(self, get_job)
+        self.parent = ParentJob(self.writer, get_job)
+        self.recomputer = Recomputer(
+            context,
+            self._execution,
+            self.replicas,
+            self.plans,
+            self.participation,
+            self.pin_timers,
+            self.parent,
+        )
+        self.sources = SourceSelector(self.writer, self.replicas, self.recomputer, self.parent)
+        self.queue_view = QueueView(
+            context,
+            self._execution,
+            self._specifications,
+            self.plans,
+            self.policy.avoidance,
+            self.recomputer,
+        )
+        self._startup = Startup(context, self.replicas, self.plans, self.policy, self.queue_view)
         self._controller = controller
         self._retry_at = 0.0
         self._stored_step: StoredStep | None = None
         self._logged_error: str | None = None
         if may_adopt_run(context):
-            self.phase = JobPhase.ADOPTING
+            self._execution.phase = JobPhase.ADOPTING
         elif self.record.state == "running":
             self._abandon_previous_run()
         elif self.phase is not JobPhase.ENDED:
@@ -113,7 +139,22 @@ class JobMachine:
     @property
     def is_active(self) -> bool:
         """Whether the job should train."""
-        return self.phase not in (JobPhase.HELD, JobPhase.ENDED)
+        return self._execution.is_active
+
+    @property
+    def phase(self) -> JobPhase:
+        """What the machine is doing."""
+        return self._execution.phase
+
+    @property
+    def run(self) -> Run | None:
+        """The started workers, in the phases `LOADING` and `RUNNING`."""
+        return self._execution.run
+
+    @property
+    def adoption(self) -> Adoption | None:
+        """The takeover of the previous controller's workers, until their first commit."""
+        return self._execution.adoption
 
     def advance(self) -> None:
         """Apply timeouts, and start whatever can start."""
@@ -125,8 +166,10 @@ class JobMachine:
         self._maintain_stored_steps()
         if self.replicas.is_surveyed:
             if self.record.is_recomputing:
-                self.apply_restart(self.recomputer.advance())
-            self.apply_restart(start_due_verification(self))
+                self.apply_restart(self.recomputer.advance(bool(self.queue_view.grant.nodes)))
+            self.apply_restart(
+                start_due_verification(self.writer, self.sources, self.recomputer, self.is_active)
+            )
         if self.run is None:
             self._step_phase()
 
@@ -189,16 +232,16 @@ class JobMachine:
             return
         self._stored_step = None
         self.plans.has_kept_workers = bool(kept_nodes)
-        self.startup.kept_seconds = None
+        self._startup.kept_seconds = None
         if self.run is not None:
             self.run.stop(state == "starting", kept_nodes)
-            self.run = None
+            self._execution.run = None
         elif self.adoption is not None:
             self.adoption.stop_workers(is_restarting=state == "starting")
         self._begin_generation(floor)
         self.writer.update(state=state, reason=reason)
         self.policy.pause_reason = None
-        self.phase = get_initial_phase(self.record)
+        self._execution.phase = get_initial_phase(self.record)
 
     def apply_restart(self, restart: Restart | None) -> None:
         """Call `restart` with the arguments that a component has asked for, if any."""
@@ -246,7 +289,7 @@ class JobMachine:
         self._specifications.get_specification()  # The queue reads it outside of this job's events.
         self.queue_view.assign_planned_nodes()
         if self.phase is JobPhase.ADOPTING and self.plans.current is not None:
-            self.adoption = Adoption(self.context, self.plans.current.outline)
+            self._execution.adoption = Adoption(self.context, self.plans.current.outline)
             self.writer.update(controller=self._controller)
 
     def _abandon_previous_run(self) -> None:
@@ -280,9 +323,9 @@ class JobMachine:
         if self.adoption.has_failed():
             self._abandon_previous_run()
         elif (run := self.adoption.try_adopt()) is not None:
-            self.run = run
-            self.phase = JobPhase.RUNNING
-            self.startup.continue_run(run)
+            self._execution.run = run
+            self._execution.phase = JobPhase.RUNNING
+            self._startup.continue_run(run)
             for name, report in self.adoption.reports:
                 self.handle_message(name, report)
 
@@ -301,18 +344,22 @@ class JobMachine:
         if self.replicas.conflict is not None:
             self.show_state("paused", self.replicas.conflict)
             return
-        source = self.startup.find_source()
+        source = self.sources.find_source()
         if isinstance(source, BlockedReason) and not self.replicas.is_surveyed:
             return
         if isinstance(source, BlockedReason) and self.record.is_recomputing:
             self.apply_restart(self.recomputer.finish(source.reason))
             return
-        outcome = source if isinstance(source, BlockedReason) else self.startup.start_run(source)
+        if isinstance(source, BlockedReason):
+            self._show_blocked(source)
+            return
+        backup = None if source else self.recomputer.get_backup()
+        outcome = self._startup.start_run(self.specification, source, backup)
         if isinstance(outcome, BlockedReason):
             self._show_blocked(outcome)
         elif outcome is not None:
-            self.run = outcome
-            self.phase = JobPhase.LOADING
+            self._execution.run = outcome
+            self._execution.phase = JobPhase.LOADING
             suffix = f"; {self.policy.warning}" if self.policy.warning else ""
             self.show_state("starting", f"loading step {outcome.start_step}{suffix}")
 
@@ -331,19 +378,24 @@ class JobMachine:
 
     def _step_backing_off(self) -> None:
         if self.context.environment.get_time() >= self._retry_at:
-            self.phase = JobPhase.PREPARING
+            self._execution.phase = JobPhase.PREPARING
             self._step_preparing()
 
     def _step_suspended(self) -> None:
         if self.context.environment.get_time() >= self._retry_at:
-            self.phase = JobPhase.PREPARING  # The queue grants nodes before the next step.
+            self._execution.phase = (
+                JobPhase.PREPARING
+            )  # The queue grants nodes before the next step.
 
     def _step_awaiting_chunks(self) -> None:
         if not self.context.membership.is_settled():
             return
-        source, is_ending = self.startup.find_source(), self.startup.must_end_recomputation()
+        source = self.sources.find_source()
+        is_ending = self.sources.must_end_recomputation()
         if not isinstance(source, Source) or source.is_available or is_ending:
-            self.phase = JobPhase.PREPARING  # The queue grants nodes before the next step.
+            self._execution.phase = (
+                JobPhase.PREPARING
+            )  # The queue grants nodes before the next step.
         elif source.survey.is_complete:
             self.show_state("paused", source.survey.describe_missing(source.stored))
         elif (reason := source.describe_returned_holders()) is not None:
@@ -356,17 +408,17 @@ class JobMachine:
         if self.run is None or self.run.is_running:
             self.replicas.advance(may_repair=self.run is not None or is_overdue)
         else:  # Kept workers may compute for most of a step before they load.
-            self.replicas.advance(self.startup.kept_seconds is not None, is_loading=True)
+            self.replicas.advance(self._startup.kept_seconds is not None, is_loading=True)
         if self.replicas.is_surveyed and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
 
     def _begin_generation(self, floor: int = 0) -> None:
-        self.adoption = None
+        self._execution.adoption = None
         self.replicas.raise_generation(floor)
         self.writer.update(controller=self._controller)
 
     def _show_blocked(self, blocked: BlockedReason) -> None:
-        gives_up = blocked.is_missing_chunks and self.startup.must_end_recomputation()
+        gives_up = blocked.is_missing_chunks and self.sources.must_end_recomputation()
         if blocked.state == "failed" or gives_up:
             if self.replicas.is_surveyed:
                 self.fail(blocked.reason, blocked.is_input_error)
@@ -376,7 +428,7 @@ class JobMachine:
             return
         self.show_state(blocked.state, blocked.reason)
         if blocked.is_missing_chunks:
-            self.phase = JobPhase.AWAITING_CHUNKS
+            self._execution.phase = JobPhase.AWAITING_CHUNKS
 
     def _handle_inventory(self, name: str, inventory: messages.Inventory) -> None:
         """Count the copies of node `name`, and stop if its store is ahead of the record."""
@@ -405,7 +457,7 @@ class JobMachine:
     def _handle_worker_message(self, run: Run, name: str, message: messages.FromWorker) -> None:
         step = run.handle_message(name, message)
         if run.is_running:
-            self.phase = JobPhase.RUNNING
+            self._execution.phase = JobPhase.RUNNING
         if step is not None:
             self._stored_step = step
             self._handle_stored_step()
@@ -425,8 +477,65 @@ class JobMachine:
             step = self.adoption.verify_step(run, step, self.replicas.survey)
         if step is not None:
             self._stored_step = None
-            self.adoption = None
-            self.apply_restart(handle_stored_step(self, run, step))
+            self._execution.adoption = None
+            self.apply_restart(self._complete_step(run, step))
+
+    def _complete_step(self, run: Run, step: StoredStep) -> Restart | None:
+        """Commit `step`, or compare a recomputed one. Return the restart that is due after it."""
+        avoidance = self.policy.avoidance
+        avoidance.exclude_defective_nodes(run.outline.nodes)
+        self.policy.reset()
+        eviction = None
+        if not step.metrics.is_skipped:
+            self.plans.observe_step(run, step, self.queue_view.cluster, self.specification.planning)
+            granted_nodes = self.queue_view.grant.available
+            eviction = avoid_slow_nodes(
+                self.context, self.specification, avoidance, granted_nodes, run, step
+            )
+        if self.recomputer.is_repeating(run):
+            step_count = self.recomputer.current.last_step - step.metrics.step
+            restart = self.recomputer.handle_step(self.job, self.job_hash, run, step)
+            return restart or self._find_move(run, step_count)
+        if self.record.is_recomputing:
+            self.recomputer.finish()  # The run trains on, so it needs no restart.
+        self._commit_step(run, step)
+        step_count = self.job.last_step - step.metrics.step
+        return (
+            commit.find_end(self.record, self.job) or eviction or self._find_move(run, step_count)
+        )
+
+    def _commit_step(self, run: Run, step: StoredStep) -> None:
+        context = self.context
+        stored = commit.build_checkpoint(context, self.job, self.job_hash, run, step)
+        has_disk = commit.has_disk_to_keep(context, self.job, run, step)
+        commit.commit_step(
+            context, self.job, stored, has_disk, self.backups.list_unconfirmed_keys()
+        )
+        commit.record_workers(context, self.participation, run, step, stored.checkpoint.row)
+        if not step.metrics.is_skipped:
+            run.throughput.add_step(step.seconds, step.metrics.target_tokens)
+            speeds = self.plans.current.speeds if self.plans.current else {}
+            run.profile = build_step_profile(
+                step, context.membership.known, speeds, run.outline.step_seconds, self.job.precision
+            )
+        self.replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
+        self.show_state("running", None)
+        run.record_peak_memory()
+
+    def _find_move(self, run: Run, step_count: int) -> Restart | None:
+        """Return a restart if the remaining `step_count` steps need other nodes or another plan."""
+        view = self.queue_view
+        if (preemption := find_preemption(run, view, self.context.membership)) is not None:
+            return preemption
+        is_searching = self.specification.planning.is_searching
+        if self.plans.switch_to_candidate(
+            view.cluster, step_count, run.restart_seconds, is_searching
+        ):
+            return Restart("starting", "switching to a faster plan", keeps_workers=True)
+        avoided_nodes = self.policy.avoidance.list_avoided()
+        if self._startup.partners.decide_restart(self.job, run.outline, avoided_nodes):
+            return Restart("starting", "moving second copies to other nodes", keeps_workers=True)
+        return None
 
     def _supervise_run(self) -> None:
         run = self.run
@@ -469,11 +578,13 @@ class JobMachine:
             kept_nodes = self.policy.select_kept_workers(fault, self.run.outline.nodes)
             kept_seconds = self.run.step_seconds if kept_nodes else None
             self.restart("starting", self.record.reason, kept_nodes=kept_nodes)
-            self.startup.kept_seconds = kept_seconds
+            self._startup.kept_seconds = kept_seconds
         batch_seconds = FAULT_BATCH_SECONDS_PER_NODE * len(self.queue_view.cluster.nodes)
         delay_seconds = max(reaction.delay_seconds, FAULT_BATCH_SECONDS, batch_seconds)
         self._retry_at = self.context.environment.get_time() + delay_seconds
-        self.phase = JobPhase.SUSPENDED if reaction.releases_nodes else JobPhase.BACKING_OFF
+        self._execution.phase = (
+            JobPhase.SUSPENDED if reaction.releases_nodes else JobPhase.BACKING_OFF
+        )
 
     def _count_recovery(self, reason: str) -> None:
         """Enter recovery. Faults during a recovery do not count as further ones."""

@@ -14,11 +14,7 @@ from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.store_memory import add_store_memory, estimate_unplanned_bytes
 from soapstone.controller.job.unfit_sets import UnfitSets
 from soapstone.controller.job_context import JobContext
-from soapstone.controller.nodes.speeds import (
-    MIN_SAMPLE_SECONDS,
-    Speeds,
-    SpeedSampler,
-)
+from soapstone.controller.nodes.speeds import MIN_SAMPLE_SECONDS, SpeedSampler
 from soapstone.controller.stragglers.adaptation import (
     MIN_RELATIVE_GAIN,
     SearchTrigger,
@@ -28,6 +24,7 @@ from soapstone.controller.stragglers.adaptation import (
 from soapstone.protocol.api import Planning
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.speed import Speeds
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.plan import Plan
 
@@ -231,7 +228,7 @@ class PlanSelector:
         if may_search and (
             has_fewer_losses
             or self._search_trigger.check_departure(
-                self._searched_speeds, self._get_speeds(names), names, now, run
+                self._searched_speeds, self._get_speeds(names), names, now, run.start_seconds
             )
         ):
             self._request_plan(cluster, None, True)

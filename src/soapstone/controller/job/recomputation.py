@@ -7,15 +7,22 @@ a second such pin keeps it, and the workers begin earlier. See journal/recomputa
 """
 
 from collections.abc import Collection
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 from msgspec.structs import replace
 
 from soapstone.controller.job.commit import build_checkpoint
+from soapstone.controller.job.execution import Execution
 from soapstone.controller.job.fault_kinds import Fault
+from soapstone.controller.job.parent import ParentJob
 from soapstone.controller.job.phases import Restart
+from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job_context import JobContext
 from soapstone.controller.records.digests import CommittedDigests
+from soapstone.controller.records.participation import Participation
+from soapstone.controller.replication.replicas import Replicas
+from soapstone.controller.replication.retention import PinTimers
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.record import (
     FINAL_STATES,
@@ -27,10 +34,7 @@ from soapstone.protocol.record import (
     Recomputation,
     StoredCheckpoint,
 )
-from soapstone.spec.job import InitialState
-
-if TYPE_CHECKING:
-    from soapstone.controller.job.machine import JobMachine
+from soapstone.spec.job import InitialState, Job
 
 VERIFIED_PREFIX = "verified-"
 # Copies that end a rebuild by returning may yet prove corrupt, so its progress stays this long.
@@ -45,10 +49,25 @@ class Recomputer:
     A committed step is wrong only if two recomputations agree with each other and not with it.
     """
 
-    def __init__(self, machine: "JobMachine") -> None:
-        self.digests = CommittedDigests(machine.context)
-        self._machine = machine
-        self._writer = machine.writer
+    def __init__(
+        self,
+        context: JobContext,
+        execution: Execution,
+        replicas: Replicas,
+        plans: PlanSelector,
+        participation: Participation,
+        pin_timers: PinTimers,
+        parent: ParentJob,
+    ) -> None:
+        self.digests = CommittedDigests(context.environment, context.writer)
+        self._context = context
+        self._writer = context.writer
+        self._execution = execution
+        self._replicas = replicas
+        self._plans = plans
+        self._participation = participation
+        self._pin_timers = pin_timers
+        self._parent = parent
         self._reset_attempts()
 
     @property
@@ -105,13 +124,13 @@ class Recomputer:
         previous = self.current.previous if record.is_recomputing else None
         if record.is_recomputing and self.current.is_automatic:  # It is repeated if still needed.
             self._writer.update(is_verification_due=True)
-        if not self._machine.is_active:
+        if not self._execution.is_active:
             previous = InactiveState(
                 record.state, record.reason, record.is_held, record.is_input_error
             )
-        plan = self._machine.plans.current
+        plan = self._plans.current
         if record.participation_id is None and plan is not None:  # Only the last nodes are known.
-            self._machine.participation.add_step(record.step, plan.outline.nodes)
+            self._participation.add_step(record.step, plan.outline.nodes)
         recomputation = Recomputation(
             purpose=purpose,
             number=record.recomputation.number + 1 if record.recomputation else 1,
@@ -139,40 +158,41 @@ class Recomputer:
         blob = self._writer.blobs[self.current.backup_id]  # A lost blob is empty.
         return decompress_value(blob, tuple[int, InitialState]) if blob else None
 
-    def advance(self) -> Restart | None:
-        """End a rebuild whose step has intact copies again, and time the wait for other nodes."""
-        machine = self._machine
+    def advance(self, has_grant: bool) -> Restart | None:
+        """End a rebuild whose step has intact copies again, and time the wait for other nodes.
+
+        `has_grant` says whether the queue has granted the job any node.
+        """
         self._pin_origin()
         if self.current.purpose == "verify":
-            self._time_wait()
+            self._time_wait(has_grant)
             return None
         target = self._find_target()
-        if target is not None and not machine.replicas.survey.is_available(target.checkpoint):
+        if target is not None and not self._replicas.survey.is_available(target.checkpoint):
             return None
         pins = tuple(
             replace(pin, lifetime_seconds=ABANDONED_PROGRESS_SECONDS)
-            for pin in machine.record.pins
+            for pin in self._writer.desired.pins
             if pin.name == PROGRESS_PIN
         )
-        if not machine.is_active:  # It has stopped since the rebuild began, and stays so.
+        if not self._execution.is_active:  # It has stopped since the rebuild began, and stays so.
             self._update(previous=None)
         restart = self.finish()
-        self._writer.update(pins=machine.record.pins + pins)
-        machine.pin_timers.renew_pin(PROGRESS_PIN, machine.context.environment.get_time())
-        return restart if machine.is_active else None
+        self._writer.update(pins=self._writer.desired.pins + pins)
+        self._pin_timers.renew_pin(PROGRESS_PIN, self._context.environment.get_time())
+        return restart if self._execution.is_active else None
 
-    def handle_step(self, run: Run, step: StoredStep) -> Restart | None:
+    def handle_step(self, job: Job, job_hash: str, run: Run, step: StoredStep) -> Restart | None:
         """Compare `step` with the history, and keep it if it is equal."""
         number = step.metrics.step
         expected = self.digests.get_digest(number)
         if expected not in (None, step.digest):
             return self._handle_mismatch(run, step)
-        machine = self._machine
-        stored = build_checkpoint(machine.context, machine.job, machine.job_hash, run, step)
-        is_shared = any(number in machine.participation.get_steps(n) for n in run.outline.nodes)
+        stored = build_checkpoint(self._context, job, job_hash, run, step)
+        is_shared = any(number in self._participation.get_steps(n) for n in run.outline.nodes)
         later_pins = [
             pin
-            for pin in machine.record.pins
+            for pin in self._writer.desired.pins
             if pin.name == PROGRESS_PIN
             and pin.lifetime_seconds is None
             and number < pin.stored.step < self.current.last_step
@@ -191,8 +211,8 @@ class Recomputer:
         )
         self._replace_progress_pin(Pin(PROGRESS_PIN, stored), *later_pins)
         self._restore_lost_checkpoints(stored)
-        machine.replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
-        if later_pins and machine.replicas.survey.is_available(later_pins[0].stored.checkpoint):
+        self._replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
+        if later_pins and self._replicas.survey.is_available(later_pins[0].stored.checkpoint):
             self._update(step=later_pins[0].stored.step)
             self._replace_progress_pin(*later_pins)
             return Restart("starting", f"the holders of step {self.current.step} have returned")
@@ -216,7 +236,7 @@ class Recomputer:
         record = self._writer.desired
         previous = self.current.previous
         if (plan_id := self.current.previous_plan_id) is not None:
-            self._machine.plans.restore_plan(plan_id)
+            self._plans.restore_plan(plan_id)
         self._update(is_active=False, error=error, previous=None, previous_plan_id=None)
         self._update(backup_id=None)
         self._replace_progress_pin()
@@ -282,7 +302,7 @@ class Recomputer:
     def _pin_origin(self) -> None:
         """The parent may have released the step that the job began with, and may drop it."""
         if self.current.step == self._writer.desired.start_step:
-            self._machine.startup.pin_origin()
+            self._parent.pin_origin()
 
     def _extend_to_next_step(self) -> Restart | None:
         """The history lacks the digest of the last step, so only a later one can confirm it."""
@@ -295,7 +315,7 @@ class Recomputer:
     def _reset_attempts(self) -> None:
         self._mismatches: list[tuple[int, str]] = []
         self._deviating_nodes: tuple[str, ...] = ()
-        self._waiting_since = self._machine.context.environment.get_time()
+        self._waiting_since = self._context.environment.get_time()
         self._has_waited = False
 
     def _update(self, **changes: object) -> None:
@@ -320,19 +340,18 @@ class Recomputer:
 
     def _list_original_nodes(self) -> list[str]:
         """An automatic verification distrusts only the quarantined node, which gets no work."""
-        machine = self._machine
         current = self.current
         if current.purpose != "verify" or current.is_automatic:
             return []
-        return machine.participation.list_nodes(current.first_step, current.last_step)
+        return self._participation.list_nodes(current.first_step, current.last_step)
 
-    def _time_wait(self) -> None:
+    def _time_wait(self, has_grant: bool) -> None:
         """Other jobs may hold all other nodes for weeks, while the original ones are idle."""
-        context = self._machine.context
+        context = self._context
         now = context.environment.get_time()
         members = context.membership.list_writable()
         idle = {m.node.name for m in members if m.heartbeat.worker is None and not m.is_draining}
-        if self._machine.queue_view.grant.nodes or idle.isdisjoint(self._list_original_nodes()):
+        if has_grant or idle.isdisjoint(self._list_original_nodes()):
             self._waiting_since = now
         self._has_waited |= now - self._waiting_since > context.timeouts.exclusion_seconds
 
@@ -347,7 +366,7 @@ class Recomputer:
 
     def _restore_lost_checkpoints(self, recomputed: StoredCheckpoint) -> None:
         """Point each checkpoint of the step that lacks a chunk to the `recomputed` copies."""
-        survey = self._machine.replicas.survey
+        survey = self._replicas.survey
         record = self._writer.desired
 
         def restore(stored: StoredCheckpoint) -> StoredCheckpoint:

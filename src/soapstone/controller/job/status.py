@@ -1,8 +1,6 @@
-"""What the coordinator reports to users."""
+"""What the API reports about one job."""
 
 from collections.abc import Mapping
-from statistics import median
-from typing import TYPE_CHECKING
 
 from soapstone.controller.backups.backup_schedule import list_missing_steps
 from soapstone.controller.job.machine import JobMachine
@@ -12,11 +10,8 @@ from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
-from soapstone.protocol.registry import Quarantine, Registry
+from soapstone.protocol.registry import Quarantine
 from soapstone.spec.job import Job
-
-if TYPE_CHECKING:
-    from soapstone.controller.coordination.coordinator import Coordinator
 
 MAX_OVERRIDE_LENGTH = 80
 MAX_OVERRIDE_COUNT = 16
@@ -166,63 +161,3 @@ def list_checkpoints(
         for stored in reversed(record.list_checkpoints())
         if kept_copy_counts.get(stored.step) != 0
     ]
-
-
-def compare_compute_times(coordinator: "Coordinator") -> dict[str, float]:
-    """Return each computing node's time in a step, relative to the median of its job."""
-    ratios: dict[str, float] = {}
-    for run in filter(None, (job.run for job in coordinator.jobs.values())):
-        if times := {name: seconds for name, seconds in run.busy_seconds.items() if seconds > 0}:
-            median_seconds = median(times.values())
-            ratios |= {name: seconds / median_seconds for name, seconds in times.items()}
-    return ratios
-
-
-def list_nodes(
-    coordinator: "Coordinator", registry: Registry | None = None
-) -> list[api.NodeStatus]:
-    """Describe every node that has ever joined, by name. `registry` defaults to the latest one."""
-    registry = registry or coordinator.queue.registry
-    membership = coordinator.membership
-    job_ids = {
-        name: job_id
-        for job_id, job in coordinator.jobs.items()
-        if job.run is not None
-        for name in job.run.outline.nodes
-    }
-    compute_times = compare_compute_times(coordinator)
-    speeds = membership.speeds.get_recent(membership.members)
-    drained = set(registry.drained_nodes)
-    statuses = []
-    for name, node in sorted(membership.known.items()):
-        member = membership.members.get(name)
-        quarantine = registry.quarantines.get(name)
-        problem = quarantine.describe() if quarantine else None
-        if member is None:
-            statuses.append(
-                api.NodeStatus(
-                    node=node,
-                    is_connected=False,
-                    is_draining=name in drained,
-                    problem=problem,
-                    quarantine=quarantine,
-                )
-            )
-            continue
-        status = api.NodeStatus(
-            node=node,
-            is_connected=True,
-            is_draining=member.join.draining or member.is_leaving or name in drained,
-            problem=problem or membership.get_problem(name),
-            quarantine=quarantine,
-            job_id=job_ids.get(name),
-            memory_bytes=member.heartbeat.memory_bytes,
-            free_disk_bytes=member.heartbeat.free_disk_bytes,
-            total_disk_bytes=member.heartbeat.total_disk_bytes,
-            set_aside_paths=member.heartbeat.set_aside_paths,
-            store_address=member.join.store_address,
-            relative_compute_time=compute_times.get(name),
-            speed=speeds.get(name),
-        )
-        statuses.append(status)
-    return statuses

@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 from soapstone.controller.job.run import StoredStep
 from soapstone.controller.nodes.calibration import NodeWork
-from soapstone.controller.nodes.speeds import Speeds, SpeedSampler
+from soapstone.controller.nodes.speeds import SpeedSampler
 from soapstone.controller.stragglers.slow_disks import compute_write_delays
 from soapstone.controller.stragglers.slow_links import compute_link_delays
 from soapstone.protocol.api import StepProfile
 from soapstone.protocol.messages import StepStored, StepWork
+from soapstone.protocol.speed import Speeds
 from soapstone.spec.cluster import Node
 from soapstone.spec.precision import Precision
 from soapstone.spec.units import format_seconds

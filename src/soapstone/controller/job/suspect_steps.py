@@ -4,77 +4,79 @@ See journal/copies-review.md.
 """
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 from soapstone.controller.job.phases import Restart
+from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.recovery import BlockedReason
+from soapstone.controller.job.sources import SourceSelector
+from soapstone.controller.records.participation import Participation
+from soapstone.controller.records.writer import RecordWriter
+from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Quarantine, SuspectSteps
-
-if TYPE_CHECKING:
-    from soapstone.controller.job.machine import JobMachine
 
 
 def find_suspect_steps(
-    machine: "JobMachine", name: str, quarantine: Quarantine
+    record: JobRecord, participation: Participation, name: str, quarantine: Quarantine
 ) -> SuspectSteps | None:
     """Return the steps of the job that the `quarantine` of node `name` makes suspect.
 
     A range that it lists has none of the steps that the job has adopted since.
     """
-    record = machine.record
     listed = quarantine.find_suspect_steps(record.job_id)
     row = record.latest.checkpoint.row if record.latest else None
     if row is None or not quarantine.is_unchecked(row.committed_at):
         return listed
     if listed is not None:
-        adopted = machine.participation.get_adopted_steps()
+        adopted = participation.get_adopted_steps()
         bounds = (listed.first_step, listed.last_step, *adopted[:1], *adopted[-1:])
         return SuspectSteps(record.job_id, min(bounds), max(bounds))
-    steps = machine.participation.get_possible_steps(name)
+    steps = participation.get_possible_steps(name)
     return SuspectSteps(record.job_id, steps[0], steps[-1]) if steps else None
 
 
 def record_suspect_steps(
-    machine: "JobMachine", quarantines: Sequence[tuple[str, Quarantine]]
+    writer: RecordWriter,
+    participation: Participation,
+    quarantines: Sequence[tuple[str, Quarantine]],
 ) -> None:
     """Add to the record the suspect steps of each of `quarantines` that it has not examined.
 
     The registry and the record are written separately, so a successor may find only the former.
     """
     for name, quarantine in quarantines:
-        record = machine.record
+        record = writer.desired
         quarantine_id = (name, quarantine.started_at)
         if quarantine_id in record.quarantine_ids or quarantine_id in record.unrelated_quarantines:
             continue
-        if (steps := find_suspect_steps(machine, name, quarantine)) is not None:
+        if (steps := find_suspect_steps(record, participation, name, quarantine)) is not None:
             last_step = min(steps.last_step, record.step)  # A failover may have lost its commit.
             bounds = (steps.first_step, last_step) if steps.first_step <= last_step else ()
             merged = (*bounds, *(record.suspect_steps or ()))
-            machine.writer.update(
+            writer.update(
                 suspect_steps=(min(merged), max(merged)) if merged else None,
                 is_verification_due=True,
                 quarantine_ids=(*record.quarantine_ids, quarantine_id),
             )
         elif quarantine.unchecked_since is not None:  # The node may compute for it after a repair.
-            machine.writer.update(
-                unrelated_quarantines=(*record.unrelated_quarantines, quarantine_id)
-            )
+            writer.update(unrelated_quarantines=(*record.unrelated_quarantines, quarantine_id))
 
 
-def start_due_verification(machine: "JobMachine") -> Restart | None:
+def start_due_verification(
+    writer: RecordWriter, sources: SourceSelector, recomputer: Recomputer, is_active: bool
+) -> Restart | None:
     """Verify the suspect steps, unless the job is paused, failed, cancelled or recomputing.
 
     If the state before them is no longer stored, only those after the oldest kept step are.
     """
-    record = machine.record
+    record = writer.desired
     if record.suspect_steps is None or record.is_recomputing or not record.is_awaiting_verification:
         return None
-    machine.writer.update(is_verification_due=False)
+    writer.update(is_verification_due=False)
     first_step, last_step = record.suspect_steps
     kept_steps = sorted(item.step for item in record.list_checkpoints() if item.step < last_step)
     for max_step in (first_step - 1, *kept_steps):
-        source = machine.startup.find_expected_state(max_step)
+        source = sources.find_expected_state(max_step)
         if not isinstance(source, BlockedReason):
             source_step = source.stored.step if source else record.start_step
-            return machine.recomputer.start("verify", source_step, last_step, is_automatic=True)
-    return machine.recomputer.stop_at_suspect_steps() if machine.is_active else None
+            return recomputer.start("verify", source_step, last_step, is_automatic=True)
+    return recomputer.stop_at_suspect_steps() if is_active else None

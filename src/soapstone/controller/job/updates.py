@@ -1,22 +1,18 @@
 """The effects of a new specification."""
 
-from typing import TYPE_CHECKING
-
 from msgspec.structs import replace
 
 from soapstone.controller.backups.backup_schedule import limit_waiting_steps, reschedule_backups
+from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.replication import retention
 from soapstone.protocol.api import Specification
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.job import Job
 
-if TYPE_CHECKING:
-    from soapstone.controller.job.machine import JobMachine
-
 UPDATE_REASON = "the job was updated"
 
 
-def apply_checkpoint_settings(machine: "JobMachine", previous: Job, job: Job) -> None:
+def apply_checkpoint_settings(machine: JobMachine, previous: Job, job: Job) -> None:
     """Pin, back up and release the stored steps as `job` asks for, in place of `previous`."""
     writer = machine.writer
     writer.update(pins=retention.pin_listed_steps(previous, job, machine.record))
@@ -51,7 +47,7 @@ def affects_workers(previous: Specification, updated: Specification) -> bool:
     return replace(updated, job=job) != previous
 
 
-def restart_updated_job(machine: "JobMachine", is_resumed: bool) -> None:
+def restart_updated_job(machine: JobMachine, is_resumed: bool) -> None:
     """Fence the workers that have the old specification, and queue a job that `is_resumed`."""
     if machine.is_active:
         if is_resumed and machine.record.is_recomputing:
@@ -61,7 +57,7 @@ def restart_updated_job(machine: "JobMachine", is_resumed: bool) -> None:
         queue_again(machine, UPDATE_REASON)
 
 
-def queue_again(machine: "JobMachine", reason: str) -> None:
+def queue_again(machine: JobMachine, reason: str) -> None:
     """Let a job that has stopped continue, unless it has a wrong step or is sealed."""
     record = machine.record
     if record.wrong_step is not None or machine.context.is_sealed:

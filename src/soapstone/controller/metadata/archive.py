@@ -17,7 +17,6 @@ from typing import NamedTuple
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from soapstone.controller.archive.entries import build_tombstone
 from soapstone.controller.environment import (
     ArchiveJobs,
     ArchiveRequest,
@@ -35,6 +34,7 @@ from soapstone.controller.metadata.store import (
     Transaction,
 )
 from soapstone.controller.metadata.values import encode_stored
+from soapstone.controller.records.tombstones import build_tombstone
 from soapstone.protocol.archive import (
     ArchiveEntry,
     ArchiveTotals,

@@ -13,7 +13,7 @@ import msgspec
 
 from soapstone.controller.nodes.calibration import Calibrator, NodeWork, discount_slowdown
 from soapstone.protocol.messages import StepStored, StepWork
-from soapstone.protocol.speed import MIN_JUMP, Speed
+from soapstone.protocol.speed import MIN_JUMP, Speed, Speeds
 from soapstone.spec.cluster import Cluster, Node
 
 MIN_SAMPLE_SECONDS = 0.5
@@ -35,10 +35,6 @@ IDLE_RISE = log(1.5)
 """The rise in each sample of the recent speed of a worker without a share, until it gets one."""
 
 MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
-
-
-Speeds = dict[str, Speed]
-"""By node name. A node without an entry has the speed of its profile."""
 
 
 def scale_cluster(cluster: Cluster, speeds: Speeds) -> Cluster:

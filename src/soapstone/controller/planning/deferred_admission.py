@@ -87,7 +87,9 @@ class DeferredAdmission:
             and (other.record.sizing or not other.is_active)
         ]
         limits = self._coordinator.queue.registry.get_limits(user)
-        archived_bytes = self._coordinator.archive.count_stored_bytes()[user]
+        archived_bytes = self._coordinator.archive.count_stored_bytes(
+            self._coordinator.queue.registry
+        )[user]
         try:
             check_limits(machine.job, sizing, user, limits, others, archived_bytes)
         except InputError as error:

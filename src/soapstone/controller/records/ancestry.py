@@ -4,18 +4,14 @@ See journal/bugs/descendants-of-wrong-steps.md.
 """
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from soapstone.data.roots import list_backups
 from soapstone.protocol.archive import format_sort_key
-from soapstone.protocol.record import InheritedSuspicion, JobRecord, get_origin_step
+from soapstone.protocol.record import InheritedSuspicion, JobRecord
 from soapstone.protocol.registry import Verdict
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, Job
-
-if TYPE_CHECKING:
-    from soapstone.controller.job.machine import JobMachine
 
 
 def list_backup_ancestors(job: Job) -> tuple[Ancestor, ...]:
@@ -68,20 +64,6 @@ def find_inherited_suspicion(
             steps = (verdict.suspect_steps[0], min(verdict.suspect_steps[1], ancestor.step))
             return InheritedSuspicion(ancestor.job_id, steps, verdict.is_awaiting_verification)
     return None
-
-
-def fail_descendant(machine: "JobMachine", reason: str) -> None:
-    """Fail the job, which descends from a wrong step."""
-    record = machine.record
-    if record.is_recomputing:
-        machine.recomputer.finish(reason)
-    machine.writer.update(
-        wrong_step=get_origin_step(record.start_step),
-        suspect_steps=None,
-        inherited_suspicion=None,
-        is_held=False,
-    )
-    machine.restart("failed", reason)
 
 
 def _match_verdicts(

@@ -1,7 +1,7 @@
 """The committed digests that a recomputation is compared with."""
 
-from soapstone.controller.environment import HistoryRequest
-from soapstone.controller.job_context import JobContext
+from soapstone.controller.environment import Environment, HistoryRequest
+from soapstone.controller.records.writer import RecordWriter
 from soapstone.protocol.api import MAX_HISTORY_ROWS
 from soapstone.protocol.checkpoint import HistoryRow
 
@@ -9,19 +9,20 @@ from soapstone.protocol.checkpoint import HistoryRow
 class CommittedDigests:
     """Holds one page of the job's history, and requests another when a step lies outside it."""
 
-    def __init__(self, context: JobContext) -> None:
-        self._context = context
+    def __init__(self, environment: Environment, writer: RecordWriter) -> None:
+        self._environment = environment
+        self._writer = writer
         self._steps = range(0)
         self._rows: dict[int, HistoryRow] = {}
         self._request: HistoryRequest | None = None
 
     def prepare_step(self, step: int) -> bool:
         """Return whether `get_digest` can answer for the committed `step`."""
-        record = self._context.writer.confirmed
+        record = self._writer.confirmed
         if step not in self._steps and self._request is None and record and step <= record.step:
             steps = range(step, min(step + MAX_HISTORY_ROWS, record.step + 1))
-            self._request = HistoryRequest(self._context.job_id, steps)
-            self._context.environment.request_history(self._request)
+            self._request = HistoryRequest(record.job_id, steps)
+            self._environment.request_history(self._request)
         return step in self._steps
 
     def handle_history(self, request: HistoryRequest, rows: list[HistoryRow]) -> None:
@@ -43,6 +44,6 @@ class CommittedDigests:
         """Return the digest of `step`, or None if the history lacks it."""
         if step in self._rows:
             return self._rows[step].digest
-        record = self._context.writer.desired
+        record = self._writer.desired
         committed = [record.latest, *(pin.stored for pin in record.list_lasting_pins())]
         return next((s.checkpoint.row.digest for s in committed if s and s.step == step), None)

@@ -13,6 +13,7 @@ from soapstone.controller.replication.pairs import (
     list_kept_steps,
     plan_pair_copies,
 )
+from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     add_recorded_holders,
@@ -91,14 +92,21 @@ class Repair:
     What fits nowhere else takes the reserved space, unless the job is about to need it.
     The space for the step of another, paused job is taken last, unless that adds a rack.
     With no copy missing, the newest kept step gets third copies as `pairs` describes.
+    `reserve_taken_at` has, by node, the time of the job's last copy into reserved disk space.
     """
 
     def __init__(
-        self, context: JobContext, survey: Survey, count_reserved_bytes: Callable[[Member], int]
+        self,
+        context: JobContext,
+        survey: Survey,
+        count_reserved_bytes: Callable[[Member], int],
+        paused_steps: PausedSteps,
+        reserve_taken_at: dict[str, float],
     ) -> None:
         self._context = context
         self._survey = survey
         self._count_own_reserved_bytes = count_reserved_bytes
+        self._paused_steps = paused_steps
         self._contended_targets: set[str] = set()  # No room beside another, paused job's step.
         self._first_attempt_ids: set[int] = set()  # The running copies that reserve such a step.
         self._full_targets: set[str] = set()
@@ -109,7 +117,7 @@ class Repair:
         self._checked_versions: tuple[object, ...] | None = None
         self._retry_at = 0.0
         self._copied_keys: set[StateKey] = set()
-        self._reserve_taken_at = context.reserve_taken_at
+        self._reserve_taken_at = reserve_taken_at
         for name in self._reserve_taken_at:  # The last generation's copy may have run until now.
             self._reserve_taken_at[name] = context.environment.get_time()
 
@@ -313,7 +321,7 @@ class Repair:
             return 0
         context = self._context
         now = context.environment.get_time()
-        return context.paused_steps.count_max_bytes(target.disk_name, context.job_id, now)
+        return self._paused_steps.count_max_bytes(target.disk_name, context.job_id, now)
 
     def _expire_copies(self) -> None:
         for copy_id, copy in list(self._copies.items()):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
+from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
@@ -32,11 +33,14 @@ class Replicas:
         self,
         context: JobContext,
         count_reserved_bytes: Callable[[Member], int],
+        paused_steps: PausedSteps,
     ) -> None:
         self.is_surveyed = False
         self.conflict: str | None = None
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
+        self._paused_steps = paused_steps
+        self._reserve_taken_at: dict[str, float] = {}  # It outlasts the `Repair` of a generation.
         self._is_new = context.writer.confirmed is None
         record = context.writer.desired
         self._inherited_key = record.latest.checkpoint.key if record.latest else None
@@ -74,7 +78,13 @@ class Replicas:
 
     def _begin_survey(self) -> None:
         self.survey = Survey(self._context, self._context.writer.desired.generation)
-        self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
+        self.repair = Repair(
+            self._context,
+            self.survey,
+            self._count_reserved_bytes,
+            self._paused_steps,
+            self._reserve_taken_at,
+        )
         self.trimming = Trimming(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()

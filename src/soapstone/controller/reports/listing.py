@@ -41,7 +41,7 @@ class JobListing:
 
     def find_job(self, job_id: str) -> ListedJob | None:
         """Return the job's machine or entry, or None if it is deleted, not stored or not read."""
-        machine = self._coordinator.jobs.get(job_id) or self._coordinator.deleting.get(job_id)
+        machine = self._coordinator.jobs.get(job_id) or self._coordinator.table.deleting.get(job_id)
         if machine is not None:
             return machine if _is_stored(machine) else None
         entry = self._archive.index.entries.get(job_id)
@@ -173,7 +173,7 @@ class JobListing:
 
     def _list_machines(self) -> list[JobMachine]:
         """A job is listed until its deletion is durable, because a failover could undo that."""
-        deleting = filter(_is_stored, self._coordinator.deleting.values())
+        deleting = filter(_is_stored, self._coordinator.table.deleting.values())
         return [*self._coordinator.jobs.values(), *deleting]
 
 

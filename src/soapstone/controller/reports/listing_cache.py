@@ -42,7 +42,7 @@ class ListingCache:
         """Return the jobs that `select_jobs` gives for `query`, or None until they may be shown."""
         membership = self._coordinator.membership
         node_version = (membership.version, len(membership.quarantines))
-        version = (self._coordinator.listing_version, node_version, starts)
+        version = (self._coordinator.table.listing_version, node_version, starts)
         template = self._templates.pop(query, None)
         if template is None or template.version != version:
             if (jobs := select_jobs()) is None or not self._listing.are_served(jobs):

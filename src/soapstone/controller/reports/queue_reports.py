@@ -5,7 +5,6 @@ from copy import deepcopy
 from math import inf
 
 from soapstone.controller.coordination.coordinator import Coordinator
-from soapstone.controller.coordination.draining import find_drain_blocker
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.claims import Demand
 from soapstone.controller.queue.forecast import ModelledJob, QueueModel
@@ -22,7 +21,7 @@ def list_usage(coordinator: Coordinator) -> list[api.UserUsage]:
     """Describe every user who has an account or a job, by name."""
     scheduler, registry = coordinator.queue.scheduler, coordinator.queue.registry
     stored_bytes = Counter(dict.fromkeys(registry.accounts, 0))
-    stored_bytes.update(coordinator.archive.count_stored_bytes())
+    stored_bytes.update(coordinator.archive.count_stored_bytes(coordinator.queue.registry))
     job_counts: Counter[str] = Counter()
     for machine in coordinator.jobs.values():
         user = registry.get_charged_user(machine.record.owner)
@@ -45,7 +44,7 @@ def list_usage(coordinator: Coordinator) -> list[api.UserUsage]:
 def is_drained(coordinator: Coordinator, name: str) -> bool:
     """Return whether node `name` is out of service, and can be switched off."""
     is_draining = name in coordinator.queue.registry.drained_nodes
-    return is_draining and find_drain_blocker(coordinator, name) is None
+    return is_draining and coordinator.find_drain_blocker(name) is None
 
 
 def build_queue_model(coordinator: Coordinator) -> QueueModel:

@@ -1,7 +1,6 @@
 """Derives events from the changes of job records, of the registry and of the members."""
 
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
 
 from soapstone.controller.backups.backup_schedule import list_missing_steps
 from soapstone.controller.events.recorder import EventRecorder
@@ -13,16 +12,15 @@ from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.spec.units import format_seconds
 
-if TYPE_CHECKING:
-    from soapstone.controller.coordination.coordinator import Coordinator
 
-
-def record_node_loss(coordinator: "Coordinator", name: str, cause: str) -> None:
+def record_node_loss(
+    membership: Membership, machines: Iterable[JobMachine], name: str, cause: str
+) -> None:
     """Record the loss of node `name`, once for each job that was using it."""
-    events = coordinator.membership.events
-    roles = ((machine, _find_role(machine, name)) for machine in coordinator.jobs.values())
+    events = membership.events
+    roles = ((machine, _find_role(machine, name)) for machine in machines)
     affected = [(machine.writer.confirmed, role) for machine, role in roles if role]
-    if name in coordinator.membership.leaving and not affected:
+    if name in membership.leaving and not affected:
         events.record_event("node_left", "it was stopped, and no job was using it", [name])
         return
     for record, role in affected or [(None, "ran no job")]:

@@ -3,9 +3,8 @@
 from collections.abc import Sequence
 from math import log
 
-from soapstone.controller.job.run import Run
-from soapstone.controller.nodes.speeds import Speeds, get_max_departure
-from soapstone.protocol.speed import Speed
+from soapstone.controller.nodes.speeds import get_max_departure
+from soapstone.protocol.speed import Speed, Speeds
 
 MIN_RELATIVE_GAIN, MAX_GAIN_MARGIN = 0.05, 0.25
 MIN_SEARCH_DEPARTURE = 1.25
@@ -43,10 +42,15 @@ class SearchTrigger:
         self._doublings = 0
 
     def check_departure(
-        self, searched: Speeds, speeds: Speeds, names: Sequence[str], now: float, run: Run
+        self,
+        searched: Speeds,
+        speeds: Speeds,
+        names: Sequence[str],
+        now: float,
+        start_seconds: float,
     ) -> bool:
         """Return whether to search now, because `speeds` differ from `searched`."""
-        seconds = max(MIN_SEARCH_INTERVAL_SECONDS, SEARCH_INTERVAL_STARTS * run.start_seconds)
+        seconds = max(MIN_SEARCH_INTERVAL_SECONDS, SEARCH_INTERVAL_STARTS * start_seconds)
         seconds *= 2**self._doublings
         if get_max_departure(searched, speeds, names) <= MIN_SEARCH_DEPARTURE:
             if now - self._departed_at > 4 * seconds:

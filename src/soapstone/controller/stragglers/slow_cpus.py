@@ -1,6 +1,6 @@
 """Finds the workers whose CPUs delay a job too much to wait for a search."""
 
-from soapstone.controller.nodes.speeds import Speeds
+from soapstone.protocol.speed import Speeds
 
 MAX_SLOW_SPEED = 1 / 3
 """A slower node is also too slow for the weights, gradients and state that it owns."""

@@ -151,7 +151,13 @@ class ActiveController:
         """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
         store = self._archive_store = ArchiveStore(self.metadata, self._term)
         self.entry_reader = EntryReader(self.coordinator.archive, store)
-        add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
+        add_stored_jobs(
+            self.coordinator.table,
+            self.coordinator.archive,
+            jobs,
+            store.totals,
+            store.execute_request,
+        )
         self.coordinator.membership.start_timers()
 
     async def run(self) -> None:
@@ -365,7 +371,7 @@ class ActiveController:
         membership.needed_witnesses = self._log.needed_nodes
         if membership.log_problem != self._log.status.problem:
             membership.log_problem = self._log.status.problem
-            self.coordinator.listing_version += 1
+            self.coordinator.table.listing_version += 1
 
     async def _settle_write(self, kind: CallKind, write: RecordWrite) -> None:
         job_id = write.record.job_id

@@ -18,7 +18,6 @@ from msgspec import DecodeError, Raw
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from soapstone.controller.archive.entries import build_tombstone
 from soapstone.controller.environment import RestoreJobs
 from soapstone.controller.metadata.archive import ARCHIVED_PREFIX, ArchiveStore, get_entry_key
 from soapstone.controller.metadata.blobs import read_specifications
@@ -39,6 +38,7 @@ from soapstone.controller.metadata.store import (
 )
 from soapstone.controller.metadata.values import encode_stored
 from soapstone.controller.records.specification import decode_blob
+from soapstone.controller.records.tombstones import build_tombstone
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.controller.upgrade.legacy_values import (
     LegacyRecord,

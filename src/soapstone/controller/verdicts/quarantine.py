@@ -1,16 +1,15 @@
 """Takes a node that has miscomputed out of service, until an operator returns it."""
 
-from typing import TYPE_CHECKING
-
 from msgspec.structs import replace
 
+from soapstone.controller.environment import Environment
 from soapstone.controller.job.suspect_steps import find_suspect_steps
+from soapstone.controller.nodes.membership import Membership
+from soapstone.controller.resident.job_queue import JobQueue
+from soapstone.controller.resident.table import JobTable
+from soapstone.controller.verdicts.tracker import VerdictTracker
 from soapstone.protocol.messages import WorkerFailed
 from soapstone.protocol.registry import Quarantine
-from soapstone.spec.errors import InputError
-
-if TYPE_CHECKING:
-    from soapstone.controller.coordination.coordinator import Coordinator
 
 # With these limits, the quarantines of 1,000 nodes fit in the registry.
 MAX_LISTED_JOB_COUNT = 8
@@ -18,56 +17,65 @@ MAX_REASON_LENGTH = 300
 CLEAN_TIME_INTERVAL_SECONDS = 600.0
 
 
-def handle_miscomputation(coordinator: "Coordinator", name: str, report: WorkerFailed) -> None:
-    """Quarantine node `name`, unless `report` is known. The node repeats it in every `Join`."""
-    registry = coordinator.queue.registry
-    report_id = (report.job_id, report.generation)
-    known = registry.quarantines.get(name) or registry.lifted_quarantines.get(name)
-    if known is None or known.report_id != report_id:
-        quarantine_node(coordinator, name, report.reason)
-        quarantines = coordinator.queue.registry.quarantines
-        quarantine = replace(quarantines[name], report_id=report_id)
-        coordinator.queue.update_registry(quarantines=quarantines | {name: quarantine})
+class Quarantines:
+    """Records quarantines in the registry, with the steps that each one makes suspect."""
 
+    def __init__(
+        self,
+        environment: Environment,
+        membership: Membership,
+        table: JobTable,
+        queue: JobQueue,
+        verdicts: VerdictTracker,
+    ) -> None:
+        self._environment = environment
+        self._membership = membership
+        self._table = table
+        self._queue = queue
+        self._verdicts = verdicts
 
-def quarantine_node(coordinator: "Coordinator", name: str, reason: str) -> None:
-    """Record the quarantine of node `name` in the registry, unless it has one."""
-    registry = coordinator.queue.registry
-    if name in registry.quarantines:
-        return
-    checks = coordinator.membership.checks
-    listed = checks.list_suspect_steps(name)
-    unchecked_since: float | None = checks.clean_times.get(name, registry.clean_times.get(name, 0))
-    if listed is not None and len(listed) <= MAX_LISTED_JOB_COUNT:
-        unchecked_since = None
-    quarantine = Quarantine(
-        reason[:MAX_REASON_LENGTH], coordinator.environment.get_unix_time(), (), unchecked_since
-    )
-    if listed is None:
-        machines = coordinator.jobs.values()
-        listed = list(filter(None, (find_suspect_steps(m, name, quarantine) for m in machines)))
-    quarantine = replace(quarantine, suspect_steps=tuple(listed[-MAX_LISTED_JOB_COUNT:]))
-    coordinator.queue.update_registry(quarantines=registry.quarantines | {name: quarantine})
-    coordinator.verdicts.advance()
+    def handle_miscomputation(self, name: str, report: WorkerFailed) -> None:
+        """Quarantine node `name`, unless `report` is known. The node repeats it in every `Join`."""
+        registry = self._queue.registry
+        report_id = (report.job_id, report.generation)
+        known = registry.quarantines.get(name) or registry.lifted_quarantines.get(name)
+        if known is None or known.report_id != report_id:
+            self.quarantine_node(name, report.reason)
+            quarantines = self._queue.registry.quarantines
+            quarantine = replace(quarantines[name], report_id=report_id)
+            self._queue.update_registry(quarantines=quarantines | {name: quarantine})
 
+    def quarantine_node(self, name: str, reason: str) -> None:
+        """Record the quarantine of node `name` in the registry, unless it has one."""
+        registry = self._queue.registry
+        if name in registry.quarantines:
+            return
+        checks = self._membership.checks
+        listed = checks.list_suspect_steps(name)
+        unchecked_since: float | None = checks.clean_times.get(
+            name, registry.clean_times.get(name, 0)
+        )
+        if listed is not None and len(listed) <= MAX_LISTED_JOB_COUNT:
+            unchecked_since = None
+        quarantine = Quarantine(
+            reason[:MAX_REASON_LENGTH], self._environment.get_unix_time(), (), unchecked_since
+        )
+        if listed is None:
+            machines = self._table.jobs.values()
+            found = (
+                find_suspect_steps(m.record, m.participation, name, quarantine) for m in machines
+            )
+            listed = list(filter(None, found))
+        quarantine = replace(quarantine, suspect_steps=tuple(listed[-MAX_LISTED_JOB_COUNT:]))
+        self._queue.update_registry(quarantines=registry.quarantines | {name: quarantine})
+        self._verdicts.advance()
 
-def lift_quarantine(coordinator: "Coordinator", name: str) -> None:
-    """Let node `name` compute again. The steps that it has made suspect stay so."""
-    registry = coordinator.queue.registry
-    quarantines = dict(registry.quarantines)
-    if (quarantine := quarantines.pop(name, None)) is not None:
-        lifted = registry.lifted_quarantines | {name: replace(quarantine, reason="")}
-        coordinator.queue.update_registry(quarantines=quarantines, lifted_quarantines=lifted)
-    elif name not in coordinator.membership.known:
-        raise InputError(f"there is no node named {name!r}")
-
-
-def store_clean_times(coordinator: "Coordinator") -> None:
-    """Copy the ledger's `clean_times` to the registry: a new node's at once, and others rarely."""
-    stored = coordinator.queue.registry.clean_times
-    current = coordinator.membership.checks.clean_times
-    if coordinator.membership.have_joins_settled() and any(
-        name not in stored or time - stored[name] > CLEAN_TIME_INTERVAL_SECONDS
-        for name, time in current.items()
-    ):
-        coordinator.queue.update_registry(clean_times=stored | current)
+    def store_clean_times(self) -> None:
+        """Copy the `clean_times` to the registry: a new node's at once, and others rarely."""
+        stored = self._queue.registry.clean_times
+        current = self._membership.checks.clean_times
+        if self._membership.have_joins_settled() and any(
+            name not in stored or time - stored[name] > CLEAN_TIME_INTERVAL_SECONDS
+            for name, time in current.items()
+        ):
+            self._queue.update_registry(clean_times=stored | current)

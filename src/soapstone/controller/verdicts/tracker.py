@@ -5,15 +5,19 @@ Everything here follows from the registry and the records, so a failover repeats
 
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from msgspec.msgpack import decode
 
-from soapstone.controller.archive.entries import build_tombstone
+from soapstone.controller.archive.archiver import Archiver
+from soapstone.controller.environment import Environment
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import find_verified_pin
 from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.controller.records import ancestry
+from soapstone.controller.records.tombstones import build_tombstone
+from soapstone.controller.resident.job_queue import JobQueue
+from soapstone.controller.resident.table import JobTable
 from soapstone.controller.verdicts.deleted_suspects import suspect_deleted_jobs
 from soapstone.controller.verdicts.lost_steps import LostSteps
 from soapstone.protocol.api import JobStatus
@@ -21,9 +25,6 @@ from soapstone.protocol.archive import ArchiveEntry
 from soapstone.protocol.record import InheritedSuspicion, JobRecord, get_origin_step
 from soapstone.protocol.registry import Registry, Verdict, limit_verdicts
 from soapstone.spec.job import Ancestor
-
-if TYPE_CHECKING:
-    from soapstone.controller.coordination.coordinator import Coordinator
 
 ENTRIES_PER_ADVANCE = 500
 MAX_LOADING_JOB_COUNT = 64
@@ -43,9 +44,13 @@ class VerdictTracker:
     entries are outdated. That pass also finds the verdicts that the registry has no space for.
     """
 
-    def __init__(self, coordinator: "Coordinator") -> None:
-        self.lost_steps = LostSteps(coordinator)
-        self._coordinator = coordinator
+    def __init__(
+        self, environment: Environment, table: JobTable, archive: Archiver, queue: JobQueue
+    ) -> None:
+        self.lost_steps = LostSteps(environment, table, archive.index)
+        self._table = table
+        self._archive = archive
+        self._queue = queue
         self._applied: tuple[object, ...] | None = None
         self._examined_quarantines: tuple[object, ...] | None = None
         self._unexamined_ids: list[str] | None = None
@@ -54,7 +59,7 @@ class VerdictTracker:
 
     @property
     def _registry(self) -> Registry:
-        return self._coordinator.queue.registry
+        return self._queue.registry
 
     def advance(self) -> None:
         """Update all resident jobs after a change, and continue the pass over the archive."""
@@ -62,7 +67,7 @@ class VerdictTracker:
         while self._applied != (notices := self._get_notices()):
             self._applied = notices
             self._unexamined_ids = None
-            for machine in list(self._coordinator.jobs.values()):
+            for machine in list(self._table.jobs.values()):
                 self.update_job(machine)
         self._examine_archive()
 
@@ -70,14 +75,14 @@ class VerdictTracker:
         """Apply quarantines and verdicts to the job, and publish its own verdict."""
         with machine.isolate_errors():
             quarantines = self._registry.list_quarantines(machine.record.submitted_at)
-            record_suspect_steps(machine, quarantines)
+            record_suspect_steps(machine.writer, machine.participation, quarantines)
             record = machine.record
             if record.ancestors and not record.has_wrong_origin:
                 error, suspicion = self.judge_ancestors(
                     record.ancestors, record.inherited_suspicion
                 )
                 if error is not None:
-                    ancestry.fail_descendant(machine, error)
+                    _fail_descendant(machine, error)
                 else:
                     machine.writer.update(inherited_suspicion=suspicion)
         machine.writer.flush()
@@ -87,9 +92,9 @@ class VerdictTracker:
         self, ancestors: Sequence[Ancestor], known: InheritedSuspicion | None = None
     ) -> Judgement:
         """Return the verdict so far on `ancestors`. Only a verdict ends a `known` suspicion."""
-        if not (self.by_job_id or self._coordinator.timeline):
+        if not (self.by_job_id or self._table.timeline):
             return Judgement(None, known)
-        resolution = self.lost_steps.resolve_ancestors(ancestors)
+        resolution = self.lost_steps.resolve_ancestors(ancestors, self._registry)
         if error := ancestry.describe_wrong_ancestor(resolution.ancestors, self.by_job_id):
             return Judgement(error)
         suspicion = ancestry.find_inherited_suspicion(resolution.ancestors, self.by_job_id, known)
@@ -105,17 +110,16 @@ class VerdictTracker:
 
     def update_ancestors(self, ancestors: Iterable[Ancestor]) -> bool:
         """Return whether `by_job_id` now has the verdicts of all `ancestors`."""
-        coordinator = self._coordinator
         is_archive_current = self._unexamined_ids == [] and not self._loading_ids
         is_archive_current &= self._applied == self._get_notices()
-        resolution = self.lost_steps.resolve_ancestors(ancestors)
+        resolution = self.lost_steps.resolve_ancestors(ancestors, self._registry)
         is_current = not resolution.is_pending
         for ancestor in resolution.ancestors:
-            if (other := coordinator.jobs.get(ancestor.job_id)) is not None:
+            if (other := self._table.jobs.get(ancestor.job_id)) is not None:
                 self.update_job(other)
             elif not is_archive_current:
-                is_current &= coordinator.archive.load_job(ancestor.job_id)
-            if (writer := coordinator.deleted.get(ancestor.job_id)) is not None:
+                is_current &= self._archive.load_job(ancestor.job_id)
+            if (writer := self._table.deleted.get(ancestor.job_id)) is not None:
                 self.update_deleted_job(writer.desired)
         return is_current
 
@@ -143,18 +147,18 @@ class VerdictTracker:
     def _store_verdicts(self, changes: dict[str, Verdict]) -> None:
         self.by_job_id = {**self.by_job_id, **changes}
         if (limited := limit_verdicts(self.by_job_id)) != self._registry.verdicts:
-            self._coordinator.queue.update_registry(verdicts=limited)
+            self._queue.update_registry(verdicts=limited)
 
     def _get_notices(self) -> tuple[object, ...]:
         return self.by_job_id, self._registry.quarantines
 
     def _examine_tombstones(self) -> None:
-        coordinator, registry = self._coordinator, self._registry
-        index = coordinator.archive.index
+        registry = self._registry
+        index = self._archive.index
         quarantines = registry.quarantines, registry.lifted_quarantines
         if self._examined_quarantines != quarantines and index.is_complete:
             self._examined_quarantines = quarantines
-            resident = (build_tombstone(writer.desired) for writer in coordinator.deleted.values())
+            resident = (build_tombstone(writer.desired) for writer in self._table.deleted.values())
             archived = (entry for entry in index.entries.values() if entry.state is None)
             self._suspect_tombstones(chain(resident, archived))
 
@@ -163,16 +167,16 @@ class VerdictTracker:
             self._store_verdicts(changes)
 
     def _examine_archive(self) -> None:
-        archive = self._coordinator.archive
+        archive = self._archive
         if not archive.index.is_complete:
             return
         if self._unexamined_ids is None:
             self._unexamined_ids = list(archive.index.entries)
         for job_id in list(self._loading_ids):
             if archive.load_job(job_id):
-                if (writer := self._coordinator.deleted.get(job_id)) is not None:
+                if (writer := self._table.deleted.get(job_id)) is not None:
                     self.update_deleted_job(writer.desired)
-                if (machine := self._coordinator.jobs.get(job_id)) is not None:
+                if (machine := self._table.jobs.get(job_id)) is not None:
                     self.update_job(machine)
                 self._loading_ids.remove(job_id)
         for _ in range(min(ENTRIES_PER_ADVANCE, len(self._unexamined_ids))):
@@ -200,3 +204,17 @@ class VerdictTracker:
         if error is not None:
             return status.wrong_step != get_origin_step(status.start_step)
         return suspicion != status.inherited_suspicion
+
+
+def _fail_descendant(machine: JobMachine, reason: str) -> None:
+    """Fail the job, which descends from a wrong step."""
+    record = machine.record
+    if record.is_recomputing:
+        machine.recomputer.finish(reason)
+    machine.writer.update(
+        wrong_step=get_origin_step(record.start_step),
+        suspect_steps=None,
+        inherited_suspicion=None,
+        is_held=False,
+    )
+    machine.restart("failed", reason)

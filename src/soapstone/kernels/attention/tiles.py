@@ -14,8 +14,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from soapstone.kernels import simd
-from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.jit.compiler import FloatMatrix, inline_function, unspecialized_function
+from soapstone.kernels.jit.target import has_cpu_feature
 from soapstone.kernels.rowwise.rows import (
     load_bfloat16_columns,
     load_columns,

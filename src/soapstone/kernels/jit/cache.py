@@ -16,24 +16,13 @@ from typing import Any
 import numba
 from numba.core.caching import NullCache
 from numba.core.compiler import CompileResult
-from numba.core.registry import cpu_target
 from numba.core.serialize import dumps
 
 from soapstone import kernels
 from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
+from soapstone.kernels.jit.target import get_target
 
 PACKAGE_DIRECTORY = Path(kernels.__file__).parent
-
-
-def get_target() -> tuple[str, str, str]:
-    """Return the triple, CPU name and feature list that Numba compiles for."""
-    triple, cpu_name, features = cpu_target.target_context.codegen().magic_tuple()
-    return triple, cpu_name, features
-
-
-def has_cpu_feature(name: str) -> bool:
-    """Return whether the compilation target has the LLVM feature `name`, such as "avx512f"."""
-    return f"+{name}" in get_target()[2].split(",")
 
 
 @functools.cache

@@ -8,7 +8,7 @@ from numba import types
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import FIXED_POINT_BITS, LANE_COUNT
-from soapstone.kernels.jit.cache import has_cpu_feature
+from soapstone.kernels.jit.target import has_cpu_feature
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
     INT32,

@@ -17,7 +17,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.cache import has_cpu_feature
+from soapstone.kernels.jit.target import has_cpu_feature
 from soapstone.kernels.simd.codegen import (
     INT32,
     INT64,

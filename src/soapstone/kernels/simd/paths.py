@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from llvmlite import binding, ir
 
-from soapstone.kernels.jit.cache import get_target, has_cpu_feature
+from soapstone.kernels.jit.target import get_target, has_cpu_feature
 from soapstone.kernels.simd.codegen import INT32, INT64, emit_call, emit_math
 
 _MIN_GAIN = 1.2

@@ -13,7 +13,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.cache import has_cpu_feature
+from soapstone.kernels.jit.target import has_cpu_feature
 from soapstone.kernels.simd.arithmetic import emit_fixed_point_scaling, emit_int64_rounding
 from soapstone.kernels.simd.bfloat16 import (
     HAS_BFLOAT16_PAIRS,

@@ -7,7 +7,7 @@ from numba import types
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.cache import has_cpu_feature
+from soapstone.kernels.jit.target import has_cpu_feature
 from soapstone.kernels.simd.codegen import INT64, Vector, emit_shuffle
 
 _PAIRS = ir.VectorType(INT64, LANE_COUNT // 2)
