@@ -76,7 +76,7 @@ was tested only in the simulator.
 
 A running job took new nodes only after a whole search, only for a gain of 5%, and never within its quantum, which each loss of a node
 renewed. So under a stream of short jobs it could only shrink. Idle nodes are now offered within the quantum, and first join the running
-stages, with the workers that a [loss](../docs/promises.md#finishing-a-step-after-a-loss) would keep too.
+stages, with the workers that a [loss](kept-work.md) would keep too.
 
 Starting the joining node before the others are interrupted was not built. They rebuild their engines and load their chunks, which is more
 than a node without chunks has to do, so the pause would stay.
@@ -103,3 +103,14 @@ The largest remaining loss is the short jobs' own planning. A job of 8 s holds t
 2 s in the third release. That lengthens its wait, and raises the peak that the large job must leave free. Two remedies are untried: searching
 while the job waits for its nodes, and a search budget that shrinks with the job's length. The second would also shorten the searches of
 benchmarks with few steps. Releasing a node in mid-step would end the wait for a commit, but discards that node's work.
+
+## Details at 095310ed
+
+### When workers are adopted
+
+Workers that are training outlive their controller. They store the current step, compute the next one, and wait. The next
+controller adopts them, so a failover or a restart of a controller discards no work. It commits the stored step once the holders'
+inventories list both copies.
+
+The workers restart instead if one of them has failed, if a node joins more than 5 s after the first, if the data roots have
+changed, or if the job was loading or recomputing. Surplus copies are deleted only after the next restart of adopted workers.

@@ -70,3 +70,52 @@ touch of most of that memory and any compilation. It has not been timed on 32 th
 | A 5M Llama from scratch on OpenWebText, 150 steps | 8.5621289 | 8.5621306 | 6.08 |
 
 Both exports generate in Transformers.
+
+## Details at 095310ed
+
+### Errors by family and on pretrained models
+
+`pytest tests/models/test_transformers_parity.py` trains 38 tiny variants for 10 steps beside
+Transformers with `torch.optim.AdamW`, from the same weights and samples and without dropout. It also
+compares each parameter's gradient.
+
+| Variants | Learning rate | Relative L2 error over all parameters |
+|---|---|---|
+| `gpt2` | 3e-3 | 5.5e-6 |
+| `llama` | 3e-3 | 2.2e-6 |
+| `mistral` | 3e-3 | 1.5e-7 |
+| `qwen2` | 3e-3 | 1.5e-6 |
+| `qwen3`, `smollm3`, `olmo2`, `gpt_neox`, `gemma3_text` | 1e-3 | 2.8e-6, 1.6e-6, 1.0e-7, 2.1e-6, 2.3e-6 |
+| `olmo3`, `qwen3_moe`, `olmoe`, `mixtral` | 1e-3 | 3.0e-7, 3.3e-7, 1.6e-7, 3.7e-7 |
+| 5 variants of these: dense layers, no balancing loss, renormalization, documents | 1e-3 | 5.7e-8 to 6.2e-6 |
+| `olmo2` and `gemma3_text` with biases | 3e-4 | 1.6e-6, 2.6e-6 |
+| 17 others: tying, biases, windows, RoPE scaling, z-loss, odd sizes, document packing | 1e-3 | 7.3e-8 to 1.6e-6 |
+| `llama` with hidden size 192 | 3e-4 | 9.1e-7 |
+
+Training amplifies rounding. At 3e-3 the last variant differs by 3e-4, and PyTorch's own float32 and
+float64 runs by 7e-5. With experts, rounding can also decide a near-tie in a router differently.
+
+`precision = "bf16"` rounds queries and keys, so it does not suit a model with very large attention scores, such as
+Pythia-70M; train such a model in `fp32`. In a tiny `gpt_neox` whose query and key biases add a constant to each score,
+the gradient's relative error against float64 was (one batch each):
+
+| Scores near | `fp32` | `bf16` | PyTorch's bfloat16 autocast, with its fused attention |
+|---|---|---|---|
+| 0 | 2.8e-7 | 0.004 | 0.006 |
+| 600 | 5.7e-5 | 0.14 | 0.13 |
+| 5,400 | 3.5e-4 | 0.83 | 0.85 |
+
+On pretrained models and 512 tokens of Shakespeare (a manual check), against Transformers in float64:
+
+| Model | First loss | In float64 | Relative L2 error of the gradient | The same for PyTorch in float32 |
+|---|---|---|---|---|
+| `HuggingFaceTB/SmolLM2-135M` | 3.5575416 | 3.5575419 | 8.3e-6 | 1.3e-4 |
+| `openai-community/gpt2` | 4.3411584 | 4.3411572 | 4.7e-6 | 1.3e-4 |
+
+`python -m benchmarks.real_input` trains on 3 local nodes, compares every step with the reference, and
+generates from the export in Transformers. One run each, with 2,048 tokens a step:
+
+| Job | First loss | Transformers in float32 | Mean of the last 5 steps |
+|---|---|---|---|
+| SmolLM2-135M on Tiny Shakespeare, 20 steps | 3.437386 | 3.437369 | 3.21 |
+| A 5M Llama from scratch on OpenWebText, 150 steps | 8.555467 | 8.555466 | 6.35 |

@@ -94,3 +94,60 @@ One submission of 100,000 files took 11.4 and 12.5 s, and delayed a status by up
 - The first version treated a missing quota as 0 bytes once a user had an archived job. No existing test
   had 33 ended jobs. The simulator's archive tests therefore archive every ended job.
 - A job whose index entry was corrupt was counted twice after its restore. The totals are now summed again.
+
+## Details at 095310ed
+
+### When an archived job is loaded
+
+An archived job has no state machine, only an entry in an index. Every command accepts it.
+
+| Event | Reaction |
+|---|---|
+| `status`, `logs`, a listing | Answered from the index and the history |
+| `export`, `--resume-from`, `resume`, `update`, `verify`, `delete`, the job's web page | The job is loaded, and archived again 5 s after its last use |
+| A holder is lost, fails or is drained; a second rack joins; a scrub finds a corrupt chunk | The jobs that can get another copy are loaded and repaired, 32 at a time |
+| A node joins | Its inventories are compared with the index in the background. Only jobs that differ are loaded. |
+| A controller takes over | It reads one value with the totals, so quotas hold at once. It reads the index in the background, newest jobs first. Listings by end, as in `status` and the web page, wait for all of it. |
+| A controller finds more than 256 further ended jobs outside the archive, as after an upgrade | It archives them before it serves |
+
+A job is not archived while a backup is pending or an export has it pinned. `doctor`, the web page and
+the metrics count the copies of all archived jobs. The size of etcd
+gives the space of one.
+
+### 50,000 ended jobs
+
+`python -m benchmarks.ended_jobs --submissions` runs three etcd members with TLS, three
+controllers and four nodes, with 50,000 finished jobs of one tiny chunk, 1,000 waiting jobs and one small
+running job. Each of 40 clients requests the listing, the queue and two statuses every second. All of that
+shares one virtual machine of eight cores. Lists are the three rounds, and the small job's digests equal the reference's.
+
+| | |
+|---|---|
+| From a controller's kill to listings and a commit | 5.5, 5.4, 5.5 s |
+| `status` and `queue`, 99th percentile | 66, 78, 147 ms |
+| The same in the 20 s after a failover | 116, 163, 186 ms; for an archived job 148, 223, 312 ms |
+| The small job's steps a second | 28.9, 34.7, 31.8 |
+| The same with 40 open web pages | 28.5, 33.6, 21.9 |
+| The controller's memory | 300 MB; 520 MB after it has built the archive |
+| Building the archive at the first start | 59 s |
+| 40 simultaneous submissions of 10,000 files; one of 100,000 | 5.0 s; 5.7 s |
+
+The clients keep the controller's one core 54 to 66% busy, so latency rises steeply on a slower or shared core. After a node's
+loss, archived jobs are repaired at about 39 a second (`--node-loss`, on four shared cores).
+
+### Space in etcd
+
+| Quota | Steps of all jobs, at 70% full | 40 jobs fill that in three weeks with steps of |
+|---|---|---|
+| 8 GiB | 75 million | 1 s |
+| 2 GiB, etcd's default | 18 million | 4 s |
+
+`python -m benchmarks.archive_size` measures a tiny model's job with 653 steps, 10,000 token files and a plan
+for 16 nodes, in a defragmented database:
+
+| | A job | 12,600 jobs a year | Years until 80% of 8 GiB |
+|---|---|---|---|
+| Before it is archived | 493 kB | | |
+| Archived | 61 kB | 0.77 GB | 8.9 |
+
+A migration of the metadata takes about 15 s for each million steps of history.

@@ -70,3 +70,57 @@ unconfirmed record: for a moment, a node counted as drained although the committ
 
 `JobMachine` had four flags and a retry time. It now has eight phases. The record's `state` could not serve,
 because `paused` is four of them, and a job that a fault has paused stays `paused` while it loads and computes.
+
+## Details at 095310ed
+
+### Who is blamed
+
+A fault that follows a job to other nodes is the job's, and one that stays with a node is the node's. So a
+job first avoids a suspected node by itself, for 30 s, doubled with each further step in which that node
+fails. Other jobs may use the node meanwhile, and so does the job if it cannot run without it. After a stall, a broken
+connection, a refused write or a failed load, the job also waits until the node and up to eight of the job's nodes
+reach each other's stores. It tests that every 30 s.
+
+| Fault | Points to | The job avoids the node from | The job fails |
+|---|---|---|---|
+| Bad input, changed data | Job | | At once |
+| A step that is not finite | Job | The 1st time | From the 2nd time, on a node that has had it, or on the last or 5th node |
+| The node's memory limit is exceeded | Job | The 1st time | From the 3rd time, on a node that has had it, or on the last or 20th node |
+| No progress for 30 s | Job | The 1st time | Never |
+| An unreadable input file; a chunk that cannot be loaded | Job | The 2nd; the 3rd time | Never |
+| No descriptor, thread or port | Node | The 1st time | Never |
+| A refused allocation, or any other exception | Node | The 1st time | From the 3rd time, once every node has had it |
+| A crashed worker | Node | The 2nd time | From the 20th time, once every node has had it |
+| A silent worker, a broken connection, a refused write | Node, link, disk | The 2nd time | Never |
+| A wrong checksum | Node, or both ends of a link | The 3rd time in 10 minutes | Never |
+| A confirmed miscomputation | Node | Quarantine | Never |
+
+An exception or a crash also fails the job once it has changed nodes 20 times. From the 20th attempt, disconnected
+nodes need not have had it. Counts are of one step, except for checksums. A job that never fails reports its faults, and
+pauses between attempts.
+
+A job also avoids a holder whose disk is slow. For a quarter of 30 s of steps, and for over 50 ms a step, that disk
+exceeds the median of the job's holders, and it takes twice as long. The job may use the node again after 120 s, doubled
+each time. The node stays, or returns early, if the job would otherwise lose its second host or rack. A worker also stays if the job needs it, runs a
+plan given with `--plan`, or has no idle node to replace it and is delayed by less than the worker's share.
+The same holds for a worker with a very slow CPU.
+
+A node is withheld from all jobs, and `nodes` and `doctor` say why, only in these cases:
+
+- It lacked a descriptor, thread or port for a step that other nodes then committed.
+- Jobs of two users have avoided it within 10 minutes, for faults that do not point to a job.
+- It has disconnected three times in two minutes, plus four times for each disconnection of the median node.
+- Its store is failing.
+- It is quarantined.
+
+If the controller raises an exception while it handles a job, that job fails with the exception as its
+reason. It keeps its stored steps, and `resume` tries again.
+
+### Suspect steps
+
+`nodes`, `doctor`, `status` and the API name the reason and the *suspect steps*: those that were committed
+with the node since its last clean check. A step counts as clean once 90 of the node's sampled
+recomputations have followed it, which a core that corrupts one result in 20 passes with a probability of
+1%. Until a node has passed 90 under the active controller, its steps are suspect in every job that has committed one since
+the last clean check that the metadata knows, which it records every 10 minutes. That includes archived jobs. Any node
+counts as having computed the steps that a sealed job has adopted from the stores.

@@ -87,3 +87,42 @@ thousands of files would multiply that, and would need nodes that relay it.
 - Store traffic counted as a job's progress, so another job's writes could hide a stall. Removed.
 - Periodic backups were first a child process of the controller. Nodes write them now: the state does not
   pass through the controller's host, and the retries are a state machine that the simulator drives.
+
+## Details at 095310ed
+
+### P1
+
+**How.** Each owner streams its chunks to its own store and to a partner's on another host, in another
+rack if there is one. A store acknowledges after `fsync`, of the state or of a gradient that extends an
+unbroken chain (redo log). When every worker has reported both
+acknowledgements, the controller commits with one compare-and-swap on the job record, with the history
+row in the same transaction. Once two witnesses have that transaction too, workers may apply
+the next update, and stores may delete the step before.
+
+Stored state is keyed by step and by the generation that computed it. Every recovery raises the
+generation, and stores refuse older ones. After loading, the workers' chunk hashes must sum to the
+committed digest.
+
+**Tests.** Schedules check every commit against what the disks have fsynced, and every deletion against
+the record. They catch a removed `fsync`, a commit on one copy, a commit before the last report, a
+timed-out write taken as applied, a deletion that ignores pins, a deleted link and a gradient without
+its snapshot. Schedules run in both durable formats. `tests/faults/test_disks.py` breaks real stores'
+disks and cuts their power, and reads the files to count the copies.
+
+### P2
+
+**How.** A status is the last record that the metadata store and two witnesses have confirmed. The controller shows it only
+after a linearizable read, begun after the request, has found that its term continues. Reads go
+through etcd's log like writes, because its plain reads can be stale after a pause. Every write is
+conditional on the record's previous value and on the controller's term, so a deposed controller cannot
+write. A write that timed out is repeated until it is settled. `rebuild` recomputes a lost step without
+changing the visible one.
+
+A controller that has been silent for as long as a failover takes may find its own term in a restored etcd, so it answers again only
+after two witnesses have stored a write of it. A second etcd member confirms each read. If the metadata is restored from a backup or lost, the controller waits
+for all witnesses but one, and copies the latest replica back.
+
+**Tests.** Schedules poll every controller that believes it is active, and catch dropped fencing and a
+status served from memory. `tests/controller/metadata/test_metadata.py` and `test_server.py` check terms and a
+frozen controller on real etcd. `tests/simulation/test_restore_schedules.py` restores the metadata under random commands,
+verdicts, faults and orders of joins, and checks every acknowledged command afterwards.

@@ -46,3 +46,54 @@ for every path option, so a new option is covered too. Uploading was rejected: a
   `train` replaced `model/`, which had the last copy of the tokenizer, by an export without one. Only a run on a
   directory that the release had written showed it. The job's own earlier export is now a source, and any other
   directory with a tokenizer is refused in that case.
+
+## Details at 095310ed
+
+### Replacing an export
+
+An export replaces all entries above, and other files stay. Of simultaneous exports, the last to finish remains.
+
+| Directory | After a kill |
+|---|---|
+| New or empty | Unchanged or complete |
+| With an export | The old export or the new one |
+| With other files but no export; an empty mount point or working directory | No model that loads, or the new one |
+
+The files of an earlier export are replaced through symbolic links into a hidden `.export.switch`. After a kill they load
+through these links, and the next export to the directory or `--resume-from` turns them into files again. On a file system
+without symbolic links, the replacement is refused.
+
+The next export removes the hidden `.export-*` directory that a killed one leaves. On a file system without `flock`,
+only new or empty directories are written.
+
+### Protected files
+
+These are refused before anything is written, also through symbolic links:
+
+| Output | Refused if it would replace |
+|---|---|
+| Any | An input of the command or job, a part of a backup, or the state of a `train` directory |
+| `export` | A backup; the initial weights of a job of the cluster, finished or not; a config or tokenizer that has no weights beside it; or a tokenizer file or generation config that was added to an export |
+| `export --full-state` | The same, except a backup of the same job; or a file that was added to `optimizer/` |
+| `--output` of `train`, `reference`, `submit`, `logs` | A `summary.json`, timeline or `plan.json` with other content than such a file has. In a directory without `job.json`, also any `model/`, `summary.json`, timeline or event file. |
+| The directory of `train` or `local` | A `cluster.json` that neither of them wrote |
+| A file of `plan` or `profile` | A binary file, a part of a model, or another output of the command |
+| `tokenize --output` | A file that has neither the suffix `.bin` nor an index; a directory with other files than shards |
+
+Outputs are local paths, and a URL is refused. Only `checkpoint.backup_url` writes to URLs.
+Before `export` replaces a model, it reads the specification of every job of the cluster, ended ones included. It does not
+know the jobs of other clusters. If such a job starts from the `model/` in the `--output` of `submit` or `logs`, that stays as it is;
+the command fails unless it has the weights, configs and tokenizer that it would write.
+
+An export lists its tokenizer files and generation config in `soapstone_files.json`. Without that list, as in
+a model from another source, such a file is replaced by one of the same name, but never deleted: the export is
+refused. Only `special_tokens_map.json` and `added_tokens.json` give way to a new `tokenizer_config.json`.
+
+In a directory with an earlier model, `reference` logs to a hidden `.reference-*` directory, and replaces the earlier
+results only when it succeeds. If it is killed while it replaces them, the old or the new model stays, possibly without
+`job.json` and `steps.jsonl`; the earlier ones are then in `.reference-replaced`. Of simultaneous `tokenize` runs to one output, the last to finish remains; that needs `flock`.
+
+### Time and memory
+
+Exporting a 1.1B model takes 8 s and 106 MiB of memory, and importing it 1.7 s from the page cache
+(`python benchmarks/files.py weights benchmarks/models/llama_1b.json`, on one Zen 5 core).

@@ -102,3 +102,62 @@ exponent 8. Only step 1 was repeated.
 
 A first attempt with 8,192 samples of 4 tokens did not overflow at all: the first token's gradient needs a
 long sample. It did show that three steps at that limit keep their digests.
+
+## Details at 095310ed
+
+### The gradient scale
+
+The logit gradient is multiplied by 2^-exponent, and the sums by 2^exponent. The exponent starts at 0, and
+is negative for small gradients. It depends on the job alone, and checkpoints, full-state exports and backups store it.
+
+| The step's largest value in any token block | Effect |
+|---|---|
+| Reaches the limit | All nodes skip the step's remaining kernels, and repeat it with the exponent raised by 8, up to 88. `status` and `train` report that while it happens. |
+| Shows in the repeat that the lower exponent would have fitted | The overflow was a fault, such as a flipped bit. The step runs again at the lower exponent. |
+| Would stay 64 times below the limit at a lower exponent, down to 0 | The next step starts at that exponent. |
+| Would do so at an exponent lower by 16 or more | This step is repeated at that exponent, so that the step after a spike is not rounded to zero. |
+
+`steps.jsonl` has `gradient_exponent` and `next_gradient_exponent` where they are not 0. Losses and the
+squared norm are summed as integers of any size, so they have no limit.
+
+Parameters whose gradients this exponent rounds too coarsely are refined.
+
+### Small gradients
+
+Rounding changes an element of the mean gradient by about 2^(exponent - 30) * sqrt(blocks / 12) / tokens.
+That is too much if it exceeds 1/1,024 of the root mean square of any chunk of an attention or MLP matrix, or
+1/100 of `optimizer.epsilon`.
+
+| The rounding error | Effect |
+|---|---|
+| Is too large, and would be at exponent 0 too | The step is repeated at the lowest exponent, down to -32, that leaves its largest value 64 times below the limit. Later steps start there. |
+| Is 16,384 times smaller than that, at a negative exponent | The next step starts at an exponent higher by 8. |
+
+A negative exponent adds its magnitude in bits to each packed gradient element. An `epsilon` below 100 times the error at
+exponent 0 gets a warning.
+
+A job that an earlier release stored has `gradient_version` 1, and keeps its digests: its exponent is never negative,
+and no step is refined.
+A job that continues it with `--resume-from` has version 2, as all new jobs have.
+
+### Refinement
+
+The largest gradient limits a step's exponent. The step is refined if the rounding error then still exceeds both limits above;
+for `epsilon`, the error counts after clipping. Above exponent 8, that limit alone decides. It takes a spike without clipping, or a tiny `epsilon`.
+
+One more computation finds the parameters that have no room for a lower exponent. The step is then
+computed again at an exponent lower by 16, and so on, down to -64 or until a limit is met. `gradient_exponent` stays that
+of the largest gradient. If a lower exponent overflows twice, the previous one is final.
+
+An element of a parameter without room takes its new value only if that is within the rounding error of the previous one.
+So a huge gradient of one embedding row stays, and the other rows are refined.
+
+### Samples that start with `pad_token_id`
+
+The padding's embedding starts at zero, and each norm multiplies the gradient of a zero row by
+1 / sqrt(epsilon). In a deep model that gives NaN in Transformers.
+
+| Model | Result |
+|---|---|
+| Without biases, such as Llama | That gradient adds exactly zero to every parameter, so it is dropped. The job trains at any depth. |
+| With biases, such as Qwen2 | The biases get that gradient. It trains at a smaller scale while it is finite. Submission refuses a model from random weights that is too deep for that, if a sample of step 1 starts with padding; remove `pad_token_id` from the config. |

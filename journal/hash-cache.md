@@ -64,3 +64,32 @@ Steps before that update are as unverified as they were. `gradient_version` 1 ma
 
 A cached file costs 91 microseconds of CPU time, half of it for finding that it has no index and no mask. The first submission of tiny
 files reads three times their size, because both passes probe each file.
+
+## Details at 095310ed
+
+### Submission times and bytes read
+
+`python benchmarks/submission.py`, on 3 busy Zen 5 cores that also run the cluster, with files in the page cache:
+
+| Corpus | First `submit` | Another user's | Bytes that it reads |
+|---|---|---|---|
+| 40 files of 200 MB | 4.2 s | 0.6 to 1.9 s | 16 MB |
+| The same, `--read-only` | 4.2 s | 1.4 to 2.1 s | 18 MB |
+| 100,000 files of 32 KiB | 88 s | 16 to 19 s | 81 MB |
+
+The bytes include Python's modules. Submission reads files in up to 16 processes or 32 requests.
+With the blocks of 2 TB, a step of 2,048-token samples reads 3.1 times its token bytes, or 6.3 times with document packing
+(`python -m benchmarks.corpus_reads`). Command times has the figures for opening and tokenizing.
+
+### Cache entries
+
+A file is hashed once, by `tokenize` or by the first job that names it. For a corpus of at least 16 MiB, the result goes to `.soapstone/` beside
+the file, where all users find it. For a URL, or a directory that is read-only or sticky, it goes to `~/.cache/soapstone/token-files`. Above 2 GiB,
+`submit` then also asks the cluster, which knows the corpora of its unfinished jobs and of its last 32 submissions.
+
+An entry counts while the file keeps its size, modification time, inode and change time, or its ETag. Deleting entries is safe.
+A wrong one fails the check of a block, and so stops the job. `touch` the file to have it hashed again.
+
+One node reads each sample, and sends it to the others. With `.soapstone/`, it reads about 8 KiB more than the sample; without, whole blocks.
+So give a large corpus a writable directory for its first job. The entries take 0.1% of its size. Above 512 MiB, document packing adds
+8 bytes a sample for each sequence length.

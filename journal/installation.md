@@ -32,3 +32,20 @@ under systemd. `tests/operations/test_site.py` repeats the installation and a wi
 
 The run showed that `doctor` reports no problem while a new node has not joined yet, because it cannot
 know of that node. The guide now says to compare `nodes` with the list of servers.
+
+## Details at 095310ed
+
+### The checks of `doctor`
+
+| Check | Error | Warning |
+|---|---|---|
+| `etcd` | A member is silent, has no leader or an alarm, is of another cluster, or differs from the others | 70% of the quota is used; fewer than 3 members; no endpoints given |
+| `controllers` | One is silent, has an invalid certificate or does not reach etcd; not exactly one is active | No standby; a certificate expires within 30 days |
+| `versions` | A controller's protocol, storage or arithmetic version differs from the command's | |
+| `metadata` | A corrupt etcd member or a lost value | A value was corrected; etcd's own check failed; nodes store an unknown job |
+| `witnesses` | Too few witnesses answer, so requests get status 503; a replica is of another history | A witness is absent, lags or cannot write |
+| `nodes` | A node has a failing disk, repeated faults or another cluster's directory; fewer than two healthy hosts | A node is disconnected or refused for its version, and is not drained |
+| `ports` | This machine cannot reach a channel or store port. Links between nodes are not probed. | |
+| `disks` | | A store has less than 10% free, or has set files aside |
+| `backups` | | The S3 `backup_url` of an unfinished job has no lifecycle rule, or this machine cannot read its rules |
+| `replication` | A committed or kept step has fewer than two copies | A backup fails |

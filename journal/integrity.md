@@ -163,3 +163,47 @@ The full-size job was not measured in bfloat16, or on one machine with AVX-512.
 
 The checks add Python calls for each chunk and message. For a model of 70,000 parameters on 1 to 3 engines in one
 process, the median CPU time of a step rose by 14 to 26%, depending on the strategy.
+
+## Details at 095310ed
+
+### What is detected, and how fast
+
+A worker reports a step as stored only after these checks have passed. A failure repeats the step from the
+stores. Each comparison is in or after the last read of its data, or just before a kernel that overwrites what it reads.
+
+| Detected before the commit | How |
+|---|---|
+| A changed frame between nodes, workers, stores and the controller | Checksums of its lengths, body and payload, before any is used. The connection is dropped. |
+| A flipped bit in an owner's weights, moments or mean gradient | The writing kernel's checksum, compared as AdamW reads, and after loading, storing, a validation or an overflow |
+| One in a resident or gathered copy of weights, also as bfloat16, as packed differences or on a relay | The owner's checksum, after the copy's last use |
+| One in the quantized weights or the gradient grid of an int8 job | A checksum from the quantization to the end of each batch. An owner computes its grid twice, and each other node keeps two copies. |
+| One in an accumulator, or in a buffer on its way to the owner | For each parameter, the integers that enter a node must sum to those that leave it. A row of an embedding that a step does not use is checked when one does. |
+| One in an activation or its gradient, also on its way to another node | A checksum from the writing kernel, which travels with the data |
+| One in a micro-batch's tokens, cached document boundaries or a rotary table | A checksum from when they were read or computed |
+| One in initial weights or moments | A checksum of each piece as it is read, compared after the first hash. Random weights are drawn twice. |
+| A miscomputed update, which would also break its redo chain | Every update is computed twice, on different threads if the node has several. The partner also replays each logged one. |
+
+**A faulty core** is found by sampling. For 0.6% of its time, a worker computes random slices of its passes again,
+3 to 7 a second, with the work shifted to other threads. After a difference, it repeats that slice on each core by
+itself. If a core deviates twice more, the node is quarantined, and the reason names
+the core and the operator. Otherwise only the step is repeated. Steps that were committed before the detection may be
+wrong, so the job verifies them before it trains on.
+
+```sh
+taskset -c 0 python -m benchmarks.faulty_core benchmarks/models/llama_1b.json --layers 3
+```
+
+In these seeded trials, on a busy Zen 5 virtual machine, one core flips one bit in one result of 20. Unless stated,
+a result is the whole output of one pass (up to 33 million values) or of one repeated slice. Times include the
+confirmation. No trial named a healthy core.
+
+| Cores | Options | Found within 30 s | Median, s |
+|---|---|---|---|
+| 1 | Micro-batches of 512 tokens | 100 of 100 | 3.2 |
+| 1 | `--tokens 4096 --micro-batches 1` | 100 of 100 | 4.3 |
+| 2 | `--precision bf16` | 100 of 100 | 3.6 |
+| 3 | `--tokens 4096 --micro-batches 1` | 100 of 100 | 3.3 |
+| 1 | `examples/demo/config.json --sequence-length 64 --tokens 64`, with its 4 layers | 100 of 100 | 0.9 |
+| 1 | `--result-elements 16384`: a result is 64 KiB | 100 of 100 | 0.7 |
+| 1 | `--result-elements 262144`: 1 MiB | 29 of 30 | 4.3 |
+| 1 | `--kind matmul`: only forward and input-gradient products are affected | 26 of 30 | 8.3 |

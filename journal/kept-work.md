@@ -96,3 +96,26 @@ Those figures come from the same model, and no run has confirmed them.
 | Moving the slots' pages with `mremap` | 0.1 s | It fails on a range of several mappings, which earlier moves leave |
 | Keeping activations at stage boundaries | Most of the second pass | Memory for a whole step's boundaries |
 | Retaining sums behind relays | The two windows, on hosts with several nodes | A second buffer for each relayed piece |
+
+## Details at 095310ed
+
+### Which work survives a loss
+
+When a node or a worker is killed, freezes or is cut off, the other workers keep their processes and their finished work.
+The job gets a plan with the same stages, in which free nodes replace lost ones. Only the micro-batches that
+the lost node took part in run again, and each stage adds only the gradients that it lacks. Meanwhile the status is `starting`.
+
+No token block can count twice or be missed: each owner checks the number and a hash of the blocks in its sum. Kept work has passed
+the checks of its own node. A lost node has not passed its own, so the checksums of the weights and activations
+that it sent must equal those of the second computation. Otherwise the step is computed again from its start.
+
+| Lost | When |
+|---|---|
+| A node's work | It was in a stage that is not resident, as under `fsdp`, or it moves to another stage, or the job pauses for 30 s |
+| All work on the step | No plan with the same stages fits, or reaches 70% of the previous speed for each node |
+| All work, and the processes | After any other fault, and after the third broken connection, crash or freeze of a worker in one step |
+| The work that has been sent to the owners, which near the end of a step is all of it | Unless the plan has `retains_gradients` |
+| The previous step too | It was not yet committed. With `retains_gradients`, only if the workers have already begun to sum the next gradient. |
+
+The plan after a loss has `retains_gradients` if it exchanges gradients directly and has the memory: up to 8 more bytes for each parameter
+that a node owns. For 50 steps, its workers then keep their sums until the next step needs the memory, and do not delay commits.

@@ -81,3 +81,35 @@ A copied controller directory caused 70 takeovers in 40 s, because each controll
 its own. Reading the code showed worse: two clones that began a term at once wrote equal values, and both won.
 A term now has a random token of its process. The name also includes the inode and change time of the `name`
 file, so a copy does not even take over once.
+
+## Details at 095310ed
+
+### Corruption
+
+Every value has a checksum over its key and its content.
+
+| Fault | Reaction | `doctor` |
+|---|---|---|
+| One etcd member has a wrong value or key, or has skipped writes | A second member confirms each read and each conditional write, so a controller must reach two. Controllers compare all keys in the background. The member is not used until it is replaced. | An error that names the member and a key |
+| etcd's own check, every 10 minutes, raises its `CORRUPT` alarm | The alarm stops all members, so a controller with three or more endpoints disarms it. | The same error, or else a warning |
+| One wrong byte of a value in SQLite or on all members, or of a key in SQLite | It is corrected. | A warning with the key, until the controller restarts |
+| More than that | The controller restores the metadata from a witness. | An error with the key, until the controller restarts |
+| The structure of the SQLite file is corrupt | The controller does not start, and changes nothing. Move the file away; it then counts as lost metadata. | |
+
+`doctor` has the active controller compare the members again, and waits up to 10 s for that. For a larger database it
+reports what any controller has found, and the age of the last complete comparison.
+
+If only two members run, and they differ without a checksum or an earlier comparison to show which is wrong, reads of
+that key fail until the third returns.
+
+Do not give etcd `--experimental-initial-corrupt-check`. While a corrupt member runs, it stops every intact one that restarts.
+
+### An etcd member with an old disk
+
+Such a member has forgotten writes that it acknowledged. Together with a member that was down, it could elect a leader
+that lacks them. `local` prevents this: the member with the oldest log starts after the other two have a leader.
+The units of `init` do the same: members that find no leader compare their logs, and start in that order.
+
+A majority without a leader waits 60 s for the other members, which may be dead. If the only current member is later than that, the result is
+a rollback, and that member must be replaced.
+So replace a member instead of restoring its disk.

@@ -117,3 +117,27 @@ two changes were not measured apart.
 
 The replacement is larger than its estimate of 1,500 lines: about 2,500, with the node's side. With the migration and sealed jobs, the source
 became 1,770 lines shorter, against a target of 2,500.
+
+## Details at 095310ed
+
+### Which nodes are witnesses
+
+The controller chooses them by itself, on different hosts and spread evenly over racks. `doctor` lists them.
+
+| Event | Reaction |
+|---|---|
+| A witness is absent or cannot write for 5 s, or two are at once | Another host replaces it. Without one, it leaves if three others remain. |
+| A witness returns with an empty or corrupt disk | It counts as another node, and gets a new copy. |
+| A witness is drained or quarantined | It is replaced, or leaves if two others remain. `drain --wait` waits for that. |
+
+A new witness gets its copy first, and two of the old witnesses must store the change. So if all but one are lost at once, new hosts
+take over only after a `drain` of the lost ones. That mostly concerns clusters of two or three hosts.
+
+If only two hosts are present, two nodes of each are used, and count as one witness. A cluster with one host has one witness.
+
+A new cluster has no witness until a node joins. A controller with empty metadata and a new
+directory takes its cluster for a new one. Until a witness has stored a job, any node of an earlier cluster with the same secret ends that
+assumption. Requests then get status 503 until the earlier metadata has replaced everything, also the commands that were given meanwhile.
+
+Once new nodes have stored a job, there are two clusters. The new one refuses the earlier nodes as another cluster's, and changes none of
+their files. To get the earlier jobs back, connect those nodes to a controller with empty metadata and a new directory.

@@ -96,3 +96,78 @@ OLMo 2 has no norm on the residual stream, so its output norms drop the gradient
 in a checkpoint with a nonzero padding row and an output projection of exactly zero, until its first update, which
 [is fixed](bugs/olmo2-padding-gradient.md).
 Gemma has both kinds of norm, and drops it only in those of the stream.
+
+## Details at 095310ed
+
+### Config keys
+
+An absent key has the default that Transformers gives it.
+
+| Family | Implemented keys, besides the sizes |
+|---|---|
+| All | `tie_word_embeddings`, `initializer_range` |
+| `gpt2` | `n_inner`, `n_positions`, `activation_function`, `layer_norm_epsilon`, `attn_pdrop`, `embd_pdrop`, `resid_pdrop`, `scale_attn_weights`, `scale_attn_by_inverse_layer_idx` |
+| `gpt_neox` | `hidden_act`, `layer_norm_eps`, `attention_bias`, `attention_dropout`, `hidden_dropout`, `use_parallel_residual`, and `rope_parameters` or `rotary_pct` and `rotary_emb_base` with `rope_scaling` |
+| All others | `num_key_value_heads`, `head_dim`, `hidden_act`, `rms_norm_eps`, `attention_dropout`, `pad_token_id`, and `rope_parameters` or `rope_theta` with `rope_scaling` |
+| `llama` | `attention_bias`, `mlp_bias` |
+| `mistral` | `sliding_window` |
+| `qwen2` | `use_sliding_window`, `sliding_window`, `max_window_layers`, `layer_types` |
+| `qwen3` | Those of `qwen2`, and `attention_bias` |
+| `smollm3` | `no_rope_layers` (1 means that the layer has RoPE), `no_rope_layer_interval`, `use_sliding_window`, `sliding_window`, `layer_types`, `attention_bias`, `mlp_bias` |
+| `olmo2` | `attention_bias` |
+| `olmo3` | `attention_bias`, `sliding_window`, `layer_types` |
+| All with experts | `num_experts` or `num_local_experts` (up to 4,096), `num_experts_per_tok`, `router_aux_loss_coef` |
+| `mixtral` | `sliding_window`. A `router_jitter_noise` above 0 is refused. |
+| `olmoe` | `norm_topk_prob`, `attention_bias`. `clip_qkv` is refused. |
+| `qwen3_moe` | `moe_intermediate_size`, `norm_topk_prob`, `decoder_sparse_step`, `mlp_only_layers`, `attention_bias`, `use_sliding_window`, `sliding_window` |
+| `gemma3_text` | `hidden_activation` in place of `hidden_act`, `query_pre_attn_scalar`, `sliding_window`, `sliding_window_pattern`, `layer_types`, `rope_local_base_freq`, `attention_bias` |
+
+- Activations are SiLU, GELU, tanh-approximated GELU and ReLU, under each of Transformers' names.
+- RoPE types are `default`, `linear`, `llama3` and `yarn`. `dynamic` and `longrope` are refused.
+  `original_max_position_embeddings` defaults to `max_position_embeddings`, so set it before you raise that.
+- In `gemma3_text` and `olmo3`, `rope_theta` and `rope_scaling` apply only to layers with full attention. A `rope_scaling` with
+  `type` but no `rope_type` is refused, because Transformers does not apply it in these families. So is Gemma's soft-capping.
+- All layers of `olmo3` must have one RoPE base, as in Transformers 4. For another than 500,000, set
+  `rope_parameters.sliding_attention.rope_theta` as well as `rope_theta`.
+- `pad_token_id` defaults to 0 in `gemma3_text`, 1 in the OLMo families and 128004 in `smollm3`. Set it to null for none.
+- The embedding row of `pad_token_id` starts at zero and gets no gradient from look-ups. Its
+  occurrences in the data still count as targets.
+- `gpt2` drops out 10% by default. The masks differ from PyTorch's.
+- Metadata and generation settings are kept for the export (`INERT_KEYS` in
+  `models/config_keys.py`), as are null values and keys that start with `_`.
+- Any other key is refused by name, even if Transformers would ignore it: a misspelled key, or
+  `sliding_window` in a `llama` config. A redundant key, such as `rope_theta` in `gpt_neox`, must equal the effective one.
+- `false` is refused for a feature that the family has anyway: `use_sliding_window` in `mistral`, `olmo3` and `gemma3_text`,
+  `attention_bias` in `qwen2` and `gpt2`, and `mlp_bias` in `gpt2` and `gpt_neox`. The config of `init_from` is exempt.
+
+### Overrides
+
+Overrides are checked like the
+config, and exports have them. Tables are merged key by key, but a new `rope_type` discards the old type's parameters.
+Other spellings of a key follow it (`n_layer`, `rope_parameters.rope_theta`), and `layer_types` repeats its pattern for a
+new layer count. An override of a key from which Transformers derives `layer_types` or `no_rope_layers`, such as
+`max_window_layers`, removes the saved list. `rope_scaling = {rope_type = "default"}` disables scaling; `false` is refused.
+
+### Operators and checkpoint tensors
+
+Plans name operators as below. A parameter is `OPERATOR.weight` or `OPERATOR.bias`, and a bias is
+added by the operator `OPERATOR_bias`. The rows of a matrix are its dimension other than the hidden
+one, so import and export transpose where the table says so.
+
+| Operator | GPT-2 | GPT-NeoX | All others |
+|---|---|---|---|
+| `embedding.tokens`, `embedding.positions` | `wte`, `wpe` | `embed_in` | `embed_tokens` |
+| `layers.N.attention.norm` | `ln_1` | `input_layernorm` | `input_layernorm`; none in OLMo 2 and 3 |
+| `layers.N.attention.query`, `.key`, `.value` | Thirds of `c_attn`, transposed | Thirds of each head of `query_key_value` | `q_proj`, `k_proj`, `v_proj` |
+| `layers.N.attention.query_norm`, `.key_norm` | | | `q_norm`, `k_norm` in the Qwen3 and OLMo families and Gemma |
+| `layers.N.attention.query_rotary`, `.key_rotary`, `.core` | No parameters | No parameters | No parameters |
+| `layers.N.attention.output` | `attn.c_proj` | `dense`, transposed | `o_proj`, transposed |
+| `layers.N.attention.output_norm` | | | `post_attention_layernorm` in OLMo 2, OLMo 3 and Gemma |
+| `layers.N.mlp.norm` | `ln_2` | `post_attention_layernorm` | `post_attention_layernorm`; `pre_feedforward_layernorm` in Gemma; none in OLMo 2 and 3 |
+| `layers.N.mlp.gate`, `.up` | `c_fc`, transposed | `dense_h_to_4h` | `gate_proj`, `up_proj` |
+| `layers.N.mlp.down` | `mlp.c_proj` | `dense_4h_to_h`, transposed | `down_proj`, transposed |
+| `layers.N.mlp.router` | | | `mlp.gate`; `block_sparse_moe.gate` in Mixtral |
+| `layers.N.mlp.counts`, `.gates`, `balancing_loss` | | | No parameters |
+| `layers.N.mlp.experts` | | | `gate.weight`, `up.weight` and `down.weight` have the rows of each expert in turn: `gate_proj`, `up_proj` and the transposed `down_proj`; `w1`, `w3` and `w2` in Mixtral |
+| `layers.N.mlp.output_norm` | | | `post_feedforward_layernorm` in OLMo 2, OLMo 3 and Gemma |
+| `final_norm`, `head` | `ln_f`, `lm_head` | `final_layer_norm`, `embed_out` | `norm`, `lm_head` |

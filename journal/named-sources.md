@@ -55,7 +55,7 @@ evenly spaced samples, since the first N of several files would all come from th
 
 ## Speed
 
-The target was 98% of a plain job's token rate. The medians in [docs/recipes.md](../docs/recipes.md#measured) are 104% and
+The target was 98% of a plain job's token rate. The medians [below](#the-cost-of-many-sources) are 104% and
 105%, which is noise: the machine's load was 35 to 41 on 32 CPUs, and single runs gave 73% to 124% of the plain run before
 them. So no cost is visible, but these runs cannot resolve 2%. The known extra work is finding a step's samples, about 10 ms
 with 1,000 sources, on the reader's thread.
@@ -65,3 +65,32 @@ Building the interleaving costs time for each set of weights and each source, wh
 
 The time left scales the last step by tokens. On a tiny model before a ramp from 8 to 64 samples, it said 14.5 s when 3 s
 remained, because commits took most of a small step. Separating the fixed cost needs two measured sizes, and is not built.
+
+## Details at 095310ed
+
+### Resuming with sources
+
+With `--resume-from`, each source continues its own epoch, under the rules for a corpus.
+
+| Change | Result |
+|---|---|
+| None to the data or the phases | The samples are those of the uninterrupted job. |
+| Weights | Each source's order continues, and so does its count against its share. |
+| A source added | It starts at its epoch 0. With a removed one, it needs an option. |
+| A source removed | Steps keep their size. If a later resume adds it again, it continues where it stopped. |
+| A source renamed, or `data.paths` turned into a source | The order continues, if one source with a new name has all the old files that remain. If the `packing` or `eos_token_id` of any of them changes, a new epoch starts. |
+| Files divided among sources, or moved to another one | Refused without `--new-epoch`, because samples of the current epoch would repeat. |
+
+### The cost of many sources
+
+`python -m benchmarks.mixed_sources`: 100,000 files, a Llama of 4 layers and hidden size 256, and 4,096 tokens a step, on one
+Zen 5 core of a busy machine. The figures are medians of 10 alternating runs, in CPU time.
+
+| | `data.paths` | 10 sources | 1,000 sources |
+|---|---|---|---|
+| Tokens/s | 4,642 | 4,834 | 4,852 |
+| Slowest and fastest run | 4,177, 5,149 | 3,551, 5,306 | 4,189, 5,368 |
+| Decoding the job and loading step 1 | 1.37 s | 1.34 s | 1.59 s |
+| The same for step 1,000,000 | 1.31 s | 1.41 s | 1.61 s |
+
+Resolving each job takes 13 to 15 s on two cores.

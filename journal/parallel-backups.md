@@ -79,3 +79,20 @@ and 32 cores. The state has 4.7 GB, and the destination is memory.
 That fits 2.4 s of fixed cost and 11 core-seconds that divide. The fixed part has three interpreters that start in turn: the leader, the helpers, and the
 other host's check. The runs with 2 and 8 nodes, those of the single writer and those of the slowdown exceeded the timeout that the command had set, so there
 is no baseline on that machine. No network file system, real S3 service or separate machine was timed.
+
+## Details at 095310ed
+
+### Writers
+
+A backup has up to about 70 *parts*. Each is one safetensors file of weights, of about 32 MiB or more, and its two files of moments.
+A small model has one part. One node *leads* the backup. It and its *helpers*, which are idle nodes and the step's holders, each take one part after
+another, and prefer those whose chunks they store.
+
+| | |
+|---|---|
+| CPU | Each writer is a child process of its node. With several parts, it has the lowest priority, so a backup takes several times as long while training uses every core. |
+| Memory | A writer needs 256 MiB and up to nine times the largest matrix of a layer. A node without that much free does not help. The leader's writer may exceed its node's limit. |
+| A path | Parts are collected in `BACKUP_URL/JOB_ID/.export-*`, which the leader renames. What an interrupted attempt has left is removed by its leader, after a crash at start-up, or by the next attempt. |
+| A URL | A writer stages one part at a time in its `temporary/`, if that leaves room for two more steps of the running jobs on that disk. The leader uploads `state.json` last. |
+| A helper is lost, fails, hangs or lacks the mount | Another writer takes its part. The leader's log names it. |
+| The leader is lost or fails | Another node leads a new attempt |

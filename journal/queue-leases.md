@@ -75,3 +75,111 @@ The first job of a sweep took every node that gained 1.25 times for a doubling, 
 its equal part of the cluster within its sweep, but not less than the count up to which a doubling gains 1.8 times. This was not timed on real nodes.
 
 A start estimate treated the nodes that a job avoids after a crash as avoided for ever. In the test, it was 41,224 s for a start after 10 s.
+
+## Details at 095310ed
+
+### Who gets nodes
+
+| Order | Nodes go to |
+|---|---|
+| 1 | Urgent jobs, at their `min_nodes`: first a job that was blocked for three quanta; then a light user's new job; then a job that was blocked for two |
+| 2 | Jobs with a lease |
+| 3 | All jobs, by fair share between users, then by `priority`, then in order of submission |
+| 4 | Running jobs that would gain from nodes that are still idle |
+
+No row can give away the nodes that a reservation's users need, or exceed a user's node quota.
+
+- **Leases.** A job that is granted nodes keeps them while it waits for their release, and then for one *quantum*: 10 times the sum
+  of its loading time and predicted step time, and at least 10 s. Only a reservation, an urgent job or the same user's higher priority
+  ends a lease early, and the job that does so gets the next one. Leases are stored with the usage, and survive a failover.
+- **Fair share.** Users with work are due equal shares; what one cannot use goes to the others. Use
+  above the share is the user's *excess*, which is paid back over the next quanta and decays with a
+  half-life of one day. Nodes whose release would help no other user's job cost nothing later. Usage is stored
+  every 2 s, so a controller failover loses about that much of it. A running job competes for growth only in increments of 25% or more.
+- **Priority** orders one user's jobs, and preempts that user's lower ones at their next commit. It takes nothing from other users.
+- **The node quota** includes nodes that a preempted job has yet to release, so the user's next job waits for that commit.
+- **Backfill.** A job that does not fit is passed by later ones, which yield when it does fit.
+- **Reservations** keep their nodes from all other users, and lend the idle ones until the borrower's next commit. They may overlap.
+  The users of one reservation take turns in it by the rows above. A job that exceeds its user's reservations competes for the other
+  nodes like any job. Reserved nodes are not charged against users outside the reservation.
+- **Blocked jobs.** A user's first waiting job counts as blocked while fair share would give that user the next node, or while the
+  user's later jobs use the share. Once it is urgent, it keeps its `min_nodes` for a whole quantum. So only a reservation can keep a
+  user's first job waiting for ever. The 100 longest waits survive a failover.
+- **Light users** have under half the mean decayed usage of the users with jobs, and hold no nodes.
+  Their new job of the highest priority is urgent until its first commit, if it needs at most half of the cluster.
+- **`max_nodes`** defaults to the power of two beyond which the planner predicts less than 1.25 times
+  the speed for twice the nodes. The only job of a cluster is offered every node.
+- **A sweep**, meaning one user's jobs of equal priority and model size, runs side by side where that ends sooner. By default each of
+  its jobs takes an equal part of the cluster, or more as long as twice the nodes are 1.8 times as fast.
+- **`time_limit`** counts committed steps' time, not waiting, and cancels the job at a commit.
+
+One limit follows from backfill. Two users who each have a job of 4 nodes and one of 8, submitted in opposite orders, get 5.3 and 2.7 of
+8 nodes: equal shares would need idle nodes or another order of their jobs.
+
+`queue` estimates starts by running the same policy forward, with no further submissions and with step
+times that scale linearly. A start beyond its 400 decisions is shown as unknown, as is one that the
+forecast, which continues in the background, has not reached yet.
+
+### Nodes of unequal size
+
+A job remembers the sets of nodes on which no plan has fitted, until it is updated or resumed, or the controller changes.
+
+| Case | Result |
+|---|---|
+| Some of its nodes are too small | The plan leaves them out, down to `min_nodes` |
+| Other nodes have more memory or disk | The job gets them, and their jobs move at their next commit |
+| Several jobs need the same node | They take turns in the order above. A job that needs the node within its reservation keeps it from users outside that reservation. |
+| No usable set is left | The job is `paused`, and asks for no nodes until a further or larger one is usable |
+| No set of the cluster's nodes is left | The job fails |
+
+The sets that are tried are the largest nodes by memory, by disk, and by the scarcer of the two.
+
+### Admission
+
+| When | Check | Result |
+|---|---|---|
+| Submission, update | A plan fits on the nodes that have ever joined, within `max_nodes` | Refused |
+| Submission, update of a job that will train, `resume` of an ended one | The smallest fitting node count is within the node quota | Refused |
+| Submission, update of a job that will train, `resume` of an ended one | Both copies of its live and kept steps and of its redo log, with those of the user's other jobs, are within the storage quota | Refused |
+| Submission, `resume` of an ended job | The user has fewer than 1,000 unfinished jobs | Refused |
+| Submission, an update that adds over 4 KiB | At most 80% of etcd's quota is in use | Refused |
+| First start | The disks together have room, beyond what started jobs are yet to write | Waits |
+| Always | The user stores no more than the quota | The user's jobs wait, from their next commit |
+
+An update that adds no storage to an unfinished job passes the storage check.
+
+### Fairness and waits
+
+`python -m benchmarks.queue_trace` runs 160 tiny jobs of 40 users, 120 of them from 4 users, on 8
+local nodes and 3 controllers with etcd, and kills two nodes and the active controller. It fails if a
+job is lost, a node serves two jobs or any step's digest differs from the reference's. These figures
+are from 4 AMD EPYC cores of a busy machine:
+
+| | Seed 0 | Seed 1 | Seed 2 | Seed 0 again |
+|---|---|---|---|---|
+| Jobs equal to their references | 160 in 300 s | 160 in 251 s | 160 in 396 s | 160 in 382 s |
+| Nodes allocated while a job is queued | 98.9% | 99.2% | 99.1% | 98.9% |
+| Nodes with a worker, which excludes planning | 92.4% | 91.9% | 94.2% | 94.7% |
+| Worst share of a backlogged user, against equal | -3.5% | +4.7% | -2.1% | -3.8% |
+| Light users' wait, median / maximum | 1.4 s / 11.3 s | 0.8 s / 9.2 s | 1.0 s / 9.4 s | 1.0 s / 3.9 s |
+| Light jobs that start within one step plus 10 s | 39 of 40 | 40 of 40 | 40 of 40 | 40 of 40 |
+
+`python benchmarks/queue_replay.py` replays three weeks on 480 **simulated** nodes with the same policy
+code. Four users submit 1.25 times the cluster's capacity; no node fails. Ranges are over seeds 0 to 2.
+
+| Simulated | Fair share | First come, first served |
+|---|---|---|
+| Jobs finished | 89 to 93% | 67 to 76% |
+| Nodes allocated while a job is queued | 97.9 to 98.4% | 85.8 to 93.0% |
+| Worst share against equal, among users whose jobs can use half of the cluster | 0.8 to 2.4% | 34 to 39% |
+| The same among users with a queued job, which omits turns in which all their jobs run | 3.5 to 20.7% | 30 to 48% |
+| Light users' wait, median | 46 to 57 s | 2.8 to 3.7 days |
+| Light users' wait, 99th percentile | 21 to 24 min | 5.2 to 6.3 days |
+| Light users' first jobs that start within one step plus 10 s | 100% | 0% |
+| Longest time that a user with a queued job has no node | 1.3 to 4.3 h | 126 to 152 h |
+
+For a user whose only job needs over half of the nodes, the row by queued jobs counts the waits but not the turns
+(journal).
+
+A light user's job waits for the commit of the job that fair share shrinks, which need not be the next
+job to commit. "One step" is that of the slowest running job.

@@ -45,3 +45,50 @@ to be rebuilt. One run, on three shared CPUs:
 | The lost holders return | A new step within 20 s |
 
 The simulator runs 200 fault schedules with verifications at random times, in both durable formats.
+
+## Details at 095310ed
+
+### Verdicts on ancestors
+
+A job descends from every step that it has resumed from, by job id or through a backup or full-state export, directly or
+through other jobs, and from the step whose export is its `model.init_from`. That holds for archived jobs, and after the jobs in between have been deleted.
+
+| The step | Its descendants |
+|---|---|
+| Is wrong | Fail, and a new one is refused |
+| Is suspect | Have `suspect_steps`, and an `inherited_suspicion` that names the job to verify. If that job was deleted, they stay suspect. Any node counts as having computed a deleted job that ran on more than 16. |
+| Was lost by `recover --accept-loss` | Are suspect, until a successor of its job commits that step with the same digest |
+
+A verdict outlasts its job and a restore of the metadata. Other clusters know none of them.
+
+`train` and `reference` ask for the verdicts on their job's ancestors whenever they start, and before they export. So does `export DIR`.
+They ask the cluster in `SOAPSTONE_ADDRESS` or `--address`, and the directory of `train` that `--resume-from` has named. No other
+directory is asked, such as the one that a `model.init_from` was exported from.
+
+| The answer | The command |
+|---|---|
+| A step is wrong | Exits with status 2 and exports nothing. `export DIR --step N` only warns. |
+| A step is suspect | Warns and continues |
+| None for a job that started with `--resume-from JOB_ID`, because the address, token or authority is missing or refused | Exits with status 2 and exports nothing, also if the token is replaced during the run. `train` keeps its steps: repeat it with valid credentials. Without them, `export DIR --step N` only warns, and `--resume-from DIR` starts a new job. |
+| None within 30 s, or another error, as from a controller of an earlier release | Warns and continues |
+
+### Rebuilding
+
+`rebuild JOB` recomputes the newest stored step that has lost both copies of a chunk: the committed step, or
+else a kept one. It starts from the newest complete step or backup before it, or from the initial state, compares every
+digest as `verify` does, and also restores the lost kept steps that it passes. It ends early if intact copies
+return. For a job id it returns at once, and after its committed step the job trains on. For a directory it
+waits, and trains no step. A second `rebuild` joins the first if that reaches the newest lost step, and is refused otherwise.
+
+A backup counts if the controller can read it under the job's present `backup_url`, and it has the committed digest.
+A job that trains on loads a backup of its committed step directly, and recomputes nothing.
+If the nodes then cannot load it, the rebuild ends with that error. Repair the backup or move it away, and repeat the command.
+
+A `--resume-from` job without a complete kept step or backup needs the step that it started from. Its parent keeps
+that for its 8 newest such jobs, until either job is deleted. Without it, `rebuild` refuses, changes nothing and names the alternatives.
+If the nodes cannot read the backup or weights that a finished job started from, it is finished again, and `recomputation.error` has the cause.
+`cancel` ends its rebuild in the same way.
+
+Both commands get nodes from the queue like training, and store every recomputed step on two
+hosts. A fault or a preemption costs one step. If both holders of that step are away, the command begins earlier, and skips ahead
+when one returns. They need disk space for one more step than training.

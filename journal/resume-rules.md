@@ -70,3 +70,35 @@ that are all zero, and more than half is refused. It tests each page's first wor
 no longer stand in for a large corpus in a test, unless the job sets `full_hash = false`.
 
 An absent `eos_token_id` is judged for a whole source, because one shard may be a single long document.
+
+## Details at 095310ed
+
+### Settings
+
+A setting keeps the source's value, also one from `--set` or `update`, unless this command sets it or the job file has changed it since.
+A number of `steps` or `tokens` that the source has reached is not kept. A kept relative path is relative to the present job file. A job of an earlier release has no record of its job file,
+so it passes on only the seed and the optimizer, precision, `z_loss`, `skip_steps` and RoPE settings that the file does not state.
+
+`training.precision` may change in any direction, because the stored state is always float32.
+A changed `warmup_steps` that would end before the first new step warms up from that step. The decay then follows that warm-up.
+
+### Length
+
+`steps`, `tokens` and `epochs` are totals that include the earlier jobs, and the learning rate follows the
+step number.
+
+| Key | Counts |
+|---|---|
+| `tokens` | Input tokens, also those of other data. Dropped samples do not count, so a removal adds steps. Dropped samples and those of document packing are counted by their averages. |
+| `epochs` | Also an epoch that a new `sequence_length` or `--new-epoch` cuts short. If that was the last one, the next whole epoch replaces it. |
+
+### When the sources of a job have changed
+
+| When `train` runs again | Result |
+|---|---|
+| `init_from`, `config`, the tokenizer or the source of `--resume-from` is deleted | The job continues from what it has stored |
+| `init_from` or `--resume-from` has other weights | Refused. With `full_hash = false`, `init_from` above 2 GiB is compared without hashes. |
+| A repeated export has stated defaults in the config of `init_from` | The job keeps its settings, with `--resume-from` too |
+| The tokenizer's files were edited | Refused, with `--resume-from` too |
+| `model.tokenizer` names another tokenizer | Exports get that one, with a warning |
+| A hub id has a new revision | The submitted revision stays |

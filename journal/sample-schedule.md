@@ -58,3 +58,17 @@ not seen it. A phase's order depends on its length, so a resume that shortens on
 Permuting two positions of each of 1,000 sources took 158 ms with one call for each source, all of it NumPy's
 fixed cost. One call with a key for each element takes 5.9 ms. The step log uses the same call for many steps,
 and asks for each by number. It used to slice one range, which gave a step after a gap the samples of another.
+
+## Details at 095310ed
+
+### The time to find samples
+
+`python benchmarks/samples.py schedule` and `shares`, on a Zen 5 core:
+
+| Sources | 1 | 10 | 1,000 |
+|---|---|---|---|
+| Finding the 2,048 samples of step 1 | 1.5 ms | 3.6 ms | 14 ms |
+| Of step 1,000,000 | 1.6 ms | 4.0 ms | 8 ms |
+
+While the weights stay the same, a source's count is less than 1.68 samples from its share; the largest
+measured distance is 1.09.

@@ -49,3 +49,45 @@ A glob trained on its validation file, on one file twice through `latest -> v2`,
 - A test with a link to its own directory showed that Python's `**` descends 40 levels, and then returns names
   that cannot be opened.
 - A stored job that has every match keeps them all, so jobs of the first release continue to their digests.
+
+## Details at 095310ed
+
+### Patterns
+
+Patterns are taken in the order given, and each glob expands in sorted order (`10.bin` before `2.bin`).
+On every file system, `**` matches directories recursively, and a wildcard matches no name that starts with a dot.
+`[!v]` and `[^v]` match any character but `v`. In an HTTP URL, `?` starts a query if `=` follows, or if no listed file matches.
+`..` after a symbolic link leads to the parent of its target.
+
+A job is refused, by the directory's name, if a directory that may hold a match cannot be listed. Over HTTP, a listing is a page whose title
+has the directory's path, as in `Index of /web/`, or whose only text is the linked names.
+
+Index files and `.loss` masks are skipped. These cases also print a warning:
+
+| Matches | Result |
+|---|---|
+| One file through links, overlapping patterns or two spellings of a URL | It counts once, also in `tokenize`. |
+| The same pattern, listed again | It counts again. |
+| A file in both `paths` and `validation_paths` | It is used only for validation, or only for training if the validation glob matches all files of the training pattern, and more. If both name it without a glob, or with the same one, it is used for both. |
+| `*_mask*` files of zeros and ones, and Megatron's index caches | Not read as tokens |
+| Temporary files (`.tmp`, `.part`, `.bak`) and metadata (`.json`, `.md`, `.txt`, `.pkl`) beside token files | Skipped |
+
+A job that has started keeps its files when `train` is run again with the same patterns, also after their directory has moved. A warning names further matches,
+which `--resume-from` can add.
+
+### Checks at submission
+
+A job records the hash of each file, and a checksum of each block: 256 KiB up to a corpus of 16 GiB, and 4 MiB for 2 TB. Every read on a node
+is verified against them, so no step uses other bytes than were hashed, whichever copy or mirror the node has.
+A changed file stops the job, which keeps its committed steps. Restore the file and resume. An unreachable file pauses the job.
+
+Submission refuses these, before it hashes a large corpus where it can:
+
+| Problem | Limit |
+|---|---|
+| A size that contradicts the header, the index or `dtype` | A headerless file that is cut at a token boundary looks like a short one. |
+| A `dtype` that is too small for the vocabulary, or narrower than the file's integers | |
+| An id outside the vocabulary | Above 256 MiB, it checks the first 4 KiB of each file. A later id stops the job. |
+| A file of which more than half is 4 KiB pages of zeros, as when its writer stopped early | |
+| Document packing whose `eos_token_id` occurs in no unindexed file of the source | |
+| An index that a server forbids | If the server answers 403 for absent files too, the index counts as absent. |

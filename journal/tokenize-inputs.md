@@ -56,3 +56,42 @@ These runs use the functions of `benchmarks.tokenize_formats` and SmolLM2-135M's
 
 Memory is flat. Two formats reach 90%, and four miss it. The two sizes fit a fixed cost of 1 to 3 s, which explains most of the gap on small inputs, but not
 xz's: its 25 ms for each MB are close to the parent's CPU time, so decompression in one process probably limits it. Arrow's miss was not investigated.
+
+## Details at 095310ed
+
+### Inputs
+
+An input is a path, a URL or a glob, a named pipe, or `-` for the standard input.
+
+| Format | Recognized by | A document is |
+|---|---|---|
+| Parquet, Arrow | Its first bytes | Each row's `text`, or the column `--text-key` |
+| JSON Lines | `.jsonl`, `.ndjson` or `.json` in the name, or a leading JSON object | Each line's `text`, or `--text-key` |
+| Text | Anything else. A `.txt`, `.text` or `.md` file with a leading JSON object is text, with a warning. | The whole file |
+
+- `--format` states the format where the name does not. A text file with a NUL character needs `--format text`.
+- gzip, Zstandard, xz and bzip2 are decompressed under any name. Archives, PDF and Git LFS pointers are refused.
+- Parquet and Arrow's file format cannot come from a pipe or a compressed file. Arrow's stream format can.
+- Text is UTF-8, or UTF-16 or UTF-32 with a byte-order mark. The mark is dropped, and line ends become LF.
+- A bad record ends the command, which names its file, its line or row, and the cause. `--skip-invalid` counts bad records and text files
+  instead, and prints the first. A truncated or corrupt file always ends the command. Empty documents are skipped.
+- An input that changes while it is read ends the command. To detect that, one above 1 MiB is read twice.
+- So does a web server's maintenance page: a file must keep its size, and an HTML page needs a name such as `.html`, without a redirect to
+  another name. A page counts as HTML if it starts with `<!DOCTYPE html>` or `<html>`, or has two of these: an HTML media type, a leading
+  HTML tag, and such a redirect. A page that is not HTML is missed if it replaces a file for the whole command.
+
+### Rates by format
+
+`python -m benchmarks.tokenize_formats TOKENIZER --megabytes 2000` times each format. These are single runs with SmolLM2's tokenizer and 2 GB in eight
+files, on 32 cores of an AMD EPYC (Zen 3). The times include the command's start. The tokenizers library alone encodes the same texts from memory at 59 MB/s.
+
+| Input | MB/s | Peak memory |
+|---|---|---|
+| JSON Lines | 51 | 1.3 GiB |
+| With gzip | 54 | 1.3 GiB |
+| With Zstandard | 55 | 1.3 GiB |
+| With xz | 40 | 1.3 GiB |
+| Parquet | 52 | 1.6 GiB |
+| Arrow | 47 | 1.6 GiB |
+
+Peak memory is within about 3% of that for 200 MB.

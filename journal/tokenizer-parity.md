@@ -84,3 +84,29 @@ the path is no longer read. `export --tokenizer` lets the owner state which toke
 A config without `eos_token_id` gets Llama's 2 in Transformers, so a model trained with `bytes` never stopped. The ids go into
 `generation_config.json`, not the config, whose `pad_token_id` affects training and whose text later jobs compare.
 Raising `max_position_embeddings` to the trained length would move YaRN's default `original_max_position_embeddings`, so that is stated first.
+
+## Details at 095310ed
+
+### Tokenizers in exports
+
+The exported tokenizer gives the ids that `tokenize` gives. Transformers selects a tokenizer's class partly by
+`model_type`, so files that it would read differently beside the job's config are rewritten for its generic class.
+With `qwen2`, that takes an `auto_map` and `tokenization_generic.py`; loading needs no `trust_remote_code`.
+Settings that 4.57 would read differently are converted: an absent or unknown class becomes the generic one, a byte-level
+prefix space is stated, and an `auto_map` to custom code is removed. If Transformers 5 builds another pipeline
+than `tokenizer.json` describes, as for Llama 2 and SmolLM2, the export has that pipeline and the generic class.
+So it has if the class would add other BOS or EOS ids in 4.57, or would there need a SentencePiece model.
+The class's `padding_side` is then stated. A Unigram tokenizer is also rewritten if 4.57 would round its scores, which decide ties.
+The generic class cannot parse about 0.1% of the possible scores exactly. A tokenizer with one keeps its class,
+and is refused if it must be rewritten for another reason; a job of the first release then exports the rounded score, with a warning.
+Exports have the effective pattern instead of `fix_mistral_regex`.
+A SentencePiece model (`tokenizer.model`, `spiece.model`, `sentencepiece.bpe.model`, `sentencepiece.model`, `spm.model`)
+or a `tekken.json` without `tokenizer.json` is copied unchecked.
+
+A tokenizer's class can give other ids than its `tokenizer.json`, and `tokenize` and submission then warn. If it does so
+only because the directory has no `config.json`, the token files could have either ids, and submission is refused:
+
+| The token files have the ids of | Set `model.tokenizer` to |
+|---|---|
+| `tokenizer.json` | A copy with `"tokenizer_class": "PreTrainedTokenizerFast"` in `tokenizer_config.json` |
+| `tokenize` with that directory | A copy from `AutoTokenizer.from_pretrained(DIRECTORY).save_pretrained(COPY)` |
