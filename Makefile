@@ -11,7 +11,7 @@ LOAD_KERNELS = -c 'from soapstone.kernels.jit.loading import load_kernels; load_
 # The number of test processes that gives each $(1) CPUs of its own (tests/conftest.py).
 count_processes = $(shell count=$$(( $$(nproc) / $(1) )); echo $$(( count > 2 ? count : 2 )))
 
-.PHONY: demo lint system-packages kernels
+.PHONY: demo docs lint system-packages kernels
 .PHONY: test test-deterministic test-process test-exclusive test-minimum-versions
 
 $(VENV)/runtime.stamp: pyproject.toml
@@ -29,6 +29,9 @@ $(VENV)/test.stamp: $(VENV)/runtime.stamp
 demo: $(VENV)/runtime.stamp
 	rm -rf $(DEMO)
 	$(BIN)/python examples/demo/run.py $(DEMO)
+
+docs: $(VENV)/runtime.stamp
+	$(BIN)/python -m tools.reference
 
 lint: $(VENV)/test.stamp
 	$(BIN)/ruff format --check .

@@ -1,4 +1,4 @@
-"""The entries of the event log. docs/events.md describes each kind."""
+"""The entries of the event log. docs/monitoring.md lists the kinds."""
 
 from typing import Annotated, Literal, get_args
 
