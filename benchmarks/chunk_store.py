@@ -13,7 +13,13 @@ from pathlib import Path
 import numpy as np
 
 from soapstone.optimizer.state import ChunkState
-from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, Shard, StateKey, StateLocation
+from soapstone.protocol.checkpoint import (
+    CheckpointMetadata,
+    ChunkShard,
+    HistoryRow,
+    StateKey,
+    StateLocation,
+)
 from soapstone.protocol.messages import Fence, Retain
 from soapstone.spec.metrics import StepMetrics
 from soapstone.storage.client import StateReader
@@ -48,7 +54,7 @@ def retain_step(pipes, step):
         committed_at=0,
         step_seconds=0,
     )
-    confirmed = Checkpoint(key=StateKey(step, 1), chunk_count=0, job_hash="", row=row)
+    confirmed = CheckpointMetadata(key=StateKey(step, 1), chunk_count=0, job_hash="", row=row)
     for pipe in pipes:
         pipe.send(Retain(job_id=JOB_ID, generation=1, confirmed=confirmed))
     return sum(pipe.recv() for pipe in pipes)
@@ -68,7 +74,7 @@ def measure_case(pipes, holders, chunk_count, element_count, steps):
         retain_seconds.append(time.perf_counter() - start - write_seconds[-1])
     written_gb = 2 * len(steps) * memory.nbytes / 1e9
     owner_seconds, median = time.process_time() - owner_start, statistics.median(write_seconds)
-    shards = (Shard(((0, chunk_count),), tuple(holders)),)
+    shards = (ChunkShard(((0, chunk_count),), tuple(holders)),)
     location = StateLocation(job_id=JOB_ID, key=StateKey(step, 1), shards=shards, stores=holders)
     start = time.perf_counter()
     with StateReader(location, SECRET) as reader:

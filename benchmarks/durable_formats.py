@@ -24,7 +24,7 @@ from benchmarks.chunk_store import JOB_ID, SECRET, retain_step, serve_store
 from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.kernels.threadpool import pool
 from soapstone.optimizer.state import ChunkState
-from soapstone.protocol.checkpoint import Shard, StateKey, StateLocation
+from soapstone.protocol.checkpoint import ChunkShard, StateKey, StateLocation
 from soapstone.spec.job import Checkpoint
 from soapstone.storage.client import StateReader
 from soapstone.storage.concurrent_writer import ConcurrentWriter
@@ -90,7 +90,7 @@ def measure_run(options, interval, states, gradients, directory, stack):
         store_seconds = retain_step(pipes, step) + measure_replay_seconds()
         written_gb = sum(size for name, size in sizes.items() if name.startswith(f"{step}-")) / 1e9
         samples.append((seconds, owner_seconds, store_seconds - store_start, written_gb))
-    shards = (Shard(((0, len(states)),), ("first",)),)
+    shards = (ChunkShard(((0, len(states)),), ("first",)),)
     location = StateLocation(job_id=JOB_ID, key=StateKey(step, 1), shards=shards, stores=holders)
     start = time.perf_counter()
     with StateReader(location, SECRET) as reader:

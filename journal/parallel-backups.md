@@ -22,12 +22,12 @@ within the controller's 30 s. Those checks now run in threads. A restoring owner
 
 The first design had the controller assign parts. That needs a staging directory which outlives every process, and so new rules to delete it after a
 failover, a changed URL or a deleted job. Instead the one writer became a leader. It keeps its lock, staging directory, timeout and cleanup, and reaches
-its helpers through their stores' ports. The controller only lists candidates, and its state machine has not changed. The price: losing the leader
+its followers through their stores' ports. The controller only lists candidates, and its state machine has not changed. The price: losing the leader
 repeats the whole attempt, as before.
 
-- Helpers pull parts, so a slow one takes few, and one that starts late takes none.
-- A helper without the mount does not find the leader's staging directory, and writes nothing.
-- A helper never waits for a slot. Otherwise the leaders on two nodes could wait for each other.
+- Followers pull parts, so a slow one takes few, and one that starts late takes none.
+- A follower without the mount does not find the leader's staging directory, and writes nothing.
+- A follower never waits for a slot. Otherwise the leaders on two nodes could wait for each other.
 - The parts' digests add up to the committed one, or nothing is published.
 
 ## Yielding to training
@@ -35,7 +35,7 @@ repeats the whole attempt, as before.
 Writers run at niceness 19. A starved writer would look hung, so it also reports its CPU time as progress.
 
 `python -m benchmarks.backups --nodes 2 --pin --config benchmarks/models/llama_28m.json --global-batch 8 --sequence-length 128 --backup-every 20 --rounds 1 --strategy data`,
-on two Zen 5 cores of a machine with a load of 70 to 200, in three alternating runs. They are noisy, and the three changes (helpers, one read, priority) were not timed apart.
+on two Zen 5 cores of a machine with a load of 70 to 200, in three alternating runs. They are noisy, and the three changes (followers, one read, priority) were not timed apart.
 
 | | One writer | Now |
 |---|---|---|
@@ -76,7 +76,7 @@ and 32 cores. The state has 4.7 GB, and the destination is memory.
 | 4 | 5.0, 5.2 s | 3.5, 4.4 s |
 | 16 | 2.9, 3.2 s | 2.1, 2.0 s |
 
-That fits 2.4 s of fixed cost and 11 core-seconds that divide. The fixed part has three interpreters that start in turn: the leader, the helpers, and the
+That fits 2.4 s of fixed cost and 11 core-seconds that divide. The fixed part has three interpreters that start in turn: the leader, the followers, and the
 other host's check. The runs with 2 and 8 nodes, those of the single writer and those of the slowdown exceeded the timeout that the command had set, so there
 is no baseline on that machine. No network file system, real S3 service or separate machine was timed.
 

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.job.loss_spikes import keep_recent_step, observe_loss
-from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, HistoryRow, StateKey
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from soapstone.spec import job as job_spec
 from soapstone.spec.metrics import StepMetrics
@@ -20,7 +20,7 @@ def commit_losses(losses, step_seconds=1.0, has_disk=True, last_step=10**6, **ch
         metrics = StepMetrics(step, loss, 1.0, 0.1, 1)
         times = {"committed_at": 0.0, "step_seconds": step_seconds}
         row = HistoryRow(metrics=metrics, digest="", generation=1, node_count=1, **times)
-        state = Checkpoint(key=StateKey(step, 1), chunk_count=1, job_hash="", row=row)
+        state = CheckpointMetadata(key=StateKey(step, 1), chunk_count=1, job_hash="", row=row)
         latest = StoredCheckpoint(state, "")
         record = observe_loss(job, record, latest)
         pins = keep_recent_step(job, record, latest, has_disk)

@@ -20,7 +20,7 @@ from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.protocol.registry import Account, Limits, Registry
 from soapstone.protocol.usage import Usage
-from soapstone.protocol.witness import Append, Change, Progress, ReadPage
+from soapstone.protocol.witness import Append, KeyChanges, Progress, ReadPage
 from soapstone.spec.attachments import hash_block
 from soapstone.spec.errors import InputError
 from tests.support.commands import wait_until
@@ -163,7 +163,7 @@ def test_a_replica_with_an_invalid_signature_adds_no_account(cluster):
             epoch=status.promised_epoch,
             previous=Progress(status.state.position),
             state=status.state,
-            change=Change(puts={"registry": value}),
+            change=KeyChanges(puts={"registry": value}),
         )
         node.replica.write_status(status, append)
     cluster.restore_snapshot()

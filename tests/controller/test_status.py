@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.commands import job_commands
 from soapstone.controller.job.throughput import (
     MAX_WINDOW_STEPS,
-    StepTotals,
+    ThroughputSums,
     ThroughputWindow,
     estimate_remaining_seconds,
 )
@@ -92,7 +92,7 @@ def test_the_remaining_time_follows_a_batch_ramp(tmp_path):
     phases = [{"start_step": 5, "global_batch_size": 32}]
     job = resolve_recipe(tmp_path, {}, data=PLAIN_DATA, phases=phases, steps=10)
     record = SimpleNamespace(step=6, last_step=10)
-    recent = StepTotals(step_count=6, seconds=4 * 1.0 + 2 * 4.0)
+    recent = ThroughputSums(step_count=6, seconds=4 * 1.0 + 2 * 4.0)
     assert estimate_remaining_seconds(job, record, recent) == pytest.approx(4 * 4.0)
 
 

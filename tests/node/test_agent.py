@@ -13,7 +13,7 @@ from soapstone.models.build import build_graph
 from soapstone.optimizer.state import format_digest
 from soapstone.planner.planning import plan_job
 from soapstone.protocol import messages
-from soapstone.protocol.checkpoint import Shard, StateKey, StateLocation
+from soapstone.protocol.checkpoint import ChunkShard, StateKey, StateLocation
 from soapstone.protocol.encoding import compress_broadcast, compress_value
 from soapstone.spec.cluster import Cluster
 from tests.support.engines import run_reference
@@ -59,7 +59,7 @@ class Generation:
         return [session.receive(message_type) for session in self.sessions]
 
     def send_starts(self, key=None):
-        shards = (Shard(((0, len(self.plan.list_owners())),), tuple(self.stores)),)
+        shards = (ChunkShard(((0, len(self.plan.list_owners())),), tuple(self.stores)),)
         source = key and StateLocation(job_id=JOB_ID, key=key, shards=shards, stores=self.stores)
         for index, session in enumerate(self.sessions):
             session.send(

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.backups.part_writers import select_helpers
+from soapstone.controller.backups.followers import select_followers
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.reservations import set_drained
 from soapstone.controller.replication import retention
@@ -293,13 +293,19 @@ def test_a_trailing_slash_interrupts_or_repeats_no_backup(old_url, new_url):
     assert count_writes() == expected_count
 
 
-def test_helpers_are_trusted_holders_or_idle_nodes_on_different_hosts():
+def test_followers_are_trusted_holders_or_idle_nodes_on_different_hosts():
     world = World(seed=1, node_count=8, nodes_per_host=2)
     start_job(world, last_step=1000)
     world.queue.run_for(2)
     membership = world.coordinator.membership
     membership.members["node7"].heartbeat = Heartbeat(memory_bytes=2**29)
     membership.quarantines = {"node2": Quarantine("a core is wrong", 0.0)}
-    helpers = select_helpers(membership, "node1", {f"node{index}" for index in range(6)})
-    assert [helper.name for helper in helpers] == ["node7", "node0", "node3", "node4", "node5"]
-    assert helpers[0].free_memory_bytes == 2**29
+    followers = select_followers(membership, "node1", {f"node{index}" for index in range(6)})
+    assert [follower.name for follower in followers] == [
+        "node7",
+        "node0",
+        "node3",
+        "node4",
+        "node5",
+    ]
+    assert followers[0].free_memory_bytes == 2**29

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.commands import job_commands, reservations
 from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages
-from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.checkpoint import ChunkShard
 from soapstone.protocol.ranges import build_ranges, subtract_ranges
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation import training
@@ -92,7 +92,7 @@ def test_a_full_disk_counts_as_no_copy_of_a_draining_nodes_chunks():
     members = world.coordinator.membership.members
     disks[0].is_full = True
     world.run_until(lambda: members["node0"].is_disk_full, 60)
-    shard = Shard(((0, 1),), ("node0", "node1", "node2"))
+    shard = ChunkShard(((0, 1),), ("node0", "node1", "node2"))
     assert not repair._lacks_copy(shard)
     members["node1"].is_drained = True
     assert repair._lacks_copy(shard)
@@ -196,7 +196,7 @@ def test_a_move_waits_for_the_pending_discard_of_the_same_node_and_state():
     survey, trimming = machine.replicas.survey, machine.replicas.trimming
     other_chunks = subtract_ranges(((0, CHUNK_COUNT),), pending.chunks)
     survey.add_holding("node2", messages.Holding(pending.key, other_chunks))
-    target = (Shard(((0, CHUNK_COUNT),), ("node0", "node1")),)
+    target = (ChunkShard(((0, CHUNK_COUNT),), ("node0", "node1")),)
     assert not trimming.free_disk_space(target, {"node0": 1, "node1": 1, "node2": 1 << 60})
     world.queue.run_for(2)
     assert discards == {pending}

@@ -11,7 +11,7 @@ from soapstone.controller.replication.pairs import list_kept_steps, plan_pair_co
 from soapstone.controller.replication.placement import choose_partners
 from soapstone.controller.replication.trimming import plan_trim
 from soapstone.protocol import messages
-from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.checkpoint import ChunkShard
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.jobs import finish_job, hold_job, start_job
@@ -89,7 +89,9 @@ def test_a_moved_step_takes_the_same_space_on_every_node(node_count, rack_count)
     }
     partners = choose_partners(nodes, list(members.values()))
     pairs = {frozenset(pair) for pair in partners.items()}
-    placement = [Shard(((i, i + 1),), pair) for i, pair in enumerate(sorted(map(sorted, pairs)))]
+    placement = [
+        ChunkShard(((i, i + 1),), pair) for i, pair in enumerate(sorted(map(sorted, pairs)))
+    ]
     for name, (shard,) in plan_pair_copies(placement, members, members.values(), pairs).items():
         shard.holders.append(name)
     kept = plan_trim(placement, members, pairs).kept

@@ -4,7 +4,7 @@ from contextlib import ExitStack, closing
 
 from msgspec.structs import replace
 
-from soapstone.protocol.checkpoint import Shard, StateKey
+from soapstone.protocol.checkpoint import ChunkShard, StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.storage.client import StateReader
 from tests.support import stores
@@ -18,7 +18,9 @@ def test_a_reader_closes_the_connections_of_earlier_holders(tmp_path):
         stores.write_states([store], key, states)
         location = replace(
             stores.build_location([store], key, states),
-            shards=tuple(Shard(build_ranges([number]), (f"node{number}",)) for number in states),
+            shards=tuple(
+                ChunkShard(build_ranges([number]), (f"node{number}",)) for number in states
+            ),
             stores={f"node{number}": store.address for number in states},
         )
         reader = stack.enter_context(StateReader(location, stores.SECRET))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from soapstone.protocol.witness import (
     MAX_PAGE_BYTES,
     Append,
-    Change,
+    KeyChanges,
     Page,
     Position,
     Progress,
@@ -29,7 +29,9 @@ from tests.support.replica_files import ENTRIES, RESERVE_BYTES, build_copy, buil
 
 def build_append(sequence, **change):
     previous = Progress(build_state(sequence - 1).position)
-    return Append(epoch=1, previous=previous, state=build_state(sequence), change=Change(**change))
+    return Append(
+        epoch=1, previous=previous, state=build_state(sequence), change=KeyChanges(**change)
+    )
 
 
 def read_status(files):
@@ -98,7 +100,7 @@ def test_an_interrupted_copy_leaves_the_replica_whole(files, directory, sets_asi
     progress = files.handle_request(first).copy
     files.close()
     assert (read_status(files).state, read_entries(files)) == (build_state(1), ENTRIES)
-    last = replace(first, previous=progress, change=Change({"b": b"2"}), last_key=None)
+    last = replace(first, previous=progress, change=KeyChanges({"b": b"2"}), last_key=None)
     status = files.handle_request(last)
     assert (status.replica_id, status.state, status.copy) == (replica_id, first.state, None)
     assert read_entries(files) == {"a": b"1", "b": b"2"}

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from soapstone.controller.metadata.history import get_row_key
 from soapstone.controller.metadata.store import MAX_OPERATIONS, MAX_VALUE_BYTES, Transaction
 from soapstone.protocol.api import Specification
-from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, ChunkShard, StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import derive_job_id, hash_bytes
 from soapstone.protocol.messages import Fence, Retain
@@ -35,7 +35,7 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
     """
     states = stores.generate_states({0: ELEMENT_COUNT})
     row = replace(generate_row(job.last_step), digest=stores.compute_digest(states, job.last_step))
-    checkpoint = Checkpoint(
+    checkpoint = CheckpointMetadata(
         key=StateKey(job.last_step, 1),
         chunk_count=1,
         job_hash=compute_job_fingerprint(job),
@@ -53,7 +53,7 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
             for holder in holders:
                 _write_state(holder.store, job_id, checkpoint, b"".join(states[0]))
             names = tuple(sorted(holder.name for holder in holders))
-            placement = compress_value((Shard(((0, 1),), names),))
+            placement = compress_value((ChunkShard(((0, 1),), names),))
             record = JobRecord(
                 job_id=job_id,
                 name=f"{name}-{index}",

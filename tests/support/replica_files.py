@@ -3,7 +3,7 @@
 import random
 from contextlib import closing
 
-from soapstone.protocol.witness import Append, Change, LogState, Position
+from soapstone.protocol.witness import Append, KeyChanges, LogState, Position
 from soapstone.storage.replica_files import ReplicaFiles
 
 RESERVE_BYTES = 4 << 20
@@ -16,7 +16,9 @@ def build_state(sequence, epoch=1):
 
 def build_copy(entries, sequence=1, epoch=1, **fields):
     state = build_state(sequence, epoch)
-    return Append(epoch=epoch, state=state, change=Change(entries), **{"previous": None} | fields)
+    return Append(
+        epoch=epoch, state=state, change=KeyChanges(entries), **{"previous": None} | fields
+    )
 
 
 def open_files(directory):

@@ -7,7 +7,13 @@ import numpy as np
 
 from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
-from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, Shard, StateKey, StateLocation
+from soapstone.protocol.checkpoint import (
+    CheckpointMetadata,
+    ChunkShard,
+    HistoryRow,
+    StateKey,
+    StateLocation,
+)
 from soapstone.protocol.messages import CopyChunks, Fence, Retain
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 from soapstone.spec.metrics import StepMetrics
@@ -71,12 +77,12 @@ def build_retain(generation, key, pinned=()):
         committed_at=1.0,
         step_seconds=1.0,
     )
-    confirmed = Checkpoint(key=key, chunk_count=4, job_hash="hash", row=row)
+    confirmed = CheckpointMetadata(key=key, chunk_count=4, job_hash="hash", row=row)
     return Retain(job_id=JOB_ID, generation=generation, confirmed=confirmed, pinned=pinned)
 
 
 def build_location(stores, key, numbers):
-    shard = Shard(build_ranges(numbers), tuple(store.name for store in stores))
+    shard = ChunkShard(build_ranges(numbers), tuple(store.name for store in stores))
     addresses = {store.name: store.address for store in stores}
     return StateLocation(job_id=JOB_ID, key=key, shards=(shard,), stores=addresses)
 

@@ -55,7 +55,8 @@ class ResumableCalls(Generic[T]):
         A result is not reused once it has been returned.
         """
         if (task := self._tasks.get(key)) is None:
-            task = self._tasks[key] = start_shared_task(start_call())
+            task = start_shared_task(start_call())
+            self._tasks[key] = task
             call_later = task.get_loop().call_later
             task.add_done_callback(
                 lambda done: call_later(RESULT_RETENTION_SECONDS, self._remove_task, key, done)

@@ -243,7 +243,7 @@ class _Agent:
             ) from error
         start_replayer = self._zygote.fork_replayer if self._zygote else start_interpreter
         server = self._service.start_server(listener, start_replayer)
-        server.help_with_backup = self._backups.help_with_backup
+        server.follow_backup = self._backups.follow_backup
         return get_listener_address(listener)[1]
 
     def _report_loss(self, loss: messages.ChunksLost) -> None:

@@ -1,6 +1,6 @@
-"""Divides the parts of a backup among its leader and its helpers (journal/parallel-backups.md).
+"""Divides the parts of a backup among its leader and its followers (journal/parallel-backups.md).
 
-A helper asks for one part after another, so a slow node writes fewer. The part of a helper that
+A follower asks for one part after another, so a slow node writes fewer. The part of a follower that
 fails or hangs goes to another writer. Only a failure of the leader fails the attempt.
 """
 
@@ -13,23 +13,23 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from soapstone.graph.graph import Chunk
-from soapstone.node.backup_messages import HelperTask, PartLayout, PartRequest
+from soapstone.node.backup_messages import FollowerTask, PartLayout, PartRequest
 from soapstone.node.backup_parts import BackupTask, PartWriter
 from soapstone.node.backup_uploads import ProgressCallback
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol.checkpoint import Placement
-from soapstone.protocol.messages import BackupHelper
+from soapstone.protocol.messages import BackupFollower
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.errors import StoreError
-from soapstone.storage.messages import STORE_LABEL, HelpWithBackup
+from soapstone.storage.messages import STORE_LABEL, FollowBackup
 from soapstone.transport.connection import open_connection
 
 logger = logging.getLogger(__name__)
 
-# A helper is given up before its silence can fail the whole attempt.
-HELPER_TIMEOUT_FRACTION = 0.5
-MAX_HELPER_TIMEOUT_SECONDS = 3600.0
+# A follower is given up before its silence can fail the whole attempt.
+FOLLOWER_TIMEOUT_FRACTION = 0.5
+MAX_FOLLOWER_TIMEOUT_SECONDS = 3600.0
 
 
 class PartQueue:
@@ -88,30 +88,30 @@ def write_parts(
     write_part: Callable[[int], str],
     on_progress: ProgressCallback,
 ) -> str:
-    """Return the state's digest, once the helpers or `write_part` have written every part."""
+    """Return the state's digest, once the followers or `write_part` have written every part."""
     queue = PartQueue(writer.chunks, task.request.source.shards)
     memory_bytes = writer.estimate_memory_bytes()
-    helpers = [item for item in task.request.helpers if item.free_memory_bytes >= memory_bytes]
-    timeout_seconds = HELPER_TIMEOUT_FRACTION * task.request.timeout_seconds
+    followers = [item for item in task.request.followers if item.free_memory_bytes >= memory_bytes]
+    timeout_seconds = FOLLOWER_TIMEOUT_FRACTION * task.request.timeout_seconds
     request = replace(
         task.request,
         blocks={},
-        helpers=(),
-        timeout_seconds=min(timeout_seconds, MAX_HELPER_TIMEOUT_SECONDS),
+        followers=(),
+        timeout_seconds=min(timeout_seconds, MAX_FOLLOWER_TIMEOUT_SECONDS),
     )
-    helper_task = HelperTask(request, PartLayout(writer.max_file_elements, content_name))
+    follower_task = FollowerTask(request, PartLayout(writer.max_file_elements, content_name))
     with closing(queue):
-        for helper in helpers[: len(writer.files) - 1]:
-            arguments = (helper, helper_task, task.secret, queue, on_progress)
-            threading.Thread(target=_serve_helper, args=arguments, daemon=True).start()
+        for follower in followers[: len(writer.files) - 1]:
+            arguments = (follower, follower_task, task.secret, queue, on_progress)
+            threading.Thread(target=_serve_follower, args=arguments, daemon=True).start()
         while (index := queue.take_part(task.node_name)) is not None:
             queue.finish_part(index, write_part(index))
     return sum_digests(queue.digests.values())
 
 
-def _serve_helper(
-    helper: BackupHelper,
-    task: HelperTask,
+def _serve_follower(
+    follower: BackupFollower,
+    task: FollowerTask,
     secret: str,
     queue: PartQueue,
     on_progress: ProgressCallback,
@@ -119,9 +119,9 @@ def _serve_helper(
     timeout_seconds = task.request.timeout_seconds
     index = None
     try:
-        connection = open_connection(helper.address, secret, STORE_LABEL, timeout_seconds)
+        connection = open_connection(follower.address, secret, STORE_LABEL, timeout_seconds)
         with closing(connection):
-            connection.send(HelpWithBackup())
+            connection.send(FollowBackup())
             connection.send(task)
             while True:
                 report = connection.receive(int | str | PartRequest)
@@ -132,12 +132,12 @@ def _serve_helper(
                     continue
                 if index is not None:
                     queue.finish_part(index, report.digest)
-                index = queue.take_part(helper.name)
+                index = queue.take_part(follower.name)
                 connection.send(index)
                 if index is None:
                     return
     except (OSError, SoapstoneError) as error:
-        logger.warning("%s is written without node %s: %s", task.request.url, helper.name, error)
+        logger.warning("%s is written without node %s: %s", task.request.url, follower.name, error)
     finally:
         if index is not None:
             queue.return_part(index)

@@ -1,7 +1,7 @@
-"""The messages between a backup's leader and a helper, after `HelpWithBackup`.
+"""The messages between a backup's leader and a follower, after `FollowBackup`.
 
-The leader sends a `HelperTask`. The helper then sends byte counts as progress, an error's text, or
-a `PartRequest`, which the leader answers with the index of a part, or None at the end.
+The leader sends a `FollowerTask`. The follower then sends byte counts as progress, an error's
+text, or a `PartRequest`, which the leader answers with a part's index, or None at the end.
 """
 
 from typing import NamedTuple
@@ -18,7 +18,7 @@ class PartLayout(msgspec.Struct, frozen=True):
     content_name: str  # Relative to the job's directory of backups.
 
 
-class HelperTask(msgspec.Struct, frozen=True):
+class FollowerTask(msgspec.Struct, frozen=True):
     """Write parts of the backup of `request`."""
 
     request: WriteBackup

@@ -21,7 +21,7 @@ from soapstone.node.backup_destination import upload_unless_complete
 from soapstone.node.backup_messages import PartLayout
 from soapstone.node.backup_uploads import ProgressCallback
 from soapstone.optimizer.state import ChunkState
-from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.checkpoint import ChunkShard
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.job import Job
@@ -38,7 +38,7 @@ BUFFER_COUNT = 3
 class BackupTask(msgspec.Struct, frozen=True):
     """Write the state of `request` to its path, or through `staging_directory` to its URL.
 
-    A helper has the `layout` of the backup's leader, and writes only the parts that it is assigned.
+    A follower has the `layout` of the backup's leader, and writes only its assigned parts.
     """
 
     request: WriteBackup
@@ -65,7 +65,7 @@ class PartWriter:
         self._task = task
         self._on_progress = on_progress
         shards = tuple(
-            Shard(shard.chunks, tuple(sorted(shard.holders, key=task.node_name.__ne__)))
+            ChunkShard(shard.chunks, tuple(sorted(shard.holders, key=task.node_name.__ne__)))
             for shard in task.request.source.shards
         )
         self._source = replace(task.request.source, shards=shards)

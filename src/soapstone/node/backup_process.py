@@ -74,7 +74,7 @@ def _write_directory(
 
         def write_part(index: int) -> str:
             if len(writer.files) > 1:
-                lower_priority()  # The helpers' threads have started, and keep theirs.
+                lower_priority()  # The followers' threads have started, and keep theirs.
             return writer.write_part(index, scratch, content)
 
         content_name = os.path.relpath(content.resolve(), directory.parent.resolve())
@@ -86,7 +86,7 @@ def _write_directory(
             )
 
 
-def _help_leader(task: BackupTask, content_name: str, link: "_AgentLink") -> None:
+def _follow_leader(task: BackupTask, content_name: str, link: "_AgentLink") -> None:
     os.umask(0o077)
     with ExitStack() as stack:
         if task.staging_directory is not None:
@@ -146,7 +146,7 @@ def _serve_agent(connection: Connection) -> None:
         task = connection.receive(BackupTask)
         restrict_process(task.data_roots)
         if task.layout is not None:
-            _help_leader(task, task.layout.content_name, link)
+            _follow_leader(task, task.layout.content_name, link)
         else:
             if not task.request.is_check_only:
                 run_task(task, link.record_progress, link.lower_priority)

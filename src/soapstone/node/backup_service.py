@@ -9,12 +9,12 @@ from weakref import WeakValueDictionary
 from msgspec.structs import asdict, replace
 
 from soapstone.node.backup_destination import BackupReport
-from soapstone.node.backup_messages import HelperTask
+from soapstone.node.backup_messages import FollowerTask
 from soapstone.node.backups import (
     POLL_SECONDS,
     back_up_state,
     clean_destination,
-    help_leader,
+    follow_leader,
     list_destination_records,
 )
 from soapstone.protocol.messages import CopyFinished, WriteBackup
@@ -65,15 +65,15 @@ class BackupService:
         start_daemon("backup", lambda: attempt.write_backup(self._store, self._secret))
         start_daemon("backup-timeout", lambda: reply(attempt.wait_for_answer()))
 
-    def help_with_backup(self, leader: Connection) -> None:
+    def follow_backup(self, leader: Connection) -> None:
         """Write parts for `leader`. No slot is awaited, since leaders could wait for each other."""
-        task = leader.receive(HelperTask)
+        task = leader.receive(FollowerTask)
         destination = self._get_destination(task.request)
         if not destination.slots.acquire(blocking=False):
             leader.send(f"it is writing {MAX_BACKUPS_PER_DESTINATION} other backups there")
             return
         try:
-            help_leader(self._store, task, self._secret, leader)
+            follow_leader(self._store, task, self._secret, leader)
         except (StoreError, OSError) as error:
             leader.send(str(error))
         finally:

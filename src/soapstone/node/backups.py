@@ -18,7 +18,7 @@ from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.data.roots import get_process_roots, is_url
 from soapstone.node import backup_cleanup, backup_process
 from soapstone.node.backup_destination import BackupReport
-from soapstone.node.backup_messages import HelperTask, PartLayout, PartRequest
+from soapstone.node.backup_messages import FollowerTask, PartLayout, PartRequest
 from soapstone.node.backup_parts import BackupTask
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.disk import Disk
@@ -56,7 +56,7 @@ def back_up_state(
         return _run_child(store, request, None, secret, check_cancelled, handle_report)
 
 
-def help_leader(store: ChunkStore, task: HelperTask, secret: str, leader: Connection) -> None:
+def follow_leader(store: ChunkStore, task: FollowerTask, secret: str, leader: Connection) -> None:
     """Write the parts that `leader` assigns, until it has no more or closes the connection."""
     timeout_seconds = task.request.timeout_seconds
     progressed_at = time.monotonic()

@@ -9,7 +9,7 @@ from soapstone.planner.memory.fit import DoesNotFitError
 from soapstone.planner.planning import simulate_plan
 from soapstone.planner.report.timeline import build_predicted_trace
 from soapstone.protocol.api import MeasuredStep
-from soapstone.protocol.messages import Span, WaitSpan
+from soapstone.protocol.messages import TaskSpan, WaitSpan
 from soapstone.spec.job import Job
 
 TASK_THREAD_ID = 0
@@ -51,12 +51,14 @@ def write_timelines(directory: OutputDirectory, job: Job, measured: MeasuredStep
             write_json(path, build_predicted_trace(simulate_plan(job, measured.cluster, plan)))
 
 
-def _build_event(span: Span | WaitSpan, origin: float, node: int, thread_id: int) -> dict[str, Any]:
+def _build_event(
+    span: TaskSpan | WaitSpan, origin: float, node: int, thread_id: int
+) -> dict[str, Any]:
     start, stop = (round((t - origin) * 1e6) for t in (span.start_seconds, span.stop_seconds))
     return {"ph": "X", "pid": node, "tid": thread_id, "ts": start, "dur": stop - start}
 
 
-def _describe_span(span: Span, step: int) -> dict[str, Any]:
+def _describe_span(span: TaskSpan, step: int) -> dict[str, Any]:
     if (task := span.task) is None:
         return {"name": f"step {step}"}
     suffix = f" and {span.task_count - 1} more" if span.task_count > 1 else ""

@@ -4,10 +4,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateLocation
+from soapstone.protocol.checkpoint import Address, CheckpointMetadata, HistoryRow, StateLocation
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
-from soapstone.protocol.messages import Span, WaitSpan
+from soapstone.protocol.messages import TaskSpan, WaitSpan
 from soapstone.protocol.record import (
     FINAL_STATES,
     InheritedSuspicion,
@@ -320,7 +320,7 @@ class MeasuredStep(msgspec.Struct, frozen=True):
     step: int
     plan: Plan
     cluster: Cluster
-    spans: list[tuple[Span, ...]]
+    spans: list[tuple[TaskSpan, ...]]
     calibrated: Cluster | None = None
     wait_spans: list[tuple[WaitSpan, ...]] = []
 
@@ -364,7 +364,7 @@ class PinnedState(msgspec.Struct, frozen=True):
     `ancestors` end with this step. `warning` says why its weights are or may be wrong.
     """
 
-    checkpoint: Checkpoint
+    checkpoint: CheckpointMetadata
     location: StateLocation
     credential: ReadCredential
     ancestors: tuple[Ancestor, ...] = ()

@@ -33,7 +33,7 @@ class HistoryRow(msgspec.Struct, frozen=True, kw_only=True):
     step_seconds: float
 
 
-class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
+class CheckpointMetadata(msgspec.Struct, frozen=True, kw_only=True):
     """A committed state of `chunk_count` chunks. `job_hash` identifies the job's mathematics.
 
     That excludes `skip_steps`: the (start, stop) ranges of the steps that were skipped so far.
@@ -46,14 +46,14 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     skip_steps: tuple[tuple[int, int], ...] = ()
 
 
-class Shard(msgspec.Struct, frozen=True, array_like=True):
+class ChunkShard(msgspec.Struct, frozen=True, array_like=True):
     """Chunks that have the same holders (node names)."""
 
     chunks: ChunkRanges
     holders: tuple[str, ...]
 
 
-Placement = tuple[Shard, ...]
+Placement = tuple[ChunkShard, ...]
 
 
 class StateLocation(msgspec.Struct, frozen=True, kw_only=True):

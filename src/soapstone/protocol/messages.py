@@ -44,7 +44,7 @@ from typing import Literal
 
 import msgspec
 
-from soapstone.protocol.checkpoint import Address, Checkpoint, StateKey, StateLocation
+from soapstone.protocol.checkpoint import Address, CheckpointMetadata, StateKey, StateLocation
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.versions import Versions
@@ -291,7 +291,7 @@ class Fence(JobMessage, frozen=True, kw_only=True):
     """
 
     job_hash: str | None = None
-    latest: Checkpoint | None = None
+    latest: CheckpointMetadata | None = None
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -311,7 +311,7 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     """
 
     store_generation: int
-    confirmed: Checkpoint | None = None
+    confirmed: CheckpointMetadata | None = None
     holdings: tuple[Holding, ...] = ()
     is_compacting: bool = False
 
@@ -337,7 +337,7 @@ class Retain(JobMessage, frozen=True, kw_only=True):
     Apart from those, all states of generations up to `protected_generation` stay.
     """
 
-    confirmed: Checkpoint
+    confirmed: CheckpointMetadata
     pinned: tuple[StateKey, ...] = ()
     is_recomputing: bool = False
     protected_generation: int = 0
@@ -366,7 +366,7 @@ class CopyChunks(JobMessage, frozen=True, kw_only=True):
     checks_replay: bool = False
 
 
-class BackupHelper(msgspec.Struct, frozen=True, array_like=True):
+class BackupFollower(msgspec.Struct, frozen=True, array_like=True):
     """A node that may write parts of another node's backup, if they fit `free_memory_bytes`."""
 
     name: str
@@ -384,7 +384,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     The node also looks for the job's backups of `checked_steps`. A backup that is staged on the
     node's disk fails unless that leaves `reserved_bytes` free. If it `is_check_only`, the node only
     looks for those backups. A new backup names `writer_nodes`, the nodes of the recipient's host.
-    The recipient leads the backup, and shares the work with the first `helpers` that it can use.
+    The recipient leads the backup, and shares the work with the first `followers` that it can use.
     """
 
     copy_id: int
@@ -402,7 +402,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     ancestors: tuple[Ancestor, ...] = ()
     is_check_only: bool = False
     writer_nodes: tuple[str, ...] = ()
-    helpers: tuple[BackupHelper, ...] = ()
+    followers: tuple[BackupFollower, ...] = ()
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
@@ -508,7 +508,7 @@ class RunSteps(JobMessage, frozen=True, kw_only=True):
     """Train from `StartWorker.step + 1` to the last step, then serve peers until killed."""
 
 
-class Span(msgspec.Struct, frozen=True, array_like=True):
+class TaskSpan(msgspec.Struct, frozen=True, array_like=True):
     """`task_count` tasks from `task` on, or the whole step. Time 0 is the end of the step."""
 
     start_seconds: float
@@ -519,7 +519,7 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
 
 
 class WaitSpan(msgspec.Struct, frozen=True, array_like=True):
-    """A wait of a worker's executor, in the time of `Span`."""
+    """A wait of a worker's executor, in the time of `TaskSpan`."""
 
     start_seconds: float
     stop_seconds: float
@@ -544,7 +544,7 @@ class StepWork(msgspec.Struct, frozen=True):
 
     busy_seconds: float = 0.0
     gflop_per_core: float = 0.0
-    spans: tuple[Span, ...] = ()
+    spans: tuple[TaskSpan, ...] = ()
     preempted_seconds: float = 0.0
     background_seconds: float = 0.0
     network_gb: float = 0.0

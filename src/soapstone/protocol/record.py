@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from soapstone.protocol.checkpoint import Checkpoint
+from soapstone.protocol.checkpoint import CheckpointMetadata
 from soapstone.protocol.identity import OPERATOR, format_owner
 from soapstone.spec.job import Ancestor
 
@@ -16,7 +16,7 @@ PROGRESS_PIN = "recomputation-progress"
 class StoredCheckpoint(msgspec.Struct, frozen=True):
     """A checkpoint, and the id of the blob with its `Placement`."""
 
-    checkpoint: Checkpoint
+    checkpoint: CheckpointMetadata
     placement_id: str
 
     @property

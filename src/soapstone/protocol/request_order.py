@@ -80,9 +80,11 @@ def check_attempt(log: RequestLog, attempt: Attempt | None, count_offset: int) -
     later_count = log.request_count - attempt.request_count % _OFFSET_UNIT
     message = f"{REQUEST_COUNT_HEADER} is {attempt.request_count}, not {count}"
     if attempt.request_count == 0 or 0 <= later_count <= RECENT_ID_COUNT:
-        status, outcome = NOT_APPLIED_STATUS, "the request has not applied"
+        status = NOT_APPLIED_STATUS
+        outcome = "the request has not applied"
     else:
-        status, outcome = OUTCOME_UNKNOWN_STATUS, "an earlier attempt may have applied"
+        status = OUTCOME_UNKNOWN_STATUS
+        outcome = "an earlier attempt may have applied"
     raise CountMismatchError(status, CountMismatch(f"{message}; {outcome}", count))
 
 

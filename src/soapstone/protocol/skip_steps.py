@@ -5,7 +5,7 @@ The entries up to the committed step are part of the state, so each checkpoint s
 
 from msgspec.structs import replace
 
-from soapstone.protocol.checkpoint import Checkpoint
+from soapstone.protocol.checkpoint import CheckpointMetadata
 from soapstone.protocol.ranges import build_ranges, format_ranges
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
@@ -32,7 +32,7 @@ def check_skip_steps(old: Job, new: Job, committed_step: int) -> None:
         )
 
 
-def restore_skip_steps(job: Job, checkpoint: Checkpoint) -> Job:
+def restore_skip_steps(job: Job, checkpoint: CheckpointMetadata) -> Job:
     """Return `job` with the skipped steps of `checkpoint`, which a sealed job may have adopted."""
     last_step = checkpoint.key.step
     if build_ranges(list_skipped_steps(job, last_step)) == checkpoint.skip_steps:

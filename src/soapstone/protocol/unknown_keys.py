@@ -17,7 +17,8 @@ def check_known_keys(data: bytes, value_type: Any) -> None:
 @cache
 def _build_strict_type(value_type: Any) -> Any:
     """Return `value_type` with structs that forbid unknown fields, and decode only structs."""
-    origin, arguments = typing.get_origin(value_type), typing.get_args(value_type)
+    origin = typing.get_origin(value_type)
+    arguments = typing.get_args(value_type)
     if not _has_keys(value_type):
         return value_type
     if origin is typing.Annotated:

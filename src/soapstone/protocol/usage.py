@@ -29,7 +29,9 @@ def compute_fair_shares(
     starts = dict.fromkeys(limits, 0.0) | dict(other_counts or {})
     bounds = [(starts[user], 1) for user in limits]
     bounds += [(starts[user] + limit, -1) for user, limit in limits.items()]
-    total, rising_count, remaining = 0.0, 0, float(node_count)
+    total = 0.0
+    rising_count = 0
+    remaining = float(node_count)
     for bound, change in sorted(bounds):
         if rising_count > 0 and (bound - total) * rising_count >= remaining:
             total += remaining / rising_count
@@ -52,7 +54,8 @@ def charge_usage(
     weight = (1 - factor) / rate
     charged = {}
     for user in dict.fromkeys([*usages, *held_counts]):
-        usage, count = usages.get(user, Usage()), held_counts.get(user, 0)
+        usage = usages.get(user, Usage())
+        count = held_counts.get(user, 0)
         charged[user] = Usage(
             total=usage.total + count * seconds,
             decayed=usage.decayed * factor + count * weight,

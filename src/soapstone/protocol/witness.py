@@ -44,7 +44,7 @@ class LogState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_provisional: bool = False  # No witness has stored a job, so another log may replace it.
 
 
-class Change(msgspec.Struct, frozen=True, omit_defaults=True):
+class KeyChanges(msgspec.Struct, frozen=True, omit_defaults=True):
     """Delete `deleted_keys` and all keys with `deleted_prefixes`, and then store `puts`."""
 
     puts: dict[str, bytes] = {}
@@ -108,7 +108,7 @@ class Append(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     epoch: int
     previous: Progress | None
     state: LogState
-    change: Change
+    change: KeyChanges
     last_key: str | None = None
 
     @property

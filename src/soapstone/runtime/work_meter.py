@@ -17,7 +17,7 @@ from soapstone.kernels.threadpool import pool
 from soapstone.planner.cost.rates import Work
 from soapstone.planner.cost.stage_profile import PhaseProfile
 from soapstone.program.instructions import Compute, Template
-from soapstone.protocol.messages import Span, StepWork, WaitSpan
+from soapstone.protocol.messages import StepWork, TaskSpan, WaitSpan
 from soapstone.runtime.executor import TaskTiming
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.wait_log import WaitInterval, attribute_waits
@@ -137,14 +137,14 @@ class WorkMeter:
 
     def _build_spans(
         self, timings: Sequence[TaskTiming], start_time: float, stop_time: float
-    ) -> tuple[Span, ...]:
+    ) -> tuple[TaskSpan, ...]:
         """Return a span for the step, then its tasks, merged if there are too many."""
-        spans = [Span(start_time - stop_time, 0.0)]
+        spans = [TaskSpan(start_time - stop_time, 0.0)]
         size = max(1, ceil(len(timings) / self._max_span_count))
         for group in (timings[index : index + size] for index in range(0, len(timings), size)):
             start, stop = group[0].start_time - stop_time, group[-1].stop_time - stop_time
             wait_seconds = sum(timing.wait_seconds for timing in group)
-            spans.append(Span(start, stop, wait_seconds, group[0].task, len(group)))
+            spans.append(TaskSpan(start, stop, wait_seconds, group[0].task, len(group)))
         return tuple(spans)
 
     def _build_wait_spans(

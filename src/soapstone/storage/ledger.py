@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from soapstone.protocol.checkpoint import Checkpoint, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, StateKey
 from soapstone.protocol.messages import Fence, Holding, Inventory, Retain
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 
@@ -21,7 +21,7 @@ class StoreRecord(msgspec.Struct, frozen=True):
     """What a store has fsynced about a job. No fence has generation 0."""
 
     generation: int = 0
-    confirmed: Checkpoint | None = None
+    confirmed: CheckpointMetadata | None = None
 
 
 class SegmentId(NamedTuple):

@@ -123,7 +123,7 @@ class ReadZeros(StoreMessage, frozen=True):
     byte_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_ZERO_BYTES)]
 
 
-class HelpWithBackup(StoreMessage, frozen=True):
+class FollowBackup(StoreMessage, frozen=True):
     """Hands the connection to the node's backup service (`node.backup_messages`)."""
 
 

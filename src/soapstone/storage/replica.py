@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from soapstone.protocol.witness import (
     MAX_PAGE_BYTES,
     Append,
-    Change,
+    KeyChanges,
     Page,
     Promise,
     ReadPage,
@@ -125,7 +125,7 @@ class Replica:
         execute("ALTER TABLE copy RENAME TO entries")
         return replace(header, entries_sum=copy_sum)
 
-    def _apply_change(self, table: str, change: Change) -> int:
+    def _apply_change(self, table: str, change: KeyChanges) -> int:
         """Return the amount by which `change` raises the sum of the checksums of `table`."""
         ranges = [(key, key + _PREFIX_END) for key in map(str.encode, change.deleted_prefixes)]
         ranges += [(key, key) for key in map(str.encode, (*change.deleted_keys, *change.puts))]

@@ -47,7 +47,7 @@ _Request = (
     | messages.ReadChunks
     | messages.CheckChains
     | messages.ReadZeros
-    | messages.HelpWithBackup
+    | messages.FollowBackup
 )
 
 
@@ -68,7 +68,7 @@ class StoreServer:
         self._replayers = [Replayer(store, start_replayer) for _ in range(MAX_STREAM_COUNT)]
         self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
         self.grant_ids: frozenset[str] = frozenset()
-        self.help_with_backup: Callable[[Connection], None] = Connection.interrupt
+        self.follow_backup: Callable[[Connection], None] = Connection.interrupt
         self._connections: set[Connection] = set()
         self._user_connections = UserConnections()
         self._unauthenticated: dict[Connection, None] = {}  # Oldest first.
@@ -169,8 +169,8 @@ class StoreServer:
         if isinstance(request, messages.ReplayChains):
             self._replayers[request.stream].serve_request(connection, request)
             return
-        if isinstance(request, messages.HelpWithBackup):
-            self.help_with_backup(connection)
+        if isinstance(request, messages.FollowBackup):
+            self.follow_backup(connection)
             return
         if isinstance(request, messages.ReadZeros):
             _send_zeros(connection, request.byte_count)

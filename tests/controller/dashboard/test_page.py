@@ -17,7 +17,7 @@ from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.api import Specification
-from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, ChunkShard, StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import Heartbeat
@@ -110,13 +110,13 @@ def write_metadata(directory, job, job_count, step_count):
             )
             blobs = {record.specification_id: blob}
             if index == job_count - 1:
-                checkpoint = Checkpoint(
+                checkpoint = CheckpointMetadata(
                     key=StateKey(step_count, 1),
                     chunk_count=1,
                     job_hash="",
                     row=generate_row(step_count),
                 )
-                placement = compress_value((Shard(((0, 1),), ()),))
+                placement = compress_value((ChunkShard(((0, 1),), ()),))
                 blobs[hash_bytes(placement)] = placement
                 record = replace(record, latest=StoredCheckpoint(checkpoint, hash_bytes(placement)))
             metadata.write_record(term, RecordWrite(expected=None, record=record, blobs=blobs))

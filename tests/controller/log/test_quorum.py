@@ -11,7 +11,9 @@ from soapstone.protocol.witness import LogState, Position, Witness
 
 def select_witnesses(host_count, nodes_per_host=1, rack_count=1):
     return quorum.select_witnesses(
-        quorum.Candidate(Witness(f"{host}-{i}", f"{host}", f"{host % rack_count}", f"{host}-{i}"))
+        quorum.WitnessCandidate(
+            Witness(f"{host}-{i}", f"{host}", f"{host % rack_count}", f"{host}-{i}")
+        )
         for host in range(host_count)
         for i in range(nodes_per_host)
     )

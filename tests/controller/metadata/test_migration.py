@@ -18,7 +18,7 @@ from soapstone.controller.upgrade.migration import upgrade_store
 from soapstone.controller.upgrade.upgrade_check import explain_upgrade_wait
 from soapstone.protocol.api import JobStatus, Specification
 from soapstone.protocol.archive import ArchiveTotals, format_sort_key
-from soapstone.protocol.checkpoint import Checkpoint, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, StateKey
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord, Origin, Pin, StoredCheckpoint
@@ -52,7 +52,9 @@ class LegacyMetadata:
         job = job or build_job()
         blob = compress_value(Specification(job))
         row = replace(generate_row(step), committed_at=100.0)
-        checkpoint = Checkpoint(key=StateKey(step, 1), chunk_count=1, job_hash="hash", row=row)
+        checkpoint = CheckpointMetadata(
+            key=StateKey(step, 1), chunk_count=1, job_hash="hash", row=row
+        )
         record = JobRecord(
             job_id=job_id,
             name=job_id,

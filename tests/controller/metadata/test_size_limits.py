@@ -14,7 +14,7 @@ from soapstone.controller.metadata.etcd_member import MissingRevisionError, Rang
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.store import MAX_OPERATIONS, MAX_VALUE_BYTES, Transaction
-from soapstone.protocol.checkpoint import Checkpoint, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, StateKey
 from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.protocol.registry import Account, Quarantine, Registry, Reservation
 from tests.support.etcd import EtcdCluster, call_until_available
@@ -45,7 +45,7 @@ def test_a_record_with_every_pin_and_skipped_range_is_written_and_released(metad
     skip_steps = tuple((2**33 + 7 * index, 2**33 + 7 * index + 1) for index in range(256))
     pins = []
     for step in range(PIN_COUNT):
-        checkpoint = Checkpoint(
+        checkpoint = CheckpointMetadata(
             key=StateKey(step, 1),
             chunk_count=1,
             job_hash="0" * 32,

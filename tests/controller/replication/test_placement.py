@@ -15,7 +15,7 @@ from soapstone.controller.replication.placement import (
     plan_rack_copies,
     split_placement,
 )
-from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.checkpoint import ChunkShard
 from soapstone.protocol.messages import Heartbeat, Join
 from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunks, merge_ranges
 from soapstone.protocol.versions import VERSIONS
@@ -108,7 +108,7 @@ def test_a_copy_for_another_rack_needs_free_disk_space(holder_fraction, target_f
     fractions = (holder_fraction, holder_fraction, target_fraction)
     for member, fraction in zip(members.values(), fractions, strict=True):
         member.heartbeat = Heartbeat(free_disk_bytes=int(fraction * member.node.disk_bytes))
-    placement = (Shard(((0, 4),), ("n0", "n1")),)
+    placement = (ChunkShard(((0, 4),), ("n0", "n1")),)
     assert ("n2" in plan_rack_copies(placement, members, list(members.values()))) == is_copied
 
 
@@ -118,7 +118,9 @@ def test_copies_replace_lost_draining_and_failing_holders():
     members["f"] = build_member("f")
     members["f"].heartbeat = Heartbeat(store_error="full")
     holders = [("a", "b"), (), ("a",), ("a", "a2"), ("b", "d"), ("b", "f")]
-    placement = tuple(Shard(((index, index + 1),), names) for index, names in enumerate(holders))
+    placement = tuple(
+        ChunkShard(((index, index + 1),), names) for index, names in enumerate(holders)
+    )
     copies = plan_copies(placement, members, [members[name] for name in ("a2", "c", "d")])
     targets = {shard.holders: target for target, shards in copies.items() for shard in shards}
     assert targets == {("a",): "c", ("a", "a2"): "c", ("b", "d"): "a2", ("b", "f"): "a2"}

@@ -6,7 +6,7 @@ import os
 from msgspec.structs import replace
 
 from soapstone.protocol import messages
-from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.checkpoint import ChunkShard
 from soapstone.protocol.ranges import build_ranges, iterate_chunks, subtract_ranges
 from tests.support.simulation.stored_steps import STATE_BYTES
 from tests.support.simulation.training import CHUNK_COUNT
@@ -55,7 +55,7 @@ class LimitedDisk:
             if skipped := build_ranges(new[count:]):
                 self._partial_results[message.copy_id] = build_ranges(numbers - set(new[count:]))
                 shards = [
-                    Shard(subtract_ranges(s.chunks, skipped), s.holders) for s in source.shards
+                    ChunkShard(subtract_ranges(s.chunks, skipped), s.holders) for s in source.shards
                 ]
                 message = replace(message, source=replace(source, shards=tuple(shards)))
         self._receive(session, message)

@@ -51,7 +51,8 @@ class ArchiveAudit:
 
     def add_member(self, member: Member) -> None:
         """Begin the audit of a node that has just joined."""
-        audit = self._audits[member.node.name] = _NodeAudit(member, iter(member.join.job_ids))
+        audit = _NodeAudit(member, iter(member.join.job_ids))
+        self._audits[member.node.name] = audit
         if self._index.is_complete:
             self._continue_audit(audit)
 

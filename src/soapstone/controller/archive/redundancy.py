@@ -13,7 +13,7 @@ from soapstone.controller.replication.placement import (
     plan_rack_copies,
 )
 from soapstone.protocol.archive import ArchiveEntry, HolderGroup
-from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.checkpoint import ChunkShard
 
 MAX_GROUPS_PER_ADVANCE = 1000
 # A repair that has failed, such as for lack of disk space, is repeated after this time.
@@ -109,13 +109,14 @@ class RedundancyMonitor:
     def can_repair(self, entry: ArchiveEntry) -> bool:
         """Return whether a chunk of `entry` lacks a copy, and has both a source and a target."""
         shards = tuple(
-            Shard(
+            ChunkShard(
                 ((0, group.chunk_count),),
                 tuple(member.node.name for member in self.list_holders(entry, group)),
             )
             for group in entry.groups
         )
-        members, writable = self._membership.members, self._membership.list_writable()
+        members = self._membership.members
+        writable = self._membership.list_writable()
         return any(plan(shards, members, writable) for plan in (plan_copies, plan_rack_copies))
 
     def count_copies(self, entry: ArchiveEntry) -> dict[int, int]:

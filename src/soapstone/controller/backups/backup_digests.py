@@ -16,7 +16,8 @@ def compare_digests(
     The result's `step_digests` wait for a page of the history, and need a further call.
     """
     missing_steps = set(list_missing_steps(record.missing_backups))
-    absent_steps, remaining = list(answer.absent_steps), []
+    absent_steps = list(answer.absent_steps)
+    remaining = []
     for step, digest in answer.step_digests:
         if step not in missing_steps or step > record.step:
             continue

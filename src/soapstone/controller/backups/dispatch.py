@@ -21,7 +21,7 @@ from soapstone.controller.backups.backup_visibility import (
     list_hosts,
     list_node_ids,
 )
-from soapstone.controller.backups.part_writers import select_helpers
+from soapstone.controller.backups.followers import select_followers
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member, abbreviate_list
 from soapstone.controller.records.ancestry import extend_ancestors
@@ -62,19 +62,24 @@ class Backups:
         self._checked_steps: tuple[int, ...] = ()
         self._is_check_due = True
         self._is_checking = False
-        self._url = self._last_writer = self._last_host = ""
+        self._url = ""
+        self._last_writer = ""
+        self._last_host = ""
         self._attempted_backup_url: str | None = None
         self._failure_count = 0
         self._retry_at = 0.0
 
     def advance(self, job: Job, survey: Survey) -> None:
         """Start the oldest pending backup whose step is available, unless one is being written."""
-        context, url = self._context, get_backup_root(job)
+        context = self._context
+        url = get_backup_root(job)
         if url != self._attempted_backup_url:  # Attempts at an earlier URL no longer count.
-            self._active = self.error = None
+            self._active = None
+            self.error = None
             self._failure_count = 0
             self._retry_at = 0.0
-            self._visibilities, self._unshared_hosts = {}, set()
+            self._visibilities = {}
+            self._unshared_hosts = set()
         self._apply_result()
         if self.error is not None:
             self._free_disk_space(survey)
@@ -107,7 +112,8 @@ class Backups:
 
     def list_unconfirmed_keys(self) -> set[StateKey]:
         """Return the keys of the written backups that other hosts fail to confirm."""
-        record, membership = self._context.writer.desired, self._context.membership
+        record = self._context.writer.desired
+        membership = self._context.membership
         is_training = record.state not in FINAL_STATES and not record.is_held
         return {
             key
@@ -127,7 +133,8 @@ class Backups:
 
     def _apply_result(self) -> None:
         """Release the pin of a backup that has been written, and that other hosts have too."""
-        result, self._result = self._result, None
+        result = self._result
+        self._result = None
         if self._active is None or result is None:
             return
         if result.error is not None:
@@ -137,7 +144,8 @@ class Backups:
         if result.step_digests:
             self._result = result
             return
-        pin, self._active = self._active[2], None
+        pin = self._active[2]
+        self._active = None
         visibility = self._get_visibility(pin)
         visibility.found_steps |= set(self._checked_steps).difference(result.absent_steps)
         visibility.writerless_steps.update(result.writerless_steps)
@@ -153,14 +161,16 @@ class Backups:
 
     def _apply_copy(self, pin: Pin, result: CopyFinished) -> None:
         """Complete a backup to a path if the copy of `result` is shared, or each host has one."""
-        membership, visibility = self._context.membership, self._get_visibility(pin)
+        membership = self._context.membership
+        visibility = self._get_visibility(pin)
         host = membership.known[self._last_writer].host
         if visibility.record_copy(host, result.writer_nodes, membership):
             visibility.found_steps -= set(result.absent_steps)  # Those are on a local disk.
             hosts = list_hosts(result.writer_nodes, membership)
             self._complete_backup(pin, set(visibility.writer_hosts) - hosts)
             return
-        self.error, self._failure_count = None, 0
+        self.error = None
+        self._failure_count = 0
         visibility.absent_steps.update(result.absent_steps)
         if visibility.list_remaining_hosts(membership) or visibility.is_awaiting_host(membership):
             return
@@ -185,7 +195,8 @@ class Backups:
         self._remove_pin(pin)
         self._context.record_event("backup_written", self._url, step=pin.stored.step)
         remove_missing_backup(self._context.writer, pin.stored.step)  # A commit may have listed it.
-        self.error, self._failure_count = None, 0
+        self.error = None
+        self._failure_count = 0
 
     def _get_visibility(self, pin: Pin) -> BackupVisibility:
         return self._visibilities[pin.stored.checkpoint.key]
@@ -232,7 +243,8 @@ class Backups:
             )
 
     def _start_backup(self, job: Job, url: str, pin: Pin, survey: Survey) -> None:
-        context, checkpoint = self._context, pin.stored.checkpoint
+        context = self._context
+        checkpoint = pin.stored.checkpoint
         record = context.writer.confirmed
         if record is None or pin not in record.pins:
             return
@@ -287,9 +299,11 @@ class Backups:
             writer_nodes=list_node_ids(writer.node.host, context.membership),
         )
         if not self._is_check_only:
-            helpers = select_helpers(context.membership, target, message.source.stores.keys())
-            message = replace(message, helpers=helpers)
-        self._url, self._last_writer, self._last_host = message.url, target, writer.node.host
+            followers = select_followers(context.membership, target, message.source.stores.keys())
+            message = replace(message, followers=followers)
+        self._url = message.url
+        self._last_writer = target
+        self._last_host = writer.node.host
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
         self._active = (message.copy_id, transfer, pin)
         context.environment.send([target], message)
@@ -321,7 +335,8 @@ class Backups:
         if self._active is not None and error != self.error:
             step = self._active[2].stored.step
             self._context.record_event("backup_failed", error, [self._last_writer], step)
-        self._active, self.error = None, error
+        self._active = None
+        self.error = error
         if visibility and visibility.writer_hosts:
             self.error += (
                 f". {abbreviate_list(visibility.writer_hosts)} wrote this backup, but "

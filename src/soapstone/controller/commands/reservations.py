@@ -42,7 +42,8 @@ def remove_reservation(coordinator: Coordinator, name: str) -> None:
 
 def set_drained(coordinator: Coordinator, names: Iterable[str], is_drained: bool) -> None:
     """Take the nodes `names` out of service, or return them to it."""
-    selected, drained = set(names), set(coordinator.queue.registry.drained_nodes)
+    selected = set(names)
+    drained = set(coordinator.queue.registry.drained_nodes)
     if unknown := selected - drained - coordinator.membership.known.keys():
         raise InputError(f"there is no node named {min(unknown)!r}")
     drained = drained | selected if is_drained else drained - selected

@@ -105,7 +105,8 @@ class Coordinator:
 
     def get_known_cluster(self) -> Cluster:
         """Return the nodes that have run workers, also disconnected and drained ones."""
-        members, known = self.membership.members, self.membership.known
+        members = self.membership.members
+        known = self.membership.known
         names = [name for name in known if name not in members or not members[name].join.draining]
         nodes = [known[name] for name in sorted(names) if known[name].gflops_per_core > 0]
         return self._network.select_nodes(nodes)
@@ -143,7 +144,8 @@ class Coordinator:
         """
         if is_foreign_directory(join, self.queue.registry):
             join = remove_foreign_files(join)
-        name, timeouts = join.node.name, self.timeouts
+        name = join.node.name
+        timeouts = self.timeouts
         if name not in self.membership.known and not (join.has_cluster_file or join.job_ids):
             self.membership.checks.clean_times[name] = self.environment.get_unix_time()
         if join.miscomputation is not None:

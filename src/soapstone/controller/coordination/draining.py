@@ -91,9 +91,11 @@ def _check_shard(
         if name not in recorded_holders:
             return None
         if name in members:
-            problem, remedy = "its store does not answer or is failing", "Repair its disk"
+            problem = "its store does not answer or is failing"
+            remedy = "Repair its disk"
         else:
-            problem, remedy = "it is disconnected", "Start the node"
+            problem = "it is disconnected"
+            remedy = "Start the node"
         reason = (
             f"{problem}, and {subject} has no other copy. {remedy}, or else `rebuild` or `delete` "
             "the job"

@@ -91,7 +91,8 @@ class CurveBuilder:
                 rows = read_history(self._points[-1].step if self._points else 0, MAX_HISTORY_ROWS)
                 self._add_points(map(summarize_row, rows))
                 while len(self._points) > MAX_POINT_COUNT:
-                    points, self._points = self._points, []
+                    points = self._points
+                    self._points = []
                     self._steps_per_point *= 2
                     self._add_points(points)
                 if len(rows) < MAX_HISTORY_ROWS:

@@ -12,10 +12,18 @@ from soapstone.program.policy.replica import PHASE_PRIORITIES
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase, Plan, Split, Stage, Task
 
-WIDTH, MARGIN, HEADER_HEIGHT, FOOTER_HEIGHT = 1100, 20, 72, 62
-SPLITS_LEFT, SPLITS_WIDTH = 20, 450
-TASKS_LEFT, TASKS_WIDTH = 495, 585
-MIN_ROW_HEIGHT, MAX_ROW_HEIGHT, PREFERRED_ROWS_HEIGHT, ROW_GAP = 20, 72, 420, 8
+WIDTH = 1100
+MARGIN = 20
+HEADER_HEIGHT = 72
+FOOTER_HEIGHT = 62
+SPLITS_LEFT = 20
+SPLITS_WIDTH = 450
+TASKS_LEFT = 495
+TASKS_WIDTH = 585
+MIN_ROW_HEIGHT = 20
+MAX_ROW_HEIGHT = 72
+PREFERRED_ROWS_HEIGHT = 420
+ROW_GAP = 8
 MIN_LANE_HEIGHT = 3
 CAPTION_HEIGHT = 36
 MAX_NODE_LIST_LENGTH = 110
@@ -87,7 +95,8 @@ def draw_plan(plan: Plan, operator_names: Sequence[str]) -> str:
 
 def time_tasks(plan: Plan) -> dict[Task, tuple[int, int]]:
     """Return each task's start and end on the first replicas, if all phases took equally long."""
-    stages, schedule = plan.strategy.stages, plan.schedule
+    stages = plan.strategy.stages
+    schedule = plan.schedule
     count = ceil(schedule.micro_batch_count / max(len(stage.replicas) for stage in stages))
     phase_counts = [2 + stage.defer_weight_gradients for stage in stages]
     spans: dict[Task, tuple[int, int]] = {}
@@ -115,7 +124,9 @@ def time_tasks(plan: Plan) -> dict[Task, tuple[int, int]]:
 
 def _list_predecessors(plan: Plan, task: Task) -> list[Task]:
     """Return the tasks that give `task` its inputs, and the one that frees its slot."""
-    stage, number, stages = task.stage, task.micro_batch, plan.strategy.stages
+    stage = task.stage
+    number = task.micro_batch
+    stages = plan.strategy.stages
     if task.phase == Phase.FORWARD:
         last_phase = Phase(Phase.INPUT_GRADIENT + stages[stage].defer_weight_gradients)
         tasks = [
@@ -177,7 +188,8 @@ def _get_split_kind(split: Split) -> str:
 def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]:
     """Several ranks share a lane if the stage is too wide for its row."""
     lane_count = min(stage.width, int(height // MIN_LANE_HEIGHT))
-    lane_height, column_width = height / lane_count, SPLITS_WIDTH / len(stage.splits)
+    lane_height = height / lane_count
+    column_width = SPLITS_WIDTH / len(stage.splits)
     left = float(SPLITS_LEFT)
     for (kind, ranks, is_recomputed), splits in groupby(
         stage.splits, lambda split: (_get_split_kind(split), set(split.ranks), split.recompute)
@@ -192,7 +204,9 @@ def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]
 
 def _build_task_boxes(plan: Plan, tops: range, height: float) -> Iterator[Box]:
     """A stage's row has all tasks of one of its nodes, which may be in other stages too."""
-    spans, kinds, stages = time_tasks(plan), list(PHASE_KINDS), plan.strategy.stages
+    spans = time_tasks(plan)
+    kinds = list(PHASE_KINDS)
+    stages = plan.strategy.stages
     rows = [
         [row for row, other in enumerate(stages) if other.replicas[0][0] in stage.replicas[0]]
         for stage in stages

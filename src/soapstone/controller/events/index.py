@@ -15,7 +15,7 @@ BLOCK_EVENT_COUNT = 100
 
 
 @dataclass
-class Block:
+class EventBlock:
     """The `events` of one stored value. A query skips a block that cannot match."""
 
     events: list[Event] = field(default_factory=list)
@@ -43,7 +43,7 @@ class EventIndex:
     """Has the newest `MAX_EVENT_COUNT` events, to within one block, in `blocks`."""
 
     def __init__(self) -> None:
-        self.blocks: deque[Block] = deque(maxlen=MAX_EVENT_COUNT // BLOCK_EVENT_COUNT + 1)
+        self.blocks: deque[EventBlock] = deque(maxlen=MAX_EVENT_COUNT // BLOCK_EVENT_COUNT + 1)
 
     @property
     def last_number(self) -> int:
@@ -52,7 +52,7 @@ class EventIndex:
 
     def add_block(self, events: list[Event]) -> None:
         """Append the stored block of `events`."""
-        self.blocks.append(Block())
+        self.blocks.append(EventBlock())
         for event in events:
             self.blocks[-1].add_event(event)
 
@@ -64,7 +64,7 @@ class EventIndex:
         """
         number = max(self.last_number + 1, int(event.time * 1e6))
         if not self.blocks or len(self.blocks[-1].events) >= BLOCK_EVENT_COUNT:
-            self.blocks.append(Block())
+            self.blocks.append(EventBlock())
         self.blocks[-1].add_event(replace(event, number=number))
 
     def select_events(self, query: EventQuery) -> list[Event]:

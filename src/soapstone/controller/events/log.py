@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
 
-from soapstone.controller.events.index import Block, EventIndex
+from soapstone.controller.events.index import EventBlock, EventIndex
 from soapstone.controller.events.recorder import EventRecorder
 from soapstone.controller.metadata.layout import Metadata, Term
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads
@@ -83,5 +83,5 @@ class EventLog:
         self.stored_number = last_number
 
 
-def _get_key(block: Block) -> str:
+def _get_key(block: EventBlock) -> str:
     return f"{EVENT_PREFIX}{block.events[0].number:020}"

@@ -117,7 +117,8 @@ async def _check_backup_order(active: ActiveController, job: Job, user: str) -> 
 async def _check_job(
     active: ActiveController, specification: Specification, user: str, previous_urls: Set[str]
 ) -> Sizing | None:
-    coordinator, roots = active.coordinator, active.options.data_roots
+    coordinator = active.coordinator
+    roots = active.options.data_roots
     membership = coordinator.membership
     is_operator = accounts.is_operator(coordinator.queue.registry, user)
     if roots or not is_operator:

@@ -78,7 +78,8 @@ def record_refusal(
 
     A job that does not exist has no request log.
     """
-    queue, key = active.coordinator.queue, _get_refusal_key(request, job_id)
+    queue = active.coordinator.queue
+    key = _get_refusal_key(request, job_id)
     if key is not None and key not in queue.registry.refused_submissions:
         text = error.text if isinstance(error, web.HTTPException) else str(error)
         reason = redact_error(None, request, text or "").encode(errors="replace").decode()

@@ -65,7 +65,8 @@ async def get_verdict(active: ActiveController, request: web.Request) -> api.Anc
 
     A wrong step is final, so it is reported without waiting for the other ancestors' stores.
     """
-    ancestors, verdicts = await read_body(request, _Ancestors), active.coordinator.verdicts
+    ancestors = await read_body(request, _Ancestors)
+    verdicts = active.coordinator.verdicts
     await active.wait_until(
         lambda: (
             verdicts.update_ancestors(ancestors)

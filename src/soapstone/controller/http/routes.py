@@ -140,7 +140,8 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     """Create a job from a `Submission`, and return its `JobStatus`."""
     await _decode_body(request, check_config_sizes)
     submission = await _decode_body(request, decode_submission)
-    user, sizing = authenticate_user(active, request), None
+    user = authenticate_user(active, request)
+    sizing = None
     job_id = await find_submission_id(active, submission.idempotency_key, user)
     await active.load_job(job_id)
     if submission.origin is not None:
@@ -179,7 +180,8 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
 async def get_specification(active: ActiveController, request: web.Request) -> web.Response:
     """Return the `Specification` and its `ETag`."""
     machine = await find_served_job(active, request)
-    specification, specification_id = machine.specification, machine.record.specification_id
+    specification = machine.specification
+    specification_id = machine.record.specification_id
     await active.confirm_changes(machine.writer)
     return _respond_with_etag(specification, specification_id)
 
@@ -189,7 +191,8 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
     specification = await read_specification(request)
     machine = await find_served_job(active, request)
     specification = job_commands.count_irregular_steps(machine, specification)
-    job_id, sizing = machine.record.job_id, None
+    job_id = machine.record.job_id
+    sizing = None
     refusal: Exception | None = None
     if check_request(active, request, machine.record) and specification != machine.specification:
         _check_precondition(request, machine.record)

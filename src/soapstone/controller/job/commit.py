@@ -9,7 +9,7 @@ from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.records.participation import Participation
 from soapstone.controller.replication import retention
-from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, HistoryRow, StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from soapstone.protocol.skip_steps import list_skipped_steps
@@ -72,7 +72,7 @@ def build_checkpoint(
         committed_at=context.environment.get_unix_time(),
         step_seconds=step.seconds,
     )
-    checkpoint = Checkpoint(
+    checkpoint = CheckpointMetadata(
         key=StateKey(step.metrics.step, run.generation),
         chunk_count=run.outline.chunk_count,
         job_hash=job_hash,

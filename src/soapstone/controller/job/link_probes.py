@@ -36,8 +36,10 @@ class LinkProbes:
 
     def start_round(self, name: str, candidates: Sequence[str]) -> None:
         """Probe the links between suspect `name` and some of `candidates`, if a round is due."""
-        context, probe = self._context, self._probes[name]
-        now, members = context.environment.get_time(), context.membership.members
+        context = self._context
+        probe = self._probes[name]
+        now = context.environment.get_time()
+        members = context.membership.members
         if now < probe.repeat_at or name not in members:
             return
         peers = [peer for peer in candidates if peer != name and peer in members]

@@ -55,7 +55,8 @@ class PartnerSelector:
             return False
         delay_seconds = context.timeouts.exclusion_seconds * 2**self._restart_count
         if now > self._next_restart_at + 2 * delay_seconds:
-            self._restart_count, delay_seconds = 0, context.timeouts.exclusion_seconds
+            self._restart_count = 0
+            delay_seconds = context.timeouts.exclusion_seconds
         self._restart_count = min(self._restart_count + 1, MAX_EXCLUSION_DOUBLINGS)
         self._next_restart_at = now + delay_seconds
         self._checked_inputs = ()

@@ -97,7 +97,8 @@ class PlanSelector:
         self._searched_offer: Offer | None = None
         self._link_version = context.membership.link_version
         self._search_trigger = SearchTrigger(context.environment.get_time())
-        self._sampler, self._has_long_steps = SpeedSampler(), False
+        self._sampler = SpeedSampler()
+        self._has_long_steps = False
         self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
         self._sampled_run: Run | None = None
         self.traced: TracedStep | None = None
@@ -129,7 +130,8 @@ class PlanSelector:
         If `is_urgent`, new nodes are left to a later background search. A `given_plan` needs all
         of its nodes only until it has run.
         """
-        offer, current = build_offer(cluster), self._get_valid_plan()
+        offer = build_offer(cluster)
+        current = self._get_valid_plan()
         failure = self._find_failure(cluster)
         if current is not None and not (is_urgent or failure or offer <= current.offer):
             current = None
@@ -175,7 +177,8 @@ class PlanSelector:
         New nodes first get the running stages, because that plan is ready within the step.
         """
         cluster = self._select_lasting_nodes(run)
-        offer, current = build_offer(cluster), self.current
+        offer = build_offer(cluster)
+        current = self.current
         has_new_nodes = current is not None and not offer <= current.offer
         if is_searching and has_new_nodes and offer != self._resized_offer:
             self._resized_offer = offer
@@ -199,15 +202,18 @@ class PlanSelector:
 
         A plan that the user has given runs as it is, and a fixed strategy keeps its shape.
         """
-        membership, now = self._context.membership, self._context.environment.get_time()
+        membership = self._context.membership
+        now = self._context.environment.get_time()
         if run is not self._sampled_run:
             self._sampled_run = run
             self._sampler = SpeedSampler()
             self._step_seconds.clear()
         self._step_seconds.append(step.seconds)
         self._sampler.add_step(step.reports, step.seconds)
-        names, tracker = [node.name for node in cluster.nodes], membership.speeds
-        workers, sampler = run.outline.nodes, self._sampler
+        names = [node.name for node in cluster.nodes]
+        tracker = membership.speeds
+        workers = run.outline.nodes
+        sampler = self._sampler
         if sampler.seconds >= MIN_SAMPLE_SECONDS:
             self._sampler = SpeedSampler()
             sample = sampler.compute_sample(membership.known, tracker)
@@ -242,7 +248,8 @@ class PlanSelector:
         specification_id = hash_bytes(request.specification)
         offer = build_offer(request.cluster)
         if request.is_background and request.previous is None:
-            self._searched_offer, self._searched_speeds = offer, request.speeds
+            self._searched_offer = offer
+            self._searched_speeds = request.speeds
         if isinstance(result, PlanOutline):
             if self.current is None or request.running != self.current.outline.plan:
                 result = msgspec.structs.replace(result, running_step_seconds=None)
@@ -280,13 +287,16 @@ class PlanSelector:
 
         A strategy that the user has fixed always takes more nodes.
         """
-        candidate, current, self.candidate = self.candidate, self.current, None
+        candidate = self.candidate
+        current = self.current
+        self.candidate = None
         if candidate is None or current is None:
             return False
         if candidate.specification_id != current.specification_id:
             return False
         if not _can_run(candidate, build_offer(cluster)):
-            self._searched_offer = self._resized_offer = None
+            self._searched_offer = None
+            self._resized_offer = None
             return False
         running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
         gain_seconds = running_seconds - candidate.outline.step_seconds
@@ -334,7 +344,8 @@ class PlanSelector:
 
     def forget_failure(self) -> None:
         """Let the planner try again for the clusters that it has failed on."""
-        self._failure, self._planner_failure_count = None, 0
+        self._failure = None
+        self._planner_failure_count = 0
         self._unfit_sets = ("", UnfitSets())
 
     def _find_failure(self, cluster: Cluster) -> PlanFailure | None:
@@ -357,7 +368,8 @@ class PlanSelector:
 
     def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
         """The part of a gain that added nodes explain needs no margin for prediction errors."""
-        outline, tracker = candidate.outline, self._context.membership.speeds
+        outline = candidate.outline
+        tracker = self._context.membership.speeds
         added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
         if candidate.is_repair:
             return MIN_ADDED_NODE_EFFICIENCY * added_fraction or MIN_RELATIVE_GAIN
@@ -391,11 +403,14 @@ class PlanSelector:
         return None
 
     def _set_current(self, plan: StoredPlan) -> None:
-        self.current, self.candidate, self._searched_offer = plan, None, None
+        self.current = plan
+        self.candidate = None
+        self._searched_offer = None
         self.declined_node_count = 0
         self._searched_speeds = plan.speeds
         self._resized_offer = None
-        self._failure, self._planner_failure_count = None, 0
+        self._failure = None
+        self._planner_failure_count = 0
         if self.unfit_sets.failure is not None and self._get_valid_plan() is not None:
             known = self._context.membership.known
             self.unfit_sets.add_success([known[name] for name in plan.outline.nodes])
@@ -404,7 +419,8 @@ class PlanSelector:
 
     def _abandon_stale_repair(self, offer: Offer) -> None:
         """Drop a slow repair that may use lost nodes. A first search can still be repaired."""
-        request, context = self._awaited.get(False), self._context
+        request = self._awaited.get(False)
+        context = self._context
         if request is None or request.previous is None or build_offer(request.cluster) <= offer:
             return
         if context.environment.get_time() - self._requested_at > context.timeouts.retry_seconds:

@@ -47,7 +47,7 @@ class Source:
 
 
 @dataclass(frozen=True)
-class Recovery:
+class StartAttempt:
     """One evaluation of the conditions for a start. Planning, fencing and the survey overlap.
 
     `source` is None if the job starts from its initial weights or a backup. `waiting` is the
@@ -162,7 +162,8 @@ class Recovery:
             backup = self.job.initial_state
             digest = backup.digest if backup else None
             return Start(self.job.start_step, digest, None, self.job.start_gradient_exponent)
-        survey, checkpoint = self.source.survey, self.source.stored.checkpoint
+        survey = self.source.survey
+        checkpoint = self.source.stored.checkpoint
         parts = split_placement(survey.get_placement(checkpoint), outline.owned_chunks)
         sources = [
             survey.build_location(checkpoint.key, shards, reader=name)

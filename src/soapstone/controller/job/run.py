@@ -65,7 +65,8 @@ class Run:
         self.partners = partners
         self.nodes = {*outline.nodes, *partners.values()}
         self.is_running = False
-        self.step = self.start_step = 0
+        self.step = 0
+        self.start_step = 0
         self.running_at: float | None = None
         self.drained_at_start = context.membership.drained
         self.peak_memory_bytes = 0
@@ -97,7 +98,8 @@ class Run:
         self._loaded: dict[str, str] = {}
         self._reports: dict[str, messages.StepStored] = {}
         self._progress: dict[str, messages.WorkerProgress] = {}
-        self._progressed_at = self._phase_started_at = context.environment.get_time()
+        self._progressed_at = context.environment.get_time()
+        self._phase_started_at = self._progressed_at
         self._fault: Fault | None = None
         self._fault_step: int | None = None
         self._failed_at = 0.0
@@ -120,7 +122,8 @@ class Run:
         """
         self._kept_seconds = kept_seconds
         continues_step = (kept_seconds or 0.0) > MIN_CONTINUED_FRACTION * self.outline.step_seconds
-        self.step = self.start_step = start.step
+        self.step = start.step
+        self.start_step = self.step
         self._start = start
         self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
         for index, name in enumerate(self.outline.nodes):
@@ -219,7 +222,8 @@ class Run:
     def report_fault(self, fault: Fault) -> None:
         """End the run with `fault`, unless it already has one."""
         if self._fault is None:
-            self._fault, self._fault_step = fault, None
+            self._fault = fault
+            self._fault_step = None
 
     def find_fault(self, silence_seconds: float, stall_seconds: float) -> Fault | None:
         """Return the fault that ends the run now, if any.
@@ -228,7 +232,8 @@ class Run:
         broken connection waits briefly for the report of the worker that broke it, and one of the
         `COLLECTED_KINDS` for those of the other workers.
         """
-        now, fault = self._context.environment.get_time(), self._fault
+        now = self._context.environment.get_time()
+        fault = self._fault
         is_recent = now - self._failed_at < self._context.timeouts.heartbeat_seconds
         if fault is not None and fault.kind in ("peer", *COLLECTED_KINDS) and is_recent:
             return None
@@ -322,7 +327,8 @@ class Run:
 
     def _end_phase(self) -> float:
         now = self._context.environment.get_time()
-        seconds, self._phase_started_at = now - self._phase_started_at, now
+        seconds = now - self._phase_started_at
+        self._phase_started_at = now
         return seconds
 
     def _handle_failure(self, name: str, failure: messages.WorkerFailed) -> None:

@@ -6,7 +6,7 @@ from soapstone.controller.job.faults import FaultPolicy
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
-from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
+from soapstone.controller.job.recovery import BlockedReason, Source, StartAttempt
 from soapstone.controller.job.run import Run
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication.replicas import Replicas
@@ -55,7 +55,7 @@ class Startup:
         if source is None and backup is not None:
             start_step = backup[0]
             job = replace(job, initial_state=backup[1])
-        outcome = Recovery(
+        outcome = StartAttempt(
             self._context,
             replace(job, start_step=start_step),  # Workers keep it, since it sets the sample order.
             self._replicas,

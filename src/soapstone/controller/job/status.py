@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from soapstone.controller.backups.backup_schedule import list_missing_steps
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.job.throughput import StepTotals, estimate_remaining_seconds
+from soapstone.controller.job.throughput import ThroughputSums, estimate_remaining_seconds
 from soapstone.controller.records.specification import decode_blob
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
@@ -35,17 +35,21 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     The controller's memory (`machine`) supplies only figures that promise nothing.
     """
     row = record.latest.checkpoint.row if record.latest else None
-    run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
-    recent = StepTotals(1, row.step_seconds, row.metrics.target_tokens) if row else StepTotals()
+    run = machine.run
+    survey = machine.replicas.survey
+    latest = machine.record.latest
+    recent = (
+        ThroughputSums(1, row.step_seconds, row.metrics.target_tokens) if row else ThroughputSums()
+    )
     if record.state in FINAL_STATES and record.trained_seconds:
-        recent = StepTotals(
+        recent = ThroughputSums(
             record.step - record.start_step, record.trained_seconds, record.trained_tokens
         )
     backup_pin = find_backup_pin(record.pins)
     inherited = record.inherited_suspicion
     suspect_bounds = (*(record.suspect_steps or ()), *(inherited.steps if inherited else ()))
     if record.is_recomputing:  # It trains nothing meanwhile.
-        recent = StepTotals()
+        recent = ThroughputSums()
     state = record.visible_state
     reason = record.reason
     log_problem = machine.context.membership.log_problem

@@ -12,7 +12,7 @@ MIN_WINDOW_STEPS = 50
 MAX_WINDOW_STEPS = 5000
 
 
-class StepTotals(NamedTuple):
+class ThroughputSums(NamedTuple):
     """Sums over `step_count` steps."""
 
     step_count: int = 0
@@ -24,15 +24,17 @@ class ThroughputWindow:
     """Keeps prefix sums of the last `MAX_WINDOW_STEPS` steps."""
 
     def __init__(self) -> None:
-        self._prefix_sums = deque([StepTotals()], maxlen=MAX_WINDOW_STEPS + 1)
+        self._prefix_sums = deque([ThroughputSums()], maxlen=MAX_WINDOW_STEPS + 1)
 
     def add_step(self, seconds: float, target_tokens: int) -> None:
         """Record a step that trained on `target_tokens` in `seconds`."""
         step_count, total_seconds, total_tokens = self._prefix_sums[-1]
-        totals = StepTotals(step_count + 1, total_seconds + seconds, total_tokens + target_tokens)
+        totals = ThroughputSums(
+            step_count + 1, total_seconds + seconds, total_tokens + target_tokens
+        )
         self._prefix_sums.append(totals)
 
-    def sum_recent_steps(self, validation_interval: int) -> StepTotals | None:
+    def sum_recent_steps(self, validation_interval: int) -> ThroughputSums | None:
         """Return the totals of the recent steps, or None before the first step.
 
         If possible they span a multiple of `validation_interval`, so validation's share is fixed.
@@ -46,12 +48,12 @@ class ThroughputWindow:
             step_count = interval_count * validation_interval
         first = self._prefix_sums[-1 - step_count]
         last = self._prefix_sums[-1]
-        return StepTotals(
+        return ThroughputSums(
             step_count, last.seconds - first.seconds, last.target_tokens - first.target_tokens
         )
 
 
-def estimate_remaining_seconds(job: Job, record: JobRecord, recent: StepTotals) -> float:
+def estimate_remaining_seconds(job: Job, record: JobRecord, recent: ThroughputSums) -> float:
     """Return the time to the last step at the speed of `recent`, or to the time limit if sooner."""
     ratio = (record.last_step - record.step) / recent.step_count
     if job.mixture and job.mixture.phases:

@@ -21,8 +21,8 @@ from soapstone.controller.metadata.store import DeposedError, MetadataStore, Out
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.api import LogStatus, WitnessStatus
 from soapstone.protocol.witness import (
-    Change,
     FromWitness,
+    KeyChanges,
     LogState,
     Page,
     Position,
@@ -42,7 +42,7 @@ class _Write(NamedTuple):
     previous: Position
     state: LogState
     conditions: dict[str, bytes | None]
-    change: Change
+    change: KeyChanges
     requests: list[Request]
 
 
@@ -311,7 +311,7 @@ class MetadataLog:
         self, previous: Position, state: LogState, requests: list[Request], transaction: Transaction
     ) -> None:
         puts = sign_registry(transaction.puts, self._token)
-        change = Change(puts, transaction.deleted_prefixes, transaction.deleted_keys)
+        change = KeyChanges(puts, transaction.deleted_prefixes, transaction.deleted_keys)
         change = add_journal_item(change, previous, state.position)
         self._write = _Write(previous, state, transaction.conditions, change, requests)
 

@@ -25,7 +25,7 @@ class Preference(IntEnum):
     AVOIDED_AND_ABSENT = 3
 
 
-class Candidate(NamedTuple):
+class WitnessCandidate(NamedTuple):
     """A possible witness. Among equally suitable ones, the lowest `rank` wins."""
 
     witness: Witness
@@ -109,12 +109,13 @@ def may_restore(state: LogState, fenced_ids: Collection[str]) -> bool:
     )
 
 
-def select_witnesses(candidates: Iterable[Candidate]) -> tuple[Witness, ...]:
+def select_witnesses(candidates: Iterable[WitnessCandidate]) -> tuple[Witness, ...]:
     """Return up to `WITNESS_COUNT` witnesses on different hosts, spread evenly over racks.
 
     If only two hosts are present, each gets a second, so that no single node is indispensable.
     """
-    candidates = remaining = sorted(candidates, key=lambda item: (item.rank, item.witness.name))
+    candidates = sorted(candidates, key=lambda item: (item.rank, item.witness.name))
+    remaining = candidates
     selected: list[Witness] = []
     present: list[Witness] = []
     rack_counts: Counter[str | None] = Counter()

@@ -3,7 +3,7 @@
 from soapstone.controller.log.peers import LogEnvironment, Peer
 from soapstone.controller.log.stored_log import StoredLog
 from soapstone.controller.metadata.store import DeposedError
-from soapstone.protocol.witness import Append, Change, LogState, Position, Progress, Promise
+from soapstone.protocol.witness import Append, KeyChanges, LogState, Position, Progress, Promise
 
 MAX_SHARED_PAGES = 32
 
@@ -20,9 +20,11 @@ class Replicator:
         self._stored = stored
         self._environment = environment
         self._retry_seconds = retry_seconds
-        self._pages: dict[tuple[Position, str], tuple[Change, str | None]] = {}
+        self._pages: dict[tuple[Position, str], tuple[KeyChanges, str | None]] = {}
 
-    def send_change(self, peer: Peer, previous: Position, state: LogState, change: Change) -> None:
+    def send_change(
+        self, peer: Peer, previous: Position, state: LogState, change: KeyChanges
+    ) -> None:
         """Send the transaction from `previous` to `state`, if `peer` has been sent all before."""
         self._pages.clear()
         if peer.sent is None and peer.is_working:
@@ -88,7 +90,7 @@ class Replicator:
         peer: Peer,
         previous: Progress | None,
         state: LogState,
-        change: Change,
+        change: KeyChanges,
         last_key: str | None,
     ) -> None:
         if not peer.is_awaited:

@@ -20,7 +20,7 @@ from soapstone.controller.metadata.store import (
     Outcome,
     Transaction,
 )
-from soapstone.protocol.witness import MAX_PAGE_BYTES, Change, LogState, Page, Position
+from soapstone.protocol.witness import MAX_PAGE_BYTES, KeyChanges, LogState, Page, Position
 
 HEAD_KEY = "position"
 UNREPLICATED_KEYS = frozenset((HEAD_KEY, "pulse", "term"))
@@ -59,13 +59,13 @@ def read_head(store: MetadataStore) -> Head:
     return Head() if value is None else decode(value, type=Head)
 
 
-def add_journal_item(change: Change, previous: Position, position: Position) -> Change:
+def add_journal_item(change: KeyChanges, previous: Position, position: Position) -> KeyChanges:
     """Return `change` with the key that describes it."""
     keys = (*change.puts, *change.deleted_keys)
     byte_count = sum(map(len, change.puts.values()))
     item = JournalItem(previous, position, keys, change.deleted_prefixes, byte_count)
     puts = change.puts | {_get_journal_key(position.sequence): encode(item)}
-    return Change(puts, change.deleted_prefixes, change.deleted_keys)
+    return KeyChanges(puts, change.deleted_prefixes, change.deleted_keys)
 
 
 def _get_journal_key(sequence: int) -> str:
@@ -121,7 +121,7 @@ class StoredLog:
         own_keys = {"version", *UNREPLICATED_KEYS}
         return any(k not in own_keys for k, _ in self.store.read_range("", "", len(own_keys) + 1))
 
-    def read_page(self, after: str) -> tuple[Change, str | None]:
+    def read_page(self, after: str) -> tuple[KeyChanges, str | None]:
         """Return the next entries after the key `after`, and their last key unless none follow."""
         limit = self._read_count
         self._read_count = MIN_READ_COUNT  # In case this read of large values times out.
@@ -135,10 +135,10 @@ class StoredLog:
             if key not in UNREPLICATED_KEYS:
                 puts[key] = value
             if (byte_count := byte_count + len(value)) >= MAX_PAGE_BYTES:
-                return Change(puts), key
-        return Change(puts), entries[-1][0] if len(entries) == limit else None
+                return KeyChanges(puts), key
+        return KeyChanges(puts), entries[-1][0] if len(entries) == limit else None
 
-    def read_changes(self, start: Position, end: Position) -> Change | None:
+    def read_changes(self, start: Position, end: Position) -> KeyChanges | None:
         """Return the change from `start` to the head's `end`, or None if a whole copy is needed."""
         if not 0 < end.sequence - start.sequence <= JOURNAL_LENGTH:
             return None
@@ -154,7 +154,7 @@ class StoredLog:
             return None
         values |= self._read_keys(keys)
         prefixes = sorted({prefix for item in items for prefix in item.deleted_prefixes})
-        return Change(values, tuple(prefixes), tuple(key for key in keys if key not in values))
+        return KeyChanges(values, tuple(prefixes), tuple(key for key in keys if key not in values))
 
     def restore_page(self, page: Page) -> None:
         """Make the keys in the range of `page` equal to it. Only differences are written."""

@@ -121,7 +121,8 @@ class Takeover:
         return state.position, first if has_quorum else self._begin_timeline(first, fenced)
 
     def _select_reference(self) -> LogState | None:
-        stored, seen = self._stored.head.state, self._evidence.last_state
+        stored = self._stored.head.state
+        seen = self._evidence.last_state
         if seen is None or (stored is None and seen.is_provisional and not seen.witness_sets):
             return stored
         if stored is None or stored.log_id != seen.log_id:
@@ -154,7 +155,8 @@ class Takeover:
         return any(peer.predates(state) for peer in self._peers.values())
 
     def _is_store_old(self) -> bool:
-        head, evidence = self._stored.head, self._evidence
+        head = self._stored.head
+        evidence = self._evidence
         if head.state is not None and head.store_id != evidence.store_id:
             return True
         if self._is_empty and (
@@ -230,7 +232,7 @@ class Takeover:
         highest = max(item.position.timeline for item in states)
         timeline = draw_later_number(self._environment, highest, 1)
         logger.warning("an override begins timeline %x", timeline)
-        members = quorum.select_witnesses(quorum.Candidate(peer.witness) for peer in fenced)
+        members = quorum.select_witnesses(quorum.WitnessCandidate(peer.witness) for peer in fenced)
         return replace(
             state,
             position=replace(state.position, timeline=timeline),

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.log import quorum
 from soapstone.controller.log.peers import Peer
-from soapstone.controller.log.quorum import Candidate, Preference
+from soapstone.controller.log.quorum import Preference, WitnessCandidate
 from soapstone.controller.nodes.membership import Membership
 from soapstone.protocol.witness import LogState, Witness
 
@@ -88,7 +88,7 @@ class WitnessSelector:
         if (len(failed) == 1 or is_starting) and len(usable_hosts) >= quorum.COPY_COUNT:
             usable |= {item for item in failed if not self._has_failed(item, now)}
         candidates = [
-            Candidate(
+            WitnessCandidate(
                 item,
                 Preference(2 * (item.name in avoided_names) + (item not in usable)),
                 rank=(item not in self.desired) + 2 * (item not in current),

@@ -66,7 +66,8 @@ class ArchiveStore:
         self._metadata = metadata
         self._store = metadata.store
         self._term = term
-        value = self._stored_totals = self._store.read_value(TOTALS_KEY)
+        value = self._store.read_value(TOTALS_KEY)
+        self._stored_totals = value
         self.totals = self._sum_index() if value is None else decode(value, type=ArchiveTotals)
         self._transactions: deque[Transaction] = deque()
         self._result: ArchiveResult = None

@@ -23,7 +23,8 @@ _JOBS = "attachments/jobs/"
 _TIMER = "attachments/timer"
 _ID_BYTES = 16
 _BATCH_SIZE = 100
-_RECENT, _OLD = b"1", b"0"
+_RECENT = b"1"
+_OLD = b"0"
 
 
 class AttachmentStore:

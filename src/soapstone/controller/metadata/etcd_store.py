@@ -189,7 +189,8 @@ class EtcdStore(ChecksummedStore):
         if not (puts and transaction.conditions and self._needs_witness()):
             return True
         key = next((key for key in transaction.conditions if key in puts), next(iter(puts)))
-        ranges, expected = [select_key(key)], [(key, puts[key])]
+        ranges = [select_key(key)]
+        expected = [(key, puts[key])]
         for witness, answer in self._ask_witnesses(member, ranges):
             with suppress(MemberError):
                 if answer.result().entries == expected:

@@ -45,7 +45,8 @@ class FileListStore:
         self, conditions: Conditions, job_id: str, blob_id: str, file_list: bytes
     ) -> None:
         """Store `file_list` for a blob whose other parts are stored, unless `conditions` fail."""
-        key, file_list_id = f"{_REFERENCES}{job_id}/{blob_id}", hash_bytes(file_list)
+        key = f"{_REFERENCES}{job_id}/{blob_id}"
+        file_list_id = hash_bytes(file_list)
         with self._lock:
             while True:
                 reference = self._store.read_value(key)

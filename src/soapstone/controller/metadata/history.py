@@ -35,7 +35,8 @@ def get_row_key(job_id: str, step: int) -> str:
 def read_rows(store: MetadataStore, job_id: str, after_step: int, limit: int) -> list[HistoryRow]:
     """Return the first `limit` rows after `after_step`, also while blocks are being packed."""
     rows: dict[int, HistoryRow] = {}
-    cursor, page_size = _get_cursor(job_id, after_step), BLOCK_PAGE_SIZE
+    cursor = _get_cursor(job_id, after_step)
+    page_size = BLOCK_PAGE_SIZE
     while True:
         entries = store.read_range(f"history/{job_id}/", cursor, page_size)
         rows = _decode_entries(entries) | rows

@@ -130,7 +130,8 @@ class Metadata:
 
     def load_registry(self) -> Registry:
         """Return the registry at the start of a term."""
-        value = self._stored_registry = self.store.read_value("registry")
+        value = self.store.read_value("registry")
+        self._stored_registry = value
         return Registry() if value is None else decode_stored(value, Registry)
 
     def write_registry(self, term: Term, registry: Registry) -> None:
@@ -148,8 +149,10 @@ class Metadata:
         A write that timed out is settled by this same call: either the repetition applies, or it
         fails against the value that the first attempt wrote. Then no late copy can apply.
         """
-        record, expected = write.record, write.expected
-        job_id, key = record.job_id, f"jobs/{record.job_id}"
+        record = write.record
+        expected = write.expected
+        job_id = record.job_id
+        key = f"jobs/{record.job_id}"
         conditions = {
             "term": encode(term),
             key: self._encode_record(expected) if expected else None,

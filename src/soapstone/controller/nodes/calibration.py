@@ -20,7 +20,8 @@ IDLE_HOST_CORES = 0.06
 MAX_NETWORK_CPU = 2.0
 """A host that is busy for a larger multiple of its traffic's time is running another program."""
 
-MIN_COMPUTE_RATIO, MAX_STRAGGLER_SHARE = 0.5, 0.6
+MIN_COMPUTE_RATIO = 0.5
+MAX_STRAGGLER_SHARE = 0.6
 """A node that computes less, relative to its communication, mostly shows the cost model's error for
 small kernels with cold caches. It is measured only if other programs leave it at most this share.
 """

@@ -132,7 +132,8 @@ class Membership:
         self.needed_witnesses: frozenset[str] = frozenset()
         self.cluster_id: str | None = None
         self.log_problem: str | None = None
-        self.version = self.link_version = 0
+        self.version = 0
+        self.link_version = 0
         self.may_start_workers = True
         self.pause_reason: str | None = None  # While it is set, no job of any member commits.
         self._environment = environment
@@ -154,9 +155,11 @@ class Membership:
     def start_timers(self) -> None:
         """Count the waits for nodes from now, when they can first join."""
         now = self._environment.get_time()
-        self.started_at = self._checked_at = now
+        self.started_at = now
+        self._checked_at = now
         self.links_remeasured_at = now
-        self._first_join_at = self._last_join_at = now
+        self._first_join_at = now
+        self._last_join_at = now
 
     def add_member(self, join: Join) -> None:
         """Start a session for the node of `join`."""
@@ -238,7 +241,8 @@ class Membership:
             self.version += 1
         member.entry_counts |= heartbeat.entry_counts
         member.heartbeat = heartbeat
-        member.heard_at = member.heartbeat_at = self._environment.get_time()
+        member.heartbeat_at = self._environment.get_time()
+        member.heard_at = member.heartbeat_at
 
     def find_silent_members(self) -> list[str]:
         """Return the members whose heartbeats have stopped.
@@ -247,7 +251,8 @@ class Membership:
         waiting in its sockets. Such a gap is not counted against the members.
         """
         now = self._environment.get_time()
-        gap_seconds, self._checked_at = now - self._checked_at, now
+        gap_seconds = now - self._checked_at
+        self._checked_at = now
         if gap_seconds > self._timeouts.silence_seconds / 2:
             for member in self.members.values():
                 member.heard_at = min(now, member.heard_at + gap_seconds)
@@ -377,7 +382,9 @@ class Membership:
         return bool(self._unjoined_names) and elapsed_seconds < 3 * self._timeouts.silence_seconds
 
     def _check_start(self) -> bool:
-        now, timeouts, count = self._environment.get_time(), self._timeouts, len(self.members)
+        now = self._environment.get_time()
+        timeouts = self._timeouts
+        count = len(self.members)
         if count >= (self._expected_node_count or self._previous_node_count) > 0:
             return True
         quiet_seconds = now - self._last_join_at
@@ -405,7 +412,8 @@ class Membership:
     def set_profile(self, node: Node) -> None:
         """Replace the profile of the member `node.name`."""
         member = self.members[node.name]
-        member.join, self.known[node.name] = replace(member.join, node=node), node
+        member.join = replace(member.join, node=node)
+        self.known[node.name] = node
 
     def is_settled(self) -> bool:
         """Return whether the nodes that are joining have joined and have measured their links."""
@@ -417,7 +425,8 @@ class Membership:
         """Return whether the nodes that are joining at about the same time have all joined."""
         if len(self.members) >= self._expected_node_count > 0:
             return True
-        now, seconds = self._environment.get_time(), self._timeouts.settle_seconds
+        now = self._environment.get_time()
+        seconds = self._timeouts.settle_seconds
         return (
             now - self._last_join_at >= seconds
             or now - self._first_join_at >= MAX_SETTLE_PERIODS * seconds

@@ -19,7 +19,8 @@ from soapstone.spec.cluster import Cluster, Node
 MIN_SAMPLE_SECONDS = 0.5
 """Shorter steps are summed into one sample, because their times are mostly scheduling noise."""
 
-MEAN_WEIGHT, DEVIATION_WEIGHT = 0.3, 0.15
+MEAN_WEIGHT = 0.3
+DEVIATION_WEIGHT = 0.15
 JUMP_DEVIATIONS = 4.0
 INITIAL_DEVIATION = 0.08
 """The jitter that is assumed of a node before any is measured. It counts as one sample."""
@@ -34,7 +35,9 @@ MAX_RECEIVE_RATE_RATIO = 2.0
 IDLE_RISE = log(1.5)
 """The rise in each sample of the recent speed of a worker without a share, until it gets one."""
 
-MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
+MIN_RETRY_SECONDS = 120.0
+RETRY_SAMPLE_COUNT = 40
+MAX_RETRY_DOUBLINGS = 6
 
 
 def scale_cluster(cluster: Cluster, speeds: Speeds) -> Cluster:
@@ -169,22 +172,28 @@ class _Estimate:
     """One node's samples. `mean` and `deviation` are of the logarithm of its CPU speed."""
 
     def __init__(self) -> None:
-        self.mean = self.sampled_at = 0.0
-        self.deviation, self._deviation_count = INITIAL_DEVIATION, 1
+        self.mean = 0.0
+        self.sampled_at = 0.0
+        self.deviation = INITIAL_DEVIATION
+        self._deviation_count = 1
         self.lasting: Speed | None = None
-        self._count = self._busy_sample_count = self._idle_period_count = 0
+        self._count = 0
+        self._busy_sample_count = 0
+        self._idle_period_count = 0
         self._samples: deque[Speed] = deque(maxlen=LASTING_SAMPLE_COUNT)
 
     def add_sample(self, sample: Speed, now: float) -> None:
         """Update the estimate with `sample`."""
-        error, limit = abs(log(sample.cpu) - self.mean), self._get_jump_limit()
+        error = abs(log(sample.cpu) - self.mean)
+        limit = self._get_jump_limit()
         self.mean = self.compute_mean(sample.cpu)
         if self._count:
             self._deviation_count += 1
             weight = max(DEVIATION_WEIGHT, 1 / self._deviation_count)
             self.deviation += weight * (min(error, limit) - self.deviation)
         self._count = 1 if error > limit else self._count + 1
-        self.sampled_at, self._busy_sample_count = now, self._busy_sample_count + 1
+        self.sampled_at = now
+        self._busy_sample_count = self._busy_sample_count + 1
         if self._busy_sample_count > RETRY_SAMPLE_COUNT:
             self._idle_period_count = 0
         self._append_sample(sample)
@@ -214,7 +223,8 @@ class _Estimate:
         self._idle_period_count += self._busy_sample_count > 0
         rise = IDLE_RISE / 2 ** min(self._idle_period_count - 1, MAX_RETRY_DOUBLINGS)
         self.mean = max(self.mean, min(log(max_speed), self.mean + rise))
-        self._count = self._busy_sample_count = 0
+        self._count = 0
+        self._busy_sample_count = 0
         self._append_sample(self._samples[-1])
 
     def _get_jump_limit(self) -> float:

@@ -23,7 +23,8 @@ class DeferredAdmission:
         The only job of a cluster needs no sizing unless it has a quota: it is offered every node,
         so its first plan is the check. A job above its node quota may fit on nodes that are new.
         """
-        coordinator, membership = self._coordinator, self._coordinator.membership
+        coordinator = self._coordinator
+        membership = self._coordinator.membership
         active = [machine for machine in coordinator.jobs.values() if machine.is_active]
         unsized = [
             machine
@@ -66,7 +67,8 @@ class DeferredAdmission:
 
     def _is_conclusive(self, machine: JobMachine, request: SizingRequest) -> bool:
         """A job that has started does fit. One with `min_nodes` waits for that many to join."""
-        coordinator, membership = self._coordinator, self._coordinator.membership
+        coordinator = self._coordinator
+        membership = self._coordinator.membership
         least_count = max(
             len(coordinator.get_known_cluster().nodes), machine.job.resources.min_nodes or 1
         )
@@ -100,7 +102,8 @@ class DeferredAdmission:
 
 def exceeds_node_quota(coordinator: Coordinator, machine: JobMachine) -> bool:
     """Return whether the job's recorded sizing needs more nodes than its user's quota allows."""
-    registry, sizing = coordinator.queue.registry, machine.record.sizing
+    registry = coordinator.queue.registry
+    sizing = machine.record.sizing
     quota = registry.get_limits(registry.get_charged_user(machine.record.owner)).node_quota
     return sizing is not None and quota is not None and sizing.min_nodes > quota
 

@@ -43,7 +43,8 @@ class Estimates:
         key = hash_bytes(request.specification), len(request.cluster.nodes)
         async with self._sizing_slots[user]:
             if key not in self._sizings:
-                task = self._sizings[key] = asyncio.create_task(self._planners.size_job(request))
+                task = asyncio.create_task(self._planners.size_job(request))
+                self._sizings[key] = task
                 call_later = task.get_loop().call_later
                 task.add_done_callback(
                     lambda _: call_later(SIZING_RETENTION_SECONDS, self._sizings.pop, key)
@@ -52,7 +53,8 @@ class Estimates:
 
     async def refresh_sizing(self, machine: JobMachine) -> None:
         """Size the job again, because it may need fewer of the nodes that have joined since."""
-        coordinator, record = self._coordinator, machine.record
+        coordinator = self._coordinator
+        record = machine.record
         specification = machine.writer.blobs[record.specification_id]
         request = SizingRequest(specification, coordinator.get_known_cluster())
         if specification and request.cluster.nodes:
@@ -81,7 +83,8 @@ class Estimates:
             if now > self._forecast_expires_at + FORECAST_RETENTION_SECONDS:
                 self._starts = {}
             self._forecast_started_at = now
-            task = self._forecast = asyncio.create_task(self._compute_forecast())
+            task = asyncio.create_task(self._compute_forecast())
+            self._forecast = task
         if (wait_seconds := self._forecast_started_at + FORECAST_WAIT_SECONDS - now) > 0:
             await asyncio.wait([task], timeout=wait_seconds)
         return self._starts

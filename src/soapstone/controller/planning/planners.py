@@ -91,7 +91,8 @@ class PlannerPool:
         try:
             cpu_seconds = _read_cpu_seconds(process)
             while not (await asyncio.wait([exchange], timeout=self._stall_seconds))[0]:
-                previous_seconds, cpu_seconds = cpu_seconds, _read_cpu_seconds(process)
+                previous_seconds = cpu_seconds
+                cpu_seconds = _read_cpu_seconds(process)
                 if cpu_seconds == previous_seconds:
                     raise TimeoutError(f"it used no CPU time for {self._stall_seconds:g} s")
                 if time.monotonic() > deadline:

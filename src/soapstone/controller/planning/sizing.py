@@ -38,7 +38,8 @@ def size_job(specification: Specification, cluster: Cluster) -> Sizing:
 
 
 def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
-    job, planning = specification.job, specification.planning
+    job = specification.job
+    planning = specification.planning
     nodes = list_node_orders(cluster.nodes)[0]
     cluster = cluster.select_nodes(nodes)
     work = measure_model_work(job, build_graph(job))
@@ -55,8 +56,11 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         )
     else:
         plan = adapt_plan(job, cluster, planning.plan)
-        min_nodes = efficient_nodes = max_nodes = len(plan.nodes)
-        node_seconds, interval = plan.predicted.step_seconds * min_nodes, plan.snapshot_interval
+        min_nodes = len(plan.nodes)
+        efficient_nodes = min_nodes
+        max_nodes = min_nodes
+        node_seconds = plan.predicted.step_seconds * min_nodes
+        interval = plan.snapshot_interval
     return Sizing(
         min_nodes,
         max_nodes,
@@ -69,7 +73,8 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
 
 def _check_required_nodes(job: Job, cluster: Cluster, strategy: StrategyName) -> None:
     """Raise InputError unless the job fits on `resources.min_nodes` of the nodes, or on more."""
-    nodes, min_count = cluster.nodes, job.resources.min_nodes or 1
+    nodes = cluster.nodes
+    min_count = job.resources.min_nodes or 1
     for count in sorted({max(min_count, count) for count in list_node_counts(len(nodes))})[:-1]:
         with suppress(InputError):
             return check_fit(job, cluster.select_nodes(nodes[:count]), strategy)
@@ -113,7 +118,8 @@ def _find_node_range(
     index = bisect_left(smaller, True, key=lambda count: estimate_seconds(count) is not None)
     if index < len(smaller) and not is_fitting(smaller[index]):
         index = bisect_left(smaller, True, lo=index + 1, key=is_fitting)
-    min_nodes, seconds = smaller.start + index, estimate_seconds(count) or 0.0
+    min_nodes = smaller.start + index
+    seconds = estimate_seconds(count) or 0.0
     efficient_nodes = None
     while 2 * count <= len(nodes):
         doubled_seconds = estimate_seconds(2 * count)
@@ -121,7 +127,8 @@ def _find_node_range(
             efficient_nodes = efficient_nodes or count
         if doubled_seconds is None or seconds < MIN_DOUBLING_SPEEDUP * doubled_seconds:
             return min_nodes, efficient_nodes, count, seconds * count
-        count, seconds = 2 * count, doubled_seconds
+        count = 2 * count
+        seconds = doubled_seconds
     return min_nodes, efficient_nodes, None, seconds * count
 
 

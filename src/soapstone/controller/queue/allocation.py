@@ -87,7 +87,8 @@ def build_grants(
 
 def _limit_growth(demand: Demand, nodes: frozenset[str], unused_count: int) -> frozenset[str]:
     """Return `nodes`, or only as many as `demand` holds if the increase exceeds `unused_count`."""
-    held, required = demand.held_nodes, demand.required_nodes
+    held = demand.held_nodes
+    required = demand.required_nodes
     if len(nodes) - len(held) <= unused_count:
         return nodes
     ordered = sorted(nodes, key=lambda name: (name not in required, name not in held, name))

@@ -96,7 +96,10 @@ class QueueModel:
         now: float,
         jobs: Iterable[ModelledJob] = (),
     ) -> None:
-        self.scheduler, self.registry, self.names, self.now = scheduler, registry, names, now
+        self.scheduler = scheduler
+        self.registry = registry
+        self.names = names
+        self.now = now
         self.jobs = list(jobs)
         self.grants: dict[str, Grant] = {}
         self._first_demands: dict[str, Demand] = {}

@@ -38,7 +38,9 @@ class CommittedDigests:
 
     def discard_page(self) -> None:
         """Forget the prepared page."""
-        self._steps, self._rows, self._request = range(0), {}, None
+        self._steps = range(0)
+        self._rows = {}
+        self._request = None
 
     def get_digest(self, step: int) -> str | None:
         """Return the digest of `step`, or None if the history lacks it."""

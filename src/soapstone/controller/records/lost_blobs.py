@@ -3,19 +3,19 @@
 from msgspec.structs import replace
 
 from soapstone.controller.records.writer import RecordWriter
-from soapstone.protocol.checkpoint import Checkpoint, Shard
+from soapstone.protocol.checkpoint import CheckpointMetadata, ChunkShard
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.record import StoredCheckpoint
 
 _OPTIONAL_BLOB_FIELDS = ("plan_id", "participation_id")
 
 
-def locate_checkpoint(writer: RecordWriter, checkpoint: Checkpoint) -> StoredCheckpoint:
+def locate_checkpoint(writer: RecordWriter, checkpoint: CheckpointMetadata) -> StoredCheckpoint:
     """Return `checkpoint` with the placement that the record has for it, or without holders."""
     for stored in writer.desired.list_checkpoints():
         if stored.checkpoint.key == checkpoint.key and writer.blobs[stored.placement_id]:
             return replace(stored, checkpoint=checkpoint)
-    placement = (Shard(((0, checkpoint.chunk_count),), ()),)
+    placement = (ChunkShard(((0, checkpoint.chunk_count),), ()),)
     return StoredCheckpoint(checkpoint, writer.add_blob(compress_value(placement)))
 
 

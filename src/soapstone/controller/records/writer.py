@@ -41,7 +41,8 @@ class RecordWriter:
 
     def update(self, **changes: Any) -> None:
         """Change fields of the desired record."""
-        previous, changes = self.desired, bound_changes(changes)
+        previous = self.desired
+        changes = bound_changes(changes)
         if all(getattr(previous, name) == value for name, value in changes.items()):
             return
         self.desired = replace(previous, sequence=previous.sequence + 1, **changes)
@@ -72,12 +73,14 @@ class RecordWriter:
             rows=tuple(self._rows),
             blobs={blob_id: self.blobs[blob_id] for blob_id in sorted(needed_ids - stored_ids)},
         )
-        self._in_flight, self._rows = self.desired, []
+        self._in_flight = self.desired
+        self._rows = []
         self._environment.write_record(write)
 
     def confirm(self) -> None:
         """Note that the write in flight has been released."""
-        self.confirmed, self._in_flight = self._in_flight, None
+        self.confirmed = self._in_flight
+        self._in_flight = None
 
     def _update_end_time(self) -> None:
         state = self.desired.visible_state

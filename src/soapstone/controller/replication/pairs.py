@@ -1,7 +1,7 @@
 """Keeps successive kept steps on different pairs of hosts (journal/kept-step-pairs.md).
 
 If no pair holds a chunk of both steps alone, the loss of any two hosts leaves one of them complete.
-`Repair` adds a third copy, and `Trimming` then deletes one of the first two.
+`CopyRepair` adds a third copy, and `Trimming` then deletes one of the first two.
 """
 
 from collections import defaultdict
@@ -20,7 +20,7 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.controller.replication.retention import KEPT_PREFIX, LISTED_PREFIX
 from soapstone.controller.replication.survey import Survey
-from soapstone.protocol.checkpoint import Placement, Shard, StateKey
+from soapstone.protocol.checkpoint import ChunkShard, Placement, StateKey
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from soapstone.spec.cluster import Node
 
@@ -55,7 +55,7 @@ def plan_pair_copies(
     members: Mapping[str, Member],
     candidates: Sequence[Member],
     avoided_pairs: Set[HostPair],
-) -> dict[str, list[Shard]]:
+) -> dict[str, list[ChunkShard]]:
     """Return, by target node, a third copy of each shard that only one of `avoided_pairs` holds.
 
     Each shard goes to one holder of the next shard if possible, so that no node's share grows.
@@ -72,7 +72,7 @@ def plan_pair_copies(
     loads = count_loads(placement)
     reliable_names = (member.node.name for member in candidates if member.is_reliable_holder)
     usable_names = dict.fromkeys(sorted(reliable_names, key=lambda name: loads[name]))
-    copies: dict[str, list[Shard]] = defaultdict(list)
+    copies: dict[str, list[ChunkShard]] = defaultdict(list)
     for index, shard in enumerate(shards):
         holders = [members[name] for name in shard.holders]
         names = [*donors[index + 1 :], *donors[:index], *usable_names]

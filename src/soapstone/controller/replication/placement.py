@@ -5,7 +5,7 @@ from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from itertools import chain, combinations, pairwise
 
 from soapstone.controller.nodes.membership import Member
-from soapstone.protocol.checkpoint import Placement, Shard
+from soapstone.protocol.checkpoint import ChunkShard, Placement
 from soapstone.protocol.ranges import (
     ChunkRanges,
     build_ranges,
@@ -38,7 +38,7 @@ def build_placement(holdings: Mapping[str, ChunkRanges], chunk_count: int) -> Pl
         for name in boundaries[start]:
             holders ^= {name}
         groups[tuple(sorted(holders))].append((start, stop))
-    return tuple(Shard(merge_ranges(ranges), names) for names, ranges in groups.items())
+    return tuple(ChunkShard(merge_ranges(ranges), names) for names, ranges in groups.items())
 
 
 def get_missing_chunks(placement: Placement) -> ChunkRanges:
@@ -59,7 +59,10 @@ def split_placement(placement: Placement, parts: Iterable[ChunkRanges]) -> list[
         for chunk in iterate_chunks(part):
             groups[shard_indices[chunk]].append(chunk)
         placements.append(
-            tuple(Shard(build_ranges(chunks), placement[i].holders) for i, chunks in groups.items())
+            tuple(
+                ChunkShard(build_ranges(chunks), placement[i].holders)
+                for i, chunks in groups.items()
+            )
         )
     return placements
 
@@ -146,7 +149,8 @@ def _pair_owners(
         pair = next((p for p in pairs if all(are_separate(owner, node) for node in p)), None)
         if pair is not None:
             pairs.remove(pair)
-            partners[pair[1].name], partners[owner.name] = owner.name, pair[0].name
+            partners[pair[1].name] = owner.name
+            partners[owner.name] = pair[0].name
             loads[owner.name] += 1
             continue
         target = _choose_target([owner], candidates, loads, share_bytes, previous_loads)
@@ -162,7 +166,7 @@ def plan_copies(
     members: Mapping[str, Member],
     candidates: Sequence[Member],
     contended_names: Container[str] = (),
-) -> dict[str, list[Shard]]:
+) -> dict[str, list[ChunkShard]]:
     """Return, by target node, one more copy of each shard that has too few reliable ones.
 
     Targets in another rack come first, and among equal ones those outside `contended_names`.
@@ -188,7 +192,7 @@ def plan_copies(
 
 def plan_rack_copies(
     placement: Placement, members: Mapping[str, Member], candidates: Sequence[Member]
-) -> dict[str, list[Shard]]:
+) -> dict[str, list[ChunkShard]]:
     """Return, by target node, a copy in another rack of each shard that one rack holds."""
     if count_racks(member.node for member in members.values()) < COPY_COUNT:
         return {}
@@ -300,7 +304,8 @@ def _choose_target(
         required_bytes = new_load * load_bytes + count_margin_bytes(member.node)
         return member.heartbeat.free_disk_bytes < required_bytes
 
-    hosts, racks = {node.host for node in holders}, {node.rack for node in holders}
+    hosts = {node.host for node in holders}
+    racks = {node.rack for node in holders}
     return min(
         (member for member in candidates if member.node.host not in hosts),
         key=lambda member: (

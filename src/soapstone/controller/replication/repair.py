@@ -26,7 +26,7 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.controller.replication.retention import REQUIRED_FREE_STEPS
 from soapstone.controller.replication.survey import Survey
-from soapstone.protocol.checkpoint import Placement, Shard, StateKey
+from soapstone.protocol.checkpoint import ChunkShard, Placement, StateKey
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
 from soapstone.protocol.ranges import merge_ranges
@@ -48,7 +48,8 @@ class Transfer:
         now = self._context.environment.get_time()
         count = self._context.membership.members[self.target].heartbeat.store_progress_count
         if count != self._progress_count:
-            self._progress_count, self._progressed_at = count, now
+            self._progress_count = count
+            self._progressed_at = now
         return now - self._progressed_at > self._timeout_seconds
 
 
@@ -66,7 +67,7 @@ def start_copy(
     survey: Survey,
     target: str,
     key: StateKey,
-    shards: Sequence[Shard],
+    shards: Sequence[ChunkShard],
     reserved_bytes: int = 0,
 ) -> Copy:
     """Have node `target` verify the chunks of `shards` that it holds, and copy the others."""
@@ -84,7 +85,7 @@ def start_copy(
     return Copy(message.copy_id, transfer, Holding(key, chunks), reserved_bytes)
 
 
-class Repair:
+class CopyRepair:
     """Copies chunks from store to store in rounds, and then records the new placement.
 
     A target keeps `count_reserved_bytes` of its disk free. What does not fit goes to other targets,
@@ -237,7 +238,7 @@ class Repair:
     def _select_uncontended(self, targets: Sequence[Member]) -> list[Member]:
         return [member for member in targets if member.node.name not in self._contended_targets]
 
-    def _lacks_copy(self, shard: Shard) -> bool:
+    def _lacks_copy(self, shard: ChunkShard) -> bool:
         """A copy on a full disk counts here, since its replacement would fill the next disk.
 
         A drain does not count it, and would never end without that replacement.
@@ -259,7 +260,8 @@ class Repair:
 
     def _start_rack_copies(self, stored: StoredCheckpoint, excluded: set[str]) -> None:
         """The latest step of a running job is soon replaced, so only its partners can improve."""
-        membership, record = self._context.membership, self._context.writer.desired
+        membership = self._context.membership
+        record = self._context.writer.desired
         if self._is_job_running() and stored.step == record.step:
             return
         candidates = [m for m in membership.list_writable() if m.node.name not in excluded]
@@ -301,12 +303,13 @@ class Repair:
     def _send_copies(
         self,
         stored: StoredCheckpoint,
-        copies: Mapping[str, Sequence[Shard]],
+        copies: Mapping[str, Sequence[ChunkShard]],
         count_reserved_bytes: Callable[[Member], int],
     ) -> None:
         if not self._survey.fence(copies):
             return
-        context, key = self._context, stored.checkpoint.key
+        context = self._context
+        key = stored.checkpoint.key
         for target, shards in copies.items():
             member = context.membership.members[target]
             reserved_bytes = max(count_reserved_bytes(member), count_margin_bytes(member.node))
@@ -331,7 +334,8 @@ class Repair:
     def _expire_full_targets(self) -> None:
         """All expire together, so that each other target has been tried in between."""
         if self._full_targets and self._context.environment.get_time() > self._full_until:
-            self._full_targets, self._checked_versions = set(), None
+            self._full_targets = set()
+            self._checked_versions = None
             self._exhausted_targets = set()
 
     def _abandon_copy(self, copy_id: int) -> None:

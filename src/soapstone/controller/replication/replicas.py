@@ -5,10 +5,10 @@ from collections.abc import Callable
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.paused_steps import PausedSteps
-from soapstone.controller.replication.repair import Repair
+from soapstone.controller.replication.repair import CopyRepair
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
-from soapstone.protocol.checkpoint import Checkpoint
+from soapstone.protocol.checkpoint import CheckpointMetadata
 from soapstone.protocol.messages import (
     ChunksDiscarded,
     ChunksFound,
@@ -26,7 +26,7 @@ class Replicas:
     """
 
     survey: Survey
-    repair: Repair
+    repair: CopyRepair
     trimming: Trimming
 
     def __init__(
@@ -40,7 +40,7 @@ class Replicas:
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
         self._paused_steps = paused_steps
-        self._reserve_taken_at: dict[str, float] = {}  # It outlasts the `Repair` of a generation.
+        self._reserve_taken_at: dict[str, float] = {}  # Shared by the repairs of all generations.
         self._is_new = context.writer.confirmed is None
         record = context.writer.desired
         self._inherited_key = record.latest.checkpoint.key if record.latest else None
@@ -59,7 +59,7 @@ class Replicas:
         """Whether every store has answered, and no copy or deletion is running or due."""
         return self.survey.is_complete and self.repair.is_idle and self.trimming.is_idle
 
-    def detect_conflict(self, name: str, confirmed: Checkpoint | None) -> bool:
+    def detect_conflict(self, name: str, confirmed: CheckpointMetadata | None) -> bool:
         """Return whether the checkpoint that node `name` has `confirmed` is the first conflict."""
         step = self._context.writer.desired.step
         if self._context.is_sealed or self.conflict or not confirmed or confirmed.key.step <= step:
@@ -78,7 +78,7 @@ class Replicas:
 
     def _begin_survey(self) -> None:
         self.survey = Survey(self._context, self._context.writer.desired.generation)
-        self.repair = Repair(
+        self.repair = CopyRepair(
             self._context,
             self.survey,
             self._count_reserved_bytes,
@@ -151,7 +151,8 @@ class Replicas:
         if not _name_same_states(retain, self._retain):
             if self._retain is not None:
                 self._min_current_copy_id = next(self._context.copy_ids)
-            self._retain, self._informed = retain, set()
+            self._retain = retain
+            self._informed = set()
         if len(self._informed) < len(self.survey.fenced):
             self._context.environment.send(sorted(self.survey.fenced - self._informed), retain)
             self._informed |= self.survey.fenced
@@ -163,7 +164,7 @@ class Replicas:
         self.trimming.forget_node(name)
         self._informed.discard(name)
 
-    def _is_found(self, checkpoint: Checkpoint) -> bool:
+    def _is_found(self, checkpoint: CheckpointMetadata) -> bool:
         key = checkpoint.key
         if key.generation == self.survey.generation and key != self._inherited_key:
             return True

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT
-from soapstone.protocol.checkpoint import Checkpoint
+from soapstone.protocol.checkpoint import CheckpointMetadata
 from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import (
     DEFAULT_KEPT_COUNT,
@@ -133,7 +133,7 @@ def select_spare_origins(pins: Sequence[Pin]) -> list[Pin]:
 
 
 def apply_keep_latest(
-    job: Job, record: JobRecord, is_available: Callable[[Checkpoint], bool]
+    job: Job, record: JobRecord, is_available: Callable[[CheckpointMetadata], bool]
 ) -> tuple[Pin, ...]:
     """Return the record's pins without the oldest kept checkpoints beyond `keep_latest`.
 
@@ -225,7 +225,8 @@ class PinTimers:
 
     def remove_expired_pins(self, pins: tuple[Pin, ...], now: float) -> tuple[Pin, ...]:
         """Return the pins that have not expired at `now`."""
-        renewed_at = self._renewed_at = {p.name: self._renewed_at.get(p.name, now) for p in pins}
+        renewed_at = {p.name: self._renewed_at.get(p.name, now) for p in pins}
+        self._renewed_at = renewed_at
         return tuple(
             pin
             for pin in pins

@@ -11,7 +11,13 @@ from soapstone.controller.replication.placement import (
     get_missing_chunks,
     split_placement,
 )
-from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey, StateLocation
+from soapstone.protocol.checkpoint import (
+    CheckpointMetadata,
+    ChunkShard,
+    Placement,
+    StateKey,
+    StateLocation,
+)
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import Fence, Holding, Inventory
 from soapstone.protocol.ranges import ChunkRanges, format_ranges, merge_ranges, subtract_ranges
@@ -35,7 +41,7 @@ class Survey:
         self.unanswered: set[str] = set()
         self.version = 0
         self.failed_replays: set[StateKey] = set()
-        self.confirmed: dict[StateKey, Checkpoint] = {}
+        self.confirmed: dict[StateKey, CheckpointMetadata] = {}
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -61,7 +67,8 @@ class Survey:
 
     def advance(self) -> None:
         """Fence the members that hold the job, and repeat the fences that have not succeeded."""
-        membership, job_id = self._context.membership, self._context.job_id
+        membership = self._context.membership
+        job_id = self._context.job_id
         if self._membership_version != membership.version:
             self._membership_version = membership.version
             self.fence(name for name, item in membership.members.items() if job_id in item.job_ids)
@@ -76,7 +83,8 @@ class Survey:
         """Fence those of the nodes `names` that are not yet, and return whether all are fenced."""
         unfenced = [name for name in names if name not in self.fenced]
         unasked = [name for name in unfenced if name not in self._fence_sent_at]
-        members, job_id = self._context.membership.members, self._context.job_id
+        members = self._context.membership.members
+        job_id = self._context.job_id
         self._new_stores.update(name for name in unasked if job_id not in members[name].job_ids)
         self._awaited.update(unasked)
         self.unanswered.update(unasked)
@@ -152,18 +160,18 @@ class Survey:
         self._holdings[key] = dict(holdings)
         self._placements[key] = placement
 
-    def get_placement(self, checkpoint: Checkpoint) -> Placement:
+    def get_placement(self, checkpoint: CheckpointMetadata) -> Placement:
         """Return the connected holders of every chunk of `checkpoint`."""
         key = checkpoint.key
         if key not in self._placements:
             self._placements[key] = build_placement(self._holdings[key], checkpoint.chunk_count)
         return self._placements[key]
 
-    def is_available(self, checkpoint: Checkpoint) -> bool:
+    def is_available(self, checkpoint: CheckpointMetadata) -> bool:
         """Return whether every chunk of `checkpoint` has a connected holder."""
         return not get_missing_chunks(self.get_placement(checkpoint))
 
-    def count_copies(self, checkpoint: Checkpoint) -> int:
+    def count_copies(self, checkpoint: CheckpointMetadata) -> int:
         """Return the least number of connected hosts that hold a chunk of `checkpoint`."""
         known = self._context.membership.known
         return min(
@@ -172,7 +180,7 @@ class Survey:
         )
 
     def build_location(
-        self, key: StateKey, shards: Iterable[Shard], reader: str | None = None
+        self, key: StateKey, shards: Iterable[ChunkShard], reader: str | None = None
     ) -> StateLocation:
         """Return where to read `shards`: from node `reader` itself first, suspected nodes last."""
         membership = self._context.membership
@@ -180,11 +188,13 @@ class Survey:
         def rank_holder(name: str) -> tuple[bool, bool]:
             return membership.get_problem(name) is not None, name != reader
 
-        ordered = tuple(Shard(s.chunks, tuple(sorted(s.holders, key=rank_holder))) for s in shards)
+        ordered = tuple(
+            ChunkShard(s.chunks, tuple(sorted(s.holders, key=rank_holder))) for s in shards
+        )
         stores = membership.get_addresses(name for shard in ordered for name in shard.holders)
         return StateLocation(job_id=self._context.job_id, key=key, shards=ordered, stores=stores)
 
-    def list_missing_shards(self, stored: StoredCheckpoint) -> list[Shard]:
+    def list_missing_shards(self, stored: StoredCheckpoint) -> list[ChunkShard]:
         """Return the recorded shards of the chunks of `stored` that have no connected holder."""
         missing = get_missing_chunks(self.get_placement(stored.checkpoint))
         recorded = decompress_value(self._context.writer.blobs[stored.placement_id], Placement)

@@ -18,7 +18,7 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.controller.replication.repair import Copy, start_copy
 from soapstone.controller.replication.survey import Survey
-from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey
+from soapstone.protocol.checkpoint import CheckpointMetadata, ChunkShard, Placement, StateKey
 from soapstone.protocol.messages import ChunksDiscarded, CopyFinished, DiscardChunks, Holding
 from soapstone.protocol.ranges import ChunkRanges, merge_ranges, subtract_ranges
 from soapstone.protocol.record import FINAL_STATES
@@ -27,13 +27,15 @@ MAX_ROUND_COUNT = 4
 MAX_PASS_COUNT = 8
 # In steps of a holder: the free space that its step needs with indexes and padding, the space that
 # a move leaves free, and the space below which it makes room for the chunks of fuller holders.
-REQUIRED_FREE_STEPS, RESERVED_FREE_STEPS, AMPLE_FREE_STEPS = 1.02, 1.05, 2.0
+REQUIRED_FREE_STEPS = 1.02
+RESERVED_FREE_STEPS = 1.05
+AMPLE_FREE_STEPS = 2.0
 
 
 class Trim(NamedTuple):
     """By node, the shards of one state that stay, and the chunks that are deleted."""
 
-    kept: dict[str, list[Shard]]
+    kept: dict[str, list[ChunkShard]]
     surplus: dict[str, ChunkRanges]
 
 
@@ -102,7 +104,9 @@ def _choose_move_keepers(holders: Sequence[Member], targets: Sequence[Member]) -
 def exclude_chunks(trim: Trim, excluded: ChunkRanges) -> Trim:
     """Return `trim` without the chunks `excluded`, of which it then deletes no copy."""
     kept = {
-        name: [Shard(subtract_ranges(shard.chunks, excluded), shard.holders) for shard in shards]
+        name: [
+            ChunkShard(subtract_ranges(shard.chunks, excluded), shard.holders) for shard in shards
+        ]
         for name, shards in trim.kept.items()
     }
     surplus = {name: subtract_ranges(chunks, excluded) for name, chunks in trim.surplus.items()}
@@ -130,7 +134,9 @@ class Trimming:
         self._moved_keys: set[StateKey] = set()
         self._moved_at: dict[str, float] = {}
         self._pass_count = 1
-        self._is_moving = self._has_moved = self._has_pass_deleted = False
+        self._is_moving = False
+        self._has_moved = False
+        self._has_pass_deleted = False
 
     @property
     def is_idle(self) -> bool:
@@ -199,7 +205,8 @@ class Trimming:
         if not self._has_pass_deleted or self._pass_count >= MAX_PASS_COUNT:
             return True
         self._pass_count += 1
-        self._moved_keys, self._has_pass_deleted = set(), False
+        self._moved_keys = set()
+        self._has_pass_deleted = False
         return False
 
     def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
@@ -236,7 +243,7 @@ class Trimming:
         if any(copy.transfer.target == name for copy in self._verifications.values()):
             self._abandon_round()
 
-    def _list_checkpoints(self) -> list[Checkpoint]:
+    def _list_checkpoints(self) -> list[CheckpointMetadata]:
         """Return the stored states whose chains no worker may be about to extend."""
         record = self._context.writer.desired
         if record.is_recomputing:
@@ -266,7 +273,7 @@ class Trimming:
             trims[record.latest.checkpoint.key] = self._plan_full_disks(record.latest.checkpoint)
         return {key: trim for key, trim in trims.items() if trim.surplus}
 
-    def _plan_full_disks(self, latest: Checkpoint) -> Trim:
+    def _plan_full_disks(self, latest: CheckpointMetadata) -> Trim:
         """No worker extends a chain on a full disk, and a paused job may need that node."""
         members = self._context.membership.members
         if self._context.writer.desired.state != "paused":
@@ -290,7 +297,8 @@ class Trimming:
         """Replace the running round. Each keeper leaves its `step_bytes` free."""
         self._abandon_round()
         self._moved_keys.add(key)
-        self._is_moving = self._has_moved = True
+        self._is_moving = True
+        self._has_moved = True
         self._trims = {key: trim}
         for name, shards in trim.kept.items():
             reserved_bytes = int(RESERVED_FREE_STEPS * step_bytes[name])

@@ -19,7 +19,8 @@ TYPICAL_START_SECONDS = 1.0
 
 def list_usage(coordinator: Coordinator) -> list[api.UserUsage]:
     """Describe every user who has an account or a job, by name."""
-    scheduler, registry = coordinator.queue.scheduler, coordinator.queue.registry
+    scheduler = coordinator.queue.scheduler
+    registry = coordinator.queue.registry
     stored_bytes = Counter(dict.fromkeys(registry.accounts, 0))
     stored_bytes.update(coordinator.archive.count_stored_bytes(coordinator.queue.registry))
     job_counts: Counter[str] = Counter()
@@ -52,7 +53,8 @@ def build_queue_model(coordinator: Coordinator) -> QueueModel:
 
     A job that faults have paused is left out too, because nodes are not what it waits for.
     """
-    queue, now = coordinator.queue, coordinator.environment.get_unix_time()
+    queue = coordinator.queue
+    now = coordinator.environment.get_unix_time()
     machines = [(demand, coordinator.jobs.get(demand.job_id)) for demand in queue.demands]
     jobs = [_model_job(demand, machine, now) for demand, machine in machines if machine]
     names = [node.name for node in coordinator.membership.list_usable()]
@@ -69,7 +71,9 @@ def _measure_step_seconds(machine: JobMachine, row: HistoryRow) -> float:
 
 def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob | None:
     """Scale the measured step time, or else the predicted one, linearly with the node count."""
-    record, plan, run = machine.record, machine.plans.current, machine.run
+    record = machine.record
+    plan = machine.plans.current
+    run = machine.run
     if machine.policy.pause_reason is not None:
         return None
     row = record.latest.checkpoint.row if record.latest else None

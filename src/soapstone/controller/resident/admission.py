@@ -62,7 +62,8 @@ def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline, record: JobRecord | 
 
     Those in its `record` may stem from other settings.
     """
-    settings, interval = job.checkpoint, checkpoint_steps.get_kept_interval(job)
+    settings = job.checkpoint
+    interval = checkpoint_steps.get_kept_interval(job)
     step, pins = (record.step, record.pins) if record else (job.start_step, ())
     stored_count = sum(pin.name.startswith(retention.KEPT_PREFIX) for pin in pins)
     limit = retention.MAX_KEPT_COUNT if settings.keep_every else checkpoint_steps.DEFAULT_KEPT_COUNT

@@ -62,7 +62,8 @@ class JobQueue:
 
     def update_registry(self, **changes: object) -> None:
         """Change fields of the registry, and bring its usage figures up to date."""
-        scheduler, sequence = self.scheduler, self.registry.sequence + 1
+        scheduler = self.scheduler
+        sequence = self.registry.sequence + 1
         changes = {"usages": scheduler.usages, "charged_at": scheduler.charged_at} | changes
         changes["leases"] = scheduler.leases
         changes["blocked_seconds"] = scheduler.aging.select_longest_waits()
@@ -87,7 +88,8 @@ class JobQueue:
 
         `archived_bytes` is the disk space of each user's other jobs.
         """
-        membership, now = self._membership, self._environment.get_time()
+        membership = self._membership
+        now = self._environment.get_time()
         self._membership_version = membership.version
         throttled_count = len(machines) - UNTHROTTLED_JOB_COUNT
         self._next_decision_at = now + INTERVAL_SECONDS_PER_JOB * throttled_count
@@ -111,7 +113,9 @@ class JobQueue:
         inputs = (demands, obstacles, usable, self.registry.sequence)
         if inputs == self._inputs and now - self._decided_at < DECISION_SECONDS:
             return
-        self._inputs, self._decided_at, self.demands = inputs, now, demands
+        self._inputs = inputs
+        self._decided_at = now
+        self.demands = demands
         blocked = [
             needs.demand for needs in self._needs.values() if needs.demand.job_id in obstacles
         ]
@@ -203,7 +207,9 @@ def _build_demand(
     requirement: Requirement,
     sweep_share: int | None,
 ) -> Demand:
-    record, plan, view = machine.record, machine.plans.current, machine.queue_view
+    record = machine.record
+    plan = machine.plans.current
+    view = machine.queue_view
     held = view.held_nodes
     return Demand(
         record.job_id,
@@ -222,7 +228,8 @@ def _build_demand(
 
 def _count_min_nodes(machine: JobMachine, usable_count: int) -> int:
     """A job that needs more nodes than it can have is offered those, and the planner says why."""
-    resources, sizing = machine.job.resources, machine.record.sizing
+    resources = machine.job.resources
+    sizing = machine.record.sizing
     count = min(sizing.min_nodes if sizing else 1, resources.max_nodes or usable_count)
     return max(resources.min_nodes or 1, min(count, usable_count))
 
@@ -236,7 +243,8 @@ def _get_sweep_key(machine: JobMachine) -> tuple[str, int, int]:
 
 def _resolve_resources(machine: JobMachine, min_nodes: int, sweep_share: int | None) -> Resources:
     """Fill in the planner's limits. `sweep_share` is as in `_update_needs`."""
-    resources, sizing = machine.job.resources, machine.record.sizing
+    resources = machine.job.resources
+    sizing = machine.record.sizing
     max_nodes = resources.max_nodes
     if max_nodes is None and sizing is not None and sweep_share is not None:
         max_nodes = sizing.max_nodes

@@ -98,7 +98,8 @@ class MetadataMaintenance:
 
     async def _check_space_forever(self) -> None:
         """Keep etcd below its quota, at which it would refuse commands and deletions too."""
-        store, membership = self._metadata.store, self._coordinator.membership
+        store = self._metadata.store
+        membership = self._coordinator.membership
         while True:
             await asyncio.sleep(SPACE_CHECK_SECONDS)
             with suppress(MetadataUnavailableError):

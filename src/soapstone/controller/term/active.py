@@ -149,7 +149,8 @@ class ActiveController:
 
     def add_jobs(self, jobs: list[tuple[JobRecord, BlobTable]]) -> None:
         """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
-        store = self._archive_store = ArchiveStore(self.metadata, self._term)
+        store = ArchiveStore(self.metadata, self._term)
+        self._archive_store = store
         self.entry_reader = EntryReader(self.coordinator.archive, store)
         add_stored_jobs(
             self.coordinator.table,
@@ -305,7 +306,8 @@ class ActiveController:
         def note_progress() -> None:
             """Heartbeats, and thus pings, wait behind a large message such as a manifest."""
             nonlocal pinged_at
-            now = member.heard_at = self.get_time()
+            now = self.get_time()
+            member.heard_at = now
             if now - pinged_at >= self.options.timeouts.heartbeat_seconds:
                 pinged_at = now
                 self.send([name], messages.Ping(unix_time=self.get_unix_time()))
@@ -402,7 +404,8 @@ class ActiveController:
                 self._handle_written(write)
 
     def _handle_written(self, write: RecordWrite) -> None:
-        record, expected = write.record, write.expected
+        record = write.record
+        expected = write.expected
         if expected is None or (record.state, record.reason) != (expected.state, expected.reason):
             suffix = f": {record.reason}" if record.reason else ""
             logger.info(
@@ -434,7 +437,8 @@ class ActiveController:
 
     async def _store_registry_forever(self) -> None:
         """Write an operator's change at once, and usage periodically while jobs hold nodes."""
-        queue, written_at = self.coordinator.queue, time.monotonic()
+        queue = self.coordinator.queue
+        written_at = time.monotonic()
         events = self.coordinator.membership.events
         while True:
             await self._has_advanced.wait()

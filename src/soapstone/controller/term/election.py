@@ -174,7 +174,8 @@ class Controller:
             has_lost_keys=not self.store.lost_keys <= {"pulse", "term", *self._restored_keys},
         )
         arguments = (self.store, term, options, evidence, self._state_file)
-        log = self.log = await asyncio.to_thread(LogService, *arguments)
+        log = await asyncio.to_thread(LogService, *arguments)
+        self.log = log
         try:
             await _run_until_failure(
                 log.run(self.sessions),

@@ -189,7 +189,8 @@ class VerdictTracker:
     def _is_outdated(self, entry: ArchiveEntry) -> bool:
         if entry.state is None:
             return False
-        registry, verdicts = self._registry, self.by_job_id
+        registry = self._registry
+        verdicts = self.by_job_id
         status = decode(entry.status, type=JobStatus)
         has_verdict = status.wrong_step or (status.suspect_steps and not status.inherited_suspicion)
         if has_verdict and entry.job_id not in verdicts:

@@ -4,18 +4,18 @@ from collections import Counter
 from collections.abc import Set
 
 from soapstone.controller.nodes.membership import Membership
-from soapstone.protocol.messages import BackupHelper
+from soapstone.protocol.messages import BackupFollower
 
 # A backup has about 50 parts. The leader skips the nodes without the memory for one.
-MAX_HELPER_COUNT = 128
+MAX_FOLLOWER_COUNT = 128
 
 
-def select_helpers(
+def select_followers(
     membership: Membership, leader: str, holders: Set[str]
-) -> tuple[BackupHelper, ...]:
+) -> tuple[BackupFollower, ...]:
     """Return the trusted nodes that are idle or are among the step's `holders`, the best first.
 
-    Helpers are spread over hosts and racks, whose links they share. Idle nodes come first.
+    Followers are spread over hosts and racks, whose links they share. Idle nodes come first.
     """
     host_counts: Counter[str] = Counter()
     rack_counts: Counter[str | None] = Counter()
@@ -26,9 +26,9 @@ def select_helpers(
         is_trusted = node.name != leader and node.name not in membership.quarantines
         if is_trusted and (node.name in holders or not (is_busy or member.is_draining)):
             free_bytes = node.memory_bytes - member.heartbeat.memory_bytes
-            helper = BackupHelper(node.name, member.join.store_address, free_bytes)
-            ranked.append(((host_counts[node.host], is_busy, rack_counts[node.rack]), helper))
+            follower = BackupFollower(node.name, member.join.store_address, free_bytes)
+            ranked.append(((host_counts[node.host], is_busy, rack_counts[node.rack]), follower))
             host_counts[node.host] += 1
             rack_counts[node.rack] += 1
     ranked.sort(key=lambda item: item[0])
-    return tuple(helper for _, helper in ranked[:MAX_HELPER_COUNT])
+    return tuple(follower for _, follower in ranked[:MAX_FOLLOWER_COUNT])

@@ -14,13 +14,13 @@ from soapstone.jobs.backup import MANIFEST_NAME, read_backup
 from soapstone.models import weight_files, weights
 from soapstone.models.build import build_graph
 from soapstone.node import backup_leader, backup_process
-from soapstone.node.backup_messages import HelperTask, PartRequest
+from soapstone.node.backup_messages import FollowerTask, PartRequest
 from soapstone.node.backup_parts import PartWriter
 from soapstone.node.backup_service import BackupService
 from soapstone.optimizer.state import ChunkState
-from soapstone.protocol.checkpoint import Shard
+from soapstone.protocol.checkpoint import ChunkShard
 from soapstone.protocol.encoding import compress_value, decompress_value
-from soapstone.protocol.messages import BackupHelper, WriteBackup
+from soapstone.protocol.messages import BackupFollower, WriteBackup
 from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.job import Job
 from soapstone.storage.errors import StoreError
@@ -34,7 +34,7 @@ from tests.support.s3 import serve_s3
 
 @pytest.fixture
 def nodes(tmp_path, monkeypatch):
-    """A leader and two helpers."""
+    """A leader and two followers."""
     monkeypatch.setattr(weight_files, "MIN_BACKUP_FILE_ELEMENTS", 12_000)
     with ExitStack() as stack:
         nodes = [
@@ -42,7 +42,7 @@ def nodes(tmp_path, monkeypatch):
         ]
         for node in nodes:
             node.apply_fence(1)
-            node.server.help_with_backup = BackupService(node.store, stores.SECRET).help_with_backup
+            node.server.follow_backup = BackupService(node.store, stores.SECRET).follow_backup
         yield nodes
         wait_until(lambda: not list_writers())
 
@@ -71,7 +71,7 @@ def store_state(nodes, tmp_path, family="llama", link_count=1):
         job=compress_value(job),
         digest=stores.compute_digest(training.history[key.step], key.step),
         url=str(tmp_path / "backups/step"),
-        helpers=tuple(BackupHelper(node.name, node.address, 2**30) for node in nodes[1:]),
+        followers=tuple(BackupFollower(node.name, node.address, 2**30) for node in nodes[1:]),
     )
 
 
@@ -100,7 +100,7 @@ def check_backup(request, tmp_path):
 
 
 @pytest.mark.parametrize(("family", "link_count"), [("gpt2", 1), ("qwen3_moe", 3)])
-def test_the_parts_of_helpers_restore_and_load_as_a_model(
+def test_the_parts_of_followers_restore_and_load_as_a_model(
     nodes, tmp_path, monkeypatch, family, link_count
 ):
     request = store_state(nodes, tmp_path, family, link_count)
@@ -116,10 +116,10 @@ def test_the_parts_of_helpers_restore_and_load_as_a_model(
     assert not report["missing_keys"] and not report["unexpected_keys"]
 
 
-def test_helpers_upload_their_parts_before_the_manifest(nodes, tmp_path, monkeypatch):
+def test_followers_upload_their_parts_before_the_manifest(nodes, tmp_path, monkeypatch):
     monkeypatch.setattr(weight_files, "MIN_BACKUP_FILE_ELEMENTS", 45_000)
     with serve_s3(tmp_path, monkeypatch) as s3:
-        monkeypatch.setenv("FSSPEC_S3_ENDPOINT_URL", s3.endpoint)  # For the helpers' processes.
+        monkeypatch.setenv("FSSPEC_S3_ENDPOINT_URL", s3.endpoint)  # For the followers' processes.
         names = []
         s3.intercept = lambda item: names.append(item.path) if item.method == "PUT" else None
         request = replace(store_state(nodes, tmp_path), url=f"{s3.url}/job/step")
@@ -131,10 +131,10 @@ def test_helpers_upload_their_parts_before_the_manifest(nodes, tmp_path, monkeyp
     wait_until(lambda: not any(list(node.directory.glob("temporary/*")) for node in nodes))
 
 
-def test_the_part_of_a_killed_helper_is_written_by_another_node(nodes, tmp_path, monkeypatch):
+def test_the_part_of_a_killed_follower_is_written_by_another_node(nodes, tmp_path, monkeypatch):
     request = store_state(nodes, tmp_path)
-    request = replace(request, helpers=request.helpers[:1])
-    help_with_backup, is_killed = nodes[1].server.help_with_backup, threading.Event()
+    request = replace(request, followers=request.followers[:1])
+    follow_backup, is_killed = nodes[1].server.follow_backup, threading.Event()
 
     def kill_in_second_part(leader):
         def send_report(report):
@@ -143,22 +143,22 @@ def test_the_part_of_a_killed_helper_is_written_by_another_node(nodes, tmp_path,
                 is_killed.set()
             leader.send(report)
 
-        help_with_backup(
+        follow_backup(
             SimpleNamespace(send=send_report, receive=leader.receive, socket=leader.socket)
         )
 
-    nodes[1].server.help_with_backup = kill_in_second_part
+    nodes[1].server.follow_backup = kill_in_second_part
     delay_leader(monkeypatch, lambda _: is_killed.is_set())
     run_backup_in_process(nodes[0], request)
     check_backup(request, tmp_path)
 
 
 @pytest.mark.parametrize("fault", ["silence", "wrong digest"])
-def test_a_helper_that_only_takes_a_part(nodes, tmp_path, monkeypatch, fault):
+def test_a_follower_that_only_takes_a_part(nodes, tmp_path, monkeypatch, fault):
     has_part = threading.Event()
 
     def take_part(leader):
-        leader.receive(HelperTask)
+        leader.receive(FollowerTask)
         leader.send(PartRequest(""))
         leader.receive(int)
         has_part.set()
@@ -167,9 +167,9 @@ def test_a_helper_that_only_takes_a_part(nodes, tmp_path, monkeypatch, fault):
             leader.receive(int | None)
             leader.interrupt()
 
-    nodes[1].server.help_with_backup = take_part
+    nodes[1].server.follow_backup = take_part
     request = store_state(nodes, tmp_path)
-    request = replace(request, helpers=request.helpers[:1])
+    request = replace(request, followers=request.followers[:1])
     delay_leader(monkeypatch, lambda _: has_part.is_set())
     if fault == "silence":
         run_backup_in_process(nodes[0], replace(request, timeout_seconds=6))
@@ -180,26 +180,26 @@ def test_a_helper_that_only_takes_a_part(nodes, tmp_path, monkeypatch, fault):
         assert not list(tmp_path.glob("backups/*"))
 
 
-def test_a_helper_without_the_mount_writes_nothing(nodes, tmp_path, monkeypatch, caplog):
-    help_with_backup = nodes[1].server.help_with_backup
+def test_a_follower_without_the_mount_writes_nothing(nodes, tmp_path, monkeypatch, caplog):
+    follow_backup = nodes[1].server.follow_backup
 
     def use_other_path(leader):
-        task = leader.receive(HelperTask)
+        task = leader.receive(FollowerTask)
         task = replace(task, request=replace(task.request, url=str(tmp_path / "local/step")))
-        help_with_backup(
+        follow_backup(
             SimpleNamespace(send=leader.send, receive=lambda _: task, socket=leader.socket)
         )
 
-    nodes[1].server.help_with_backup = use_other_path
+    nodes[1].server.follow_backup = use_other_path
     request = store_state(nodes, tmp_path)
-    helpers = (request.helpers[0], replace(request.helpers[1], free_memory_bytes=2**20))
+    followers = (request.followers[0], replace(request.followers[1], free_memory_bytes=2**20))
     delay_leader(monkeypatch, lambda _: "without node b" in caplog.text and not list_writers())
-    run_backup_in_process(nodes[0], replace(request, helpers=helpers))
+    run_backup_in_process(nodes[0], replace(request, followers=followers))
     check_backup(request, tmp_path)
     assert not (tmp_path / "local").exists()
 
 
-def test_the_helpers_of_a_failed_leader_end_and_leave_no_backup(nodes, tmp_path, monkeypatch):
+def test_the_followers_of_a_failed_leader_end_and_leave_no_backup(nodes, tmp_path, monkeypatch):
     request = store_state(nodes, tmp_path)
     is_cancelled = threading.Event()
     delay_leader(monkeypatch, lambda queue: queue.digests and not is_cancelled.set())
@@ -222,14 +222,14 @@ def test_a_node_prefers_the_parts_that_it_stores(tmp_path):
     graph = build_graph(build_tiny_job(tmp_path))
     parts = [[chunk] for chunk in graph.chunks if chunk.region.element_count == 48][:3]
     placement = [
-        Shard(build_ranges([c.number]), (n,)) for (c,), n in zip(parts, "abc", strict=True)
+        ChunkShard(build_ranges([c.number]), (n,)) for (c,), n in zip(parts, "abc", strict=True)
     ]
     queue = backup_leader.PartQueue(parts, placement)
     assert [queue.take_part(name) for name in "bca"] == [1, 2, 0]
 
 
 def test_an_owner_opens_only_the_files_of_its_chunks(nodes, tmp_path, monkeypatch):
-    request = replace(store_state(nodes, tmp_path), helpers=())
+    request = replace(store_state(nodes, tmp_path), followers=())
     run_backup_in_process(nodes[0], request)
     backup = read_backup(request.url)
     job = replace(decompress_value(request.job, Job), initial_state=backup.state)
