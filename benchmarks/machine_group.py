@@ -5,6 +5,7 @@ Only JSON values travel, without authentication, so use it on a private network.
 
 import json
 import socket
+import sys
 import time
 from contextlib import suppress
 from typing import Any
@@ -40,11 +41,21 @@ class Coordinator:
                     self._links.append(_Link(listener.accept()[0], timeout_seconds))
 
     def pass_barrier(self, value: Any = None) -> list[Any]:
-        """Wait for all members, send them `value`, and return their values."""
-        values = [link.receive_value() for link in self._links]
+        """Wait for all members, send them `value`, and return their values.
+
+        A member that has ended is left out, so that its loss does not end the others' run.
+        """
+        values = {}
         for link in self._links:
-            link.send_value(value)
-        return values
+            try:
+                values[link] = link.receive_value()
+            except ConnectionError as error:
+                print(f"warning: {error}", file=sys.stderr)
+        self._links = list(values)
+        for link in self._links:
+            with suppress(ConnectionError):  # The next barrier reports it.
+                link.send_value(value)
+        return list(values.values())
 
 
 class Member:
