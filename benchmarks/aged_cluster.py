@@ -12,7 +12,8 @@ from pathlib import Path
 
 import aiohttp
 
-from soapstone.client import Client, find_channel_address
+from soapstone.client import Client
+from soapstone.client.http import find_channel_address
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.server import run_controller

@@ -18,7 +18,8 @@ from msgspec.structs import replace
 
 from benchmarks import controller_scale
 from benchmarks.controller_scale import SECRET, EmulatedAgent, EmulatedCluster
-from soapstone.client import Client, find_channel_address
+from soapstone.client import Client
+from soapstone.client.http import find_channel_address
 from soapstone.controller.options import ControllerOptions
 from soapstone.jobs.resolve import resolve_job
 from soapstone.protocol import messages

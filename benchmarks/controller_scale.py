@@ -21,7 +21,8 @@ from pathlib import Path
 
 import psutil
 
-from soapstone.client import Client, find_channel_address
+from soapstone.client import Client
+from soapstone.client.http import find_channel_address
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.server import run_controller
 from soapstone.models.config import get_default_blocks, read_model

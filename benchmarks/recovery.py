@@ -18,7 +18,8 @@ import time
 from pathlib import Path
 
 from benchmarks.main_job import MODELS, write_job
-from soapstone.client import Client, ClusterUnavailableError, find_channel_address
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.client.http import find_channel_address
 from soapstone.jobs.resolve import resolve_job
 from tests.support.commands import BackgroundCommand, kill_member, read_json, wait_until
 from tests.support.faults.checker import Reference

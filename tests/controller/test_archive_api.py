@@ -5,7 +5,9 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from soapstone.client import Client, parse_address, send_request
+from soapstone.client import Client
+from soapstone.client.arguments import parse_address
+from soapstone.client.http import send_request
 from soapstone.controller.archive.archiver import RESIDENT_JOB_COUNT
 from soapstone.controller.metadata.layout import get_archived_key
 from soapstone.controller.metadata.sqlite_store import SqliteStore

@@ -67,7 +67,7 @@ def test_other_content_than_the_job_names_is_refused(client, tmp_path):
         client.submit_job(job)
     path = f"/attachments/{hash_block(b'resolved')}"
     with pytest.raises(InputError, match="with hash"):
-        client._call("PUT", path, type(None), zlib.compress(b"edited"))
+        client._call_api("PUT", path, type(None), zlib.compress(b"edited"))
 
 
 def test_an_idempotency_key_returns_only_the_same_submission(client, tmp_path):

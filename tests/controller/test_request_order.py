@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from soapstone import client as client_module
-from soapstone.client import Client, ClusterUnavailableError, UpdateConflictError
+from soapstone.client import Client, ClusterUnavailableError, UpdateConflictError, http
+from soapstone.client.arguments import parse_address
 from soapstone.protocol.registry import Limits
 from soapstone.protocol.request_order import RECENT_ID_COUNT
 from soapstone.spec.errors import InputError
@@ -17,7 +17,7 @@ from tests.support.controllers import TOKEN
 from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 
-fetch_response = client_module._fetch_response
+fetch_response = http.fetch_response
 
 
 class FaultyNetwork:
@@ -47,13 +47,13 @@ class FaultyNetwork:
 
     def deliver_again(self, controller, attempts):
         for attempt in attempts:
-            fetch_response(client_module.parse_address(controller.address), *attempt)
+            fetch_response(parse_address(controller.address), *attempt)
 
 
 @pytest.fixture
 def network(monkeypatch):
     network = FaultyNetwork()
-    monkeypatch.setattr(client_module, "_fetch_response", network.fetch_response)
+    monkeypatch.setattr(http, "fetch_response", network.fetch_response)
     return network
 
 

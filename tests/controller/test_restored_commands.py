@@ -9,8 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from soapstone import client as client_module
-from soapstone.client import Client, ClusterUnavailableError
+from soapstone.client import Client, ClusterUnavailableError, http
 from soapstone.controller.archive import archiver
 from soapstone.controller.metadata.checksums import append_checksum, verify_checksum
 from soapstone.controller.metadata.values import decode_stored, encode_stored
@@ -233,17 +232,17 @@ def test_blocks_that_an_accepted_loss_has_dropped_are_uploaded_again(tmp_path, i
         ThreadedController(tmp_path / "original") as original,
         ThreadedController(tmp_path / "restored") as restored,
     ):
-        client, call = restored.client, restored.client._call
+        client, call = restored.client, restored.client._call_api
         job_id = client.submit_job(previous)
         job = build_job_with_tokenizer(tmp_path, b"block")
 
         def lose_first_upload(method, path, *arguments, **options):
             if method == "PUT" and path.startswith("/attachments/"):
-                client._call = call
-                return original.client._call(method, path, *arguments, **options)
+                client._call_api = call
+                return original.client._call_api(method, path, *arguments, **options)
             return call(method, path, *arguments, **options)
 
-        client._call = lose_first_upload
+        client._call_api = lose_first_upload
         if is_update:
             client.modify_job(
                 job_id, lambda old: replace(old, job=replace(old.job, model=job.model))
@@ -341,10 +340,10 @@ def late_failure(cluster, monkeypatch):
         return apply_transaction(transaction)
 
     has_failed = []
-    original = client_module._fetch_response
+    original = http.fetch_response
     apply_transaction = cluster.controller.store.apply
     cluster.failing_prefix = None
-    monkeypatch.setattr(client_module, "_fetch_response", fetch_response)
+    monkeypatch.setattr(http, "fetch_response", fetch_response)
     monkeypatch.setattr(cluster.controller.store, "apply", apply)
     return cluster
 

@@ -8,7 +8,9 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from soapstone.client import Client, parse_address, send_request
+from soapstone.client import Client
+from soapstone.client.arguments import parse_address
+from soapstone.client.http import send_request
 from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.controller.server import serve_controller
 from soapstone.protocol import api, messages

@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from soapstone import client
+from soapstone.client import Client, http
+from soapstone.client.responses import Response
 from soapstone.controller import shared_calls
 
 
@@ -56,6 +57,6 @@ def test_callers_share_only_a_read_that_begins_after_their_calls():
 
 def test_the_client_repeats_a_request_in_progress_beyond_its_timeout(monkeypatch):
     responses = [(202, b'{"error": "checking"}', None)] * 3 + [(200, b"[]", None)]
-    monkeypatch.setattr(client, "_fetch_response", lambda *_: client._Response(*responses.pop(0)))
-    assert client.Client("127.0.0.1:1", "token", timeout_seconds=0).list_jobs() == []
+    monkeypatch.setattr(http, "fetch_response", lambda *_: Response(*responses.pop(0)))
+    assert Client("127.0.0.1:1", "token", timeout_seconds=0).list_jobs() == []
     assert not responses

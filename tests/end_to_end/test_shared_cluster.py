@@ -8,7 +8,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from soapstone.client import Client, parse_address, send_request
+from soapstone.client import Client
+from soapstone.client.arguments import parse_address
+from soapstone.client.http import send_request
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.build import build_graph
 from soapstone.protocol import api

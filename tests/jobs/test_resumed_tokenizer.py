@@ -29,7 +29,7 @@ def submit_resume(request, tmp_path, monkeypatch):
         return body if path == "/attachments/missing" else responses[path.partition("?")[0]]
 
     client = Client("127.0.0.1:1", "token")
-    monkeypatch.setattr(client, "_call", get_response)
+    monkeypatch.setattr(client, "_call_api", get_response)
     monkeypatch.setattr(client, "get_job", {"job-1": source}.get)
 
     def submit_job(content):

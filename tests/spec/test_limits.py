@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.cli.options import build_planning
-from soapstone.client import Client
+from soapstone.client import Client, http
 from soapstone.data import parallel
 from soapstone.data.reader import SampleReader
 from soapstone.jobs.resolve import resolve_job
@@ -176,7 +176,7 @@ def test_reading_in_processes_needs_no_shared_memory(monkeypatch):
 
 @pytest.mark.parametrize("change", [{"seed": 10**5000}, {"name": "caf\udce9"}])
 def test_the_client_refuses_a_job_that_json_cannot_encode(tmp_path, monkeypatch, change):
-    monkeypatch.setattr(Client, "_send_to_active", lambda *_: pytest.fail("the job was sent"))
+    monkeypatch.setattr(http, "fetch_response", lambda *_: pytest.fail("the job was sent"))
     job = replace(resolve_job(write_job_file(tmp_path)), **change)
     with pytest.raises(InputError, match="cannot encode"):
         Client("http://127.0.0.1:1", "token").submit_job(job)

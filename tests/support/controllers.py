@@ -4,7 +4,8 @@ import multiprocessing
 import os
 import signal
 
-from soapstone.client import Client, find_channel_address
+from soapstone.client import Client
+from soapstone.client.http import find_channel_address
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.server import run_controller
 from soapstone.controller.timeouts import Timeouts

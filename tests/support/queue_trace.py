@@ -10,7 +10,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from soapstone.client import Client, find_channel_address
+from soapstone.client import Client
+from soapstone.client.http import find_channel_address
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.job import Job, Resources
 from tests.support.commands import (

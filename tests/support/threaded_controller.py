@@ -6,7 +6,9 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from soapstone.client import Client, parse_address, send_request
+from soapstone.client import Client
+from soapstone.client.arguments import parse_address
+from soapstone.client.http import send_request
 from soapstone.controller.http.application import build_application
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore

@@ -8,7 +8,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from soapstone.cli.stored_job import find_stored_job
-from soapstone.client import Client, check_token
+from soapstone.client import Client
+from soapstone.client.arguments import check_token
 from soapstone.outputs.directory import DirectoryLockedError, OutputDirectory
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, warn_user

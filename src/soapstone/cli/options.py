@@ -35,7 +35,7 @@ def _check_job_id(text: str) -> str:
 
 def _check_ca_file(path: Path | None) -> Path | None:
     if path is not None:
-        from soapstone.client import create_tls_context
+        from soapstone.client.arguments import create_tls_context
 
         create_tls_context(path, "--ca-file")
     return path

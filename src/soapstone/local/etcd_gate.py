@@ -20,7 +20,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from soapstone.atomic_files import write_atomically
-from soapstone.client import CONNECTION_ERRORS, send_request
+from soapstone.client.http import send_request
 from soapstone.controller.options import EtcdOptions
 from soapstone.local.etcd import is_available
 from soapstone.local.etcd_log import read_log_position
@@ -129,7 +129,7 @@ def _publish_position(options: EtcdOptions, url: str, position: LogPosition) -> 
 
 def _fetch_position(options: EtcdOptions, url: str) -> LogPosition | None:
     context = _build_context(options, ssl.Purpose.SERVER_AUTH)
-    with suppress(*CONNECTION_ERRORS, msgspec.DecodeError):
+    with suppress(OSError, msgspec.DecodeError):
         _, body = send_request(urlsplit(url), "GET", "/position", context, options.timeout_seconds)
         return msgspec.json.decode(body, type=LogPosition)
     return None

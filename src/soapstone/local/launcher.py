@@ -13,7 +13,8 @@ from typing import NamedTuple, Self
 from msgspec.structs import replace
 
 from soapstone.atomic_files import write_atomically, write_json
-from soapstone.client import Client, ClusterUnavailableError, find_channel_address
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.client.http import find_channel_address
 from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.controller.timeouts import Timeouts
 from soapstone.local.etcd import (

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from soapstone.atomic_files import try_lock
-from soapstone.client import find_channel_address
+from soapstone.client.http import find_channel_address
 from soapstone.local.tls_files import CA_FILE_NAME
 from soapstone.outputs.directory import OutputDirectory
 

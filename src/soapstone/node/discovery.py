@@ -11,7 +11,8 @@ import random
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from soapstone.client import find_channel_address
+import soapstone.client.adapter  # noqa: F401  Nodes that are forked later share this import.
+from soapstone.client.http import find_channel_address
 from soapstone.node.options import NodeOptions
 from soapstone.protocol import messages
 from soapstone.protocol.witness import ToWitness

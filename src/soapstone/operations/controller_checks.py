@@ -11,7 +11,8 @@ from urllib.parse import SplitResult
 
 import msgspec
 
-from soapstone.client import CONNECTION_ERRORS, parse_address, send_request
+from soapstone.client.arguments import parse_address
+from soapstone.client.http import send_request
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import ControllerStatus
 from soapstone.protocol.versions import VERSIONS
@@ -82,7 +83,7 @@ def _probe_controller(url: SplitResult, context: ssl.SSLContext) -> Probe | str:
         return Probe(
             status, _read_certificate_days(url, context) if url.scheme == "https" else None
         )
-    except (*CONNECTION_ERRORS, msgspec.DecodeError) as error:
+    except (OSError, msgspec.DecodeError) as error:
         return str(error)
 
 

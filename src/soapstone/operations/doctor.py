@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from soapstone.client import Client, ClusterUnavailableError, parse_address
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.client.arguments import parse_address
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.bucket_checks import check_lifecycle_rules
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers

@@ -1,6 +1,6 @@
 """The messages between the controller, node agents and workers.
 
-Session. An agent finds the active controller with `client.find_channel_address`, opens an
+Session. An agent finds the active controller with `find_channel_address`, opens an
 authenticated channel and sends `Join`. After `Welcome` it sends a `Heartbeat` every
 `heartbeat_seconds` and the controller answers each with `Ping`. Either side closes the channel
 after `timeout_seconds` without a byte. When the channel closes, the agent cancels its copies

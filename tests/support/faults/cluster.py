@@ -9,7 +9,8 @@ import socket
 
 import psutil
 
-from soapstone.client import Client, find_channel_address
+from soapstone.client import Client
+from soapstone.client.http import find_channel_address
 from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.local.etcd import build_etcd_command, try_replace_member
 from soapstone.node.options import NodeOptions

@@ -1,168 +1,38 @@
-"""A typed, blocking client of the controllers' HTTP API."""
+"""`Client`, with one typed method for each route of the HTTP API."""
 
-import http.client
 import secrets
-import ssl
 import sys
-import time
 import uuid
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from pathlib import Path
-from typing import NamedTuple, TypeVar
-from urllib.parse import SplitResult, quote, urlencode, urlsplit
+from typing import TypeVar
+from urllib.parse import quote, urlencode
 
-import msgspec
 from msgspec.structs import replace
 
+from soapstone.client.errors import ClusterUnavailableError, UntrustedClusterError
+from soapstone.client.failover import RequestSender
 from soapstone.protocol import api
-from soapstone.protocol.checkpoint import Address, HistoryRow
+from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.events import MAX_LISTED_EVENTS, Event
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Limits, Reservation
-from soapstone.protocol.request_order import (
-    NOT_APPLIED_STATUS,
-    OUTCOME_UNKNOWN_STATUS,
-    REQUEST_COUNT_HEADER,
-    REQUEST_ID_HEADER,
-    CountMismatch,
-)
 from soapstone.protocol.updates import ReadHistory
-from soapstone.protocol.updates import UpdateConflictError as UpdateConflictError
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.input_files import list_corpus_files
 from soapstone.spec.job import Ancestor, InputFile, Job
 from soapstone.spec.plan import Plan, StrategyName
-from soapstone.transport.address import is_loopback
 
 T = TypeVar("T")
 
-CONNECTION_ERRORS = (OSError, http.client.HTTPException)
-RETRY_SECONDS = 0.1
-ATTEMPT_TIMEOUT_SECONDS = 3.0
-MIN_UPLOAD_BYTES_PER_SECOND = 250_000
 TOKEN_BYTES = 32
-REQUEST_ID_BYTES = 8
-
-
-class ClusterUnavailableError(SoapstoneError):
-    """No active controller answered within the timeout. A change may or may not have applied."""
-
-
-class UntrustedClusterError(InputError, ClusterUnavailableError):
-    """No controller's certificate can be verified. Repeating the request would not help."""
-
-
-class InvalidTokenError(InputError):
-    """The controller does not accept the token."""
-
-
-class _Response(NamedTuple):
-    status: int
-    body: bytes
-    etag: str | None
-
-
-class _Result(NamedTuple):
-    """If `is_repeated`, an earlier attempt has failed, and may have applied."""
-
-    response: _Response
-    is_repeated: bool
-
-
-def check_token(token: str, name: str = "token") -> None:
-    """Raise InputError unless `token`, the value of `name`, fits a header. It omits the value."""
-    if not (token.isascii() and token.isprintable()):
-        raise InputError(f"{name}: expected one line of printable ASCII characters")
-
-
-def create_tls_context(ca_file: Path | None, name: str = "ca_file") -> ssl.SSLContext | None:
-    """Return a context that trusts `ca_file`, the value of `name`, or None without one."""
-    try:
-        return ssl.create_default_context(cafile=ca_file) if ca_file else None
-    except ssl.SSLError:
-        raise InputError(f"{name} {ca_file}: expected a certificate in PEM format") from None
-    except OSError as error:
-        raise InputError(f"{name} {ca_file}: {error.strerror}") from None
-
-
-def parse_address(address: str) -> SplitResult:
-    """Parse the URL of one controller. Without a scheme, it uses HTTPS, or on loopback HTTP."""
-    try:
-        url = urlsplit(address if "://" in address else f"https://{address}")
-        if "://" not in address and is_loopback(url.hostname or ""):
-            url = url._replace(scheme="http")
-        if url.scheme in ("http", "https") and url.hostname and url.port:
-            return url
-    except ValueError:
-        pass
-    raise InputError(f"address {address!r} is not of the form [http[s]://]host:port")
-
-
-def send_request(
-    url: SplitResult,
-    method: str,
-    path: str,
-    context: ssl.SSLContext | None,
-    timeout_seconds: float,
-    body: bytes | None = None,
-    token: str | None = None,
-) -> tuple[int, bytes]:
-    """Send one request to one controller, and return the response's status and body."""
-    headers = {} if token is None else {"Authorization": f"Bearer {token}"}
-    return _fetch_response(url, method, path, context, timeout_seconds, body, headers)[:2]
-
-
-def _fetch_response(
-    url: SplitResult,
-    method: str,
-    path: str,
-    context: ssl.SSLContext | None,
-    timeout_seconds: float,
-    body: bytes | None,
-    headers: Mapping[str, str],
-) -> _Response:
-    connection = (
-        http.client.HTTPSConnection(url.netloc, timeout=timeout_seconds, context=context)
-        if url.scheme == "https"
-        else http.client.HTTPConnection(url.netloc, timeout=timeout_seconds)
-    )
-    headers = {"Content-Type": "application/json", **headers}
-    try:
-        connection.request(method, api.API_PREFIX + path, body, headers)
-        response = connection.getresponse()
-        is_delimited = response.length is not None or response.chunked
-        content = response.read()
-        if not (is_delimited or _is_json(content)):  # The connection closed within the headers.
-            raise http.client.IncompleteRead(content)
-        return _Response(response.status, content, response.getheader("ETag"))
-    finally:
-        connection.close()
-
-
-def find_channel_address(
-    addresses: Sequence[str],
-    ca_file: Path | None = None,
-    timeout_seconds: float = 1.0,
-    accepts_standby: bool = False,
-) -> Address | None:
-    """Ask each controller once, and return the active one's address for nodes, or None."""
-    context = create_tls_context(ca_file)
-    for url in map(parse_address, addresses):
-        try:
-            _, body = send_request(url, "GET", "/controller", context, timeout_seconds)
-            controller = msgspec.json.decode(body, type=api.ControllerStatus)
-        except (*CONNECTION_ERRORS, msgspec.DecodeError):
-            continue
-        if controller.is_active or accepts_standby:
-            return str(url.hostname), controller.channel_port
-    return None
 
 
 class Client:
@@ -175,12 +45,7 @@ class Client:
     def __init__(
         self, address: str, token: str, timeout_seconds: float = 30.0, ca_file: Path | None = None
     ) -> None:
-        self._urls = [parse_address(part.strip()) for part in address.split(",")]
-        check_token(token)
-        self._token = token
-        self._timeout_seconds = timeout_seconds
-        self._context = create_tls_context(ca_file)
-        self._active_index = 0
+        self._sender = RequestSender(address, token, timeout_seconds, ca_file)
         self._histories: defaultdict[str, ReadHistory] = defaultdict(ReadHistory)
 
     def submit_job(
@@ -210,7 +75,7 @@ class Client:
         key = idempotency_key or uuid.uuid4().hex
         submission = api.Submission(specification, key, origin)
         with _report_if_unanswered(f"repeat it with the idempotency key {key} to get the job"):
-            status = self._call("POST", "/jobs", api.JobStatus, submission)
+            status = self._call_api("POST", "/jobs", api.JobStatus, submission)
         if is_stored:
             self._upload_lost_attachments(job)
         return status.job_id
@@ -221,7 +86,7 @@ class Client:
         It raises InputError if the job may not run on the cluster. No job is created.
         """
         files = list_corpus_files(specification.job)
-        results = self._call("POST", "/admission", list[api.KnownHashes | None], specification)
+        results = self._call_api("POST", "/admission", list[api.KnownHashes | None], specification)
         return [
             replace(file, content_hash=known.content_hash, blocks=known.blocks)
             for file, known in zip(files, results, strict=True)
@@ -231,7 +96,7 @@ class Client:
     def find_submission(self, idempotency_key: str) -> api.JobStatus | None:
         """Return the status of the job that this account has submitted with the key, if any."""
         path = f"/submission?idempotency_key={quote(idempotency_key, safe='')}"
-        return self._call("GET", path, api.JobStatus | None)  # type: ignore[arg-type]
+        return self._call_api("GET", path, api.JobStatus | None)  # type: ignore[arg-type]
 
     def list_jobs(
         self, limit: int | None = api.MAX_ENDED_JOBS, order: api.JobOrder = "submission"
@@ -242,7 +107,7 @@ class Client:
         """
         if order == "end":
             if limit is not None and limit <= api.MAX_ENDED_JOBS:
-                return self._call("GET", f"/jobs?order=end&limit={limit}", list[api.JobStatus])
+                return self._call_api("GET", f"/jobs?order=end&limit={limit}", list[api.JobStatus])
             jobs = self.list_jobs(None)  # Pages by end would miss a job that ends again meanwhile.
             ended = [job for job in jobs if job.is_final]
             ended.sort(key=lambda job: job.ended_at or job.submitted_at)
@@ -252,7 +117,7 @@ class Client:
         cursor = ""
         while True:
             page_size = min(remaining_count, api.MAX_ENDED_JOBS)
-            page = self._call("GET", f"/jobs?limit={page_size}{cursor}", list[api.JobStatus])
+            page = self._call_api("GET", f"/jobs?limit={page_size}{cursor}", list[api.JobStatus])
             statuses |= {status.job_id: status for status in page}
             ended = [status for status in page if status.is_final]
             remaining_count -= len(ended)
@@ -263,11 +128,11 @@ class Client:
 
     def get_summary(self) -> api.JobSummary:
         """Return the number of jobs in each state, and those that lack copies."""
-        return self._call("GET", "/summary", api.JobSummary)
+        return self._call_api("GET", "/summary", api.JobSummary)
 
     def get_status(self, job_id: str) -> api.JobStatus:
         """Return the job's status."""
-        return self._call("GET", _get_job_path(job_id), api.JobStatus)
+        return self._call_api("GET", _get_job_path(job_id), api.JobStatus)
 
     def get_specification(self, job_id: str) -> api.Specification:
         """Return the job and its planning options."""
@@ -299,10 +164,10 @@ class Client:
             # Blocks that the cluster has already lost must not prevent other changes.
             if not (is_stored or job.model.attachments == stored.job.model.attachments):
                 raise _build_tokenizer_error(job)
-            response = self._send_request("PUT", path, specification, {"If-Match": etag})
+            response = self._sender.send_request("PUT", path, specification, {"If-Match": etag})
             if response.status != HTTPStatus.PRECONDITION_FAILED:
                 break
-        status = _decode_result(response, api.JobStatus)
+        status = response.decode_result(api.JobStatus)
         self._histories[job_id].record_update(stored, specification)
         if is_stored:
             self._upload_lost_attachments(job)
@@ -310,22 +175,22 @@ class Client:
 
     def read_attachment_block(self, block_id: str) -> bytes | None:
         """Return a compressed block of a job's `model.attachments`, or None if it is not stored."""
-        return self._call("GET", _join_path("attachments", block_id), bytes | None)  # type: ignore[arg-type]
+        return self._call_api("GET", _join_path("attachments", block_id), bytes | None)  # type: ignore[arg-type]
 
     def get_plan(self, job_id: str) -> Plan | None:
         """Return the job's current plan, or None before it has one."""
-        return self._call("GET", _get_job_path(job_id, "plan"), Plan | None)  # type: ignore[arg-type]
+        return self._call_api("GET", _get_job_path(job_id, "plan"), Plan | None)  # type: ignore[arg-type]
 
     def get_timeline(self, job_id: str) -> api.MeasuredStep | None:
         """Return the job's last traced step, or None if the active controller has seen none."""
-        return self._call("GET", _get_job_path(job_id, "timeline"), api.MeasuredStep | None)  # type: ignore[arg-type]
+        return self._call_api("GET", _get_job_path(job_id, "timeline"), api.MeasuredStep | None)  # type: ignore[arg-type]
 
     def get_history(self, job_id: str, after_step: int = 0) -> list[HistoryRow]:
         """Return the rows of all committed steps after `after_step`, in order."""
         rows: list[HistoryRow] = []
         while True:
             path = _get_job_path(job_id, "history") + f"?after_step={after_step}"
-            page = self._call("GET", path, list[HistoryRow])
+            page = self._call_api("GET", path, list[HistoryRow])
             rows += page
             if len(page) < api.MAX_HISTORY_ROWS:
                 return rows
@@ -349,7 +214,7 @@ class Client:
             remaining_count = MAX_LISTED_EVENTS if limit is None else limit - len(events)
             query["limit"] = min(remaining_count, MAX_LISTED_EVENTS)
             parameters = {key: value for key, value in query.items() if value is not None}
-            page = self._call("GET", f"/events?{urlencode(parameters)}", list[Event])
+            page = self._call_api("GET", f"/events?{urlencode(parameters)}", list[Event])
             events = page + events if after is None else events + page
             if len(page) < MAX_LISTED_EVENTS:
                 return events
@@ -357,7 +222,9 @@ class Client:
 
     def list_checkpoints(self, job_id: str) -> list[api.CheckpointStatus]:
         """Return the steps whose state is stored, in order."""
-        return self._call("GET", _get_job_path(job_id, "checkpoints"), list[api.CheckpointStatus])
+        return self._call_api(
+            "GET", _get_job_path(job_id, "checkpoints"), list[api.CheckpointStatus]
+        )
 
     def pin_step(
         self, job_id: str, name: str, step: int | None = None, lifetime_seconds: float | None = 600
@@ -367,53 +234,53 @@ class Client:
         Repeating the call renews the pin, keeps its step and returns the current holders.
         """
         request = api.PinRequest(step, lifetime_seconds)
-        return self._call("PUT", _get_job_path(job_id, "pins", name), api.PinnedState, request)
+        return self._call_api("PUT", _get_job_path(job_id, "pins", name), api.PinnedState, request)
 
     def unpin_step(self, job_id: str, name: str) -> None:
         """Remove the pin `name`, if it exists."""
-        self._call("DELETE", _get_job_path(job_id, "pins", name), api.JobStatus)
+        self._call_api("DELETE", _get_job_path(job_id, "pins", name), api.JobStatus)
 
     def back_up_step(self, job_id: str, step: int | None = None) -> api.JobStatus:
         """Make the backup of the stored `step` (None: the latest) pending, due or not."""
         request = api.BackupRequest(step)
-        return self._call("POST", _get_job_path(job_id, "backups"), api.JobStatus, request)
+        return self._call_api("POST", _get_job_path(job_id, "backups"), api.JobStatus, request)
 
     def share_job(self, job_id: str, users: Sequence[str], is_shared: bool = True) -> api.JobStatus:
         """Let `users` export the job and resume from it, or end that."""
         change = api.ShareChange(tuple(users), is_shared)
-        return self._call("POST", _get_job_path(job_id, "share"), api.JobStatus, change)
+        return self._call_api("POST", _get_job_path(job_id, "share"), api.JobStatus, change)
 
     def pause_job(self, job_id: str) -> api.JobStatus:
         """Stop the job at its last committed step until `resume_job`."""
-        return self._call("POST", _get_job_path(job_id, "pause"), api.JobStatus)
+        return self._call_api("POST", _get_job_path(job_id, "pause"), api.JobStatus)
 
     def resume_job(self, job_id: str) -> api.JobStatus:
         """Continue a paused, failed or cancelled job. Other jobs are not changed."""
-        return self._call("POST", _get_job_path(job_id, "resume"), api.JobStatus)
+        return self._call_api("POST", _get_job_path(job_id, "resume"), api.JobStatus)
 
     def cancel_job(self, job_id: str) -> api.JobStatus:
         """End the job at its last committed step, which stays stored."""
-        return self._call("POST", _get_job_path(job_id, "cancel"), api.JobStatus)
+        return self._call_api("POST", _get_job_path(job_id, "cancel"), api.JobStatus)
 
     def rebuild_job(self, job_id: str, resumes_job: bool = True) -> api.JobStatus:
         """Recompute a stored step that has lost chunks for good; if `resumes_job`, train on."""
         request = api.RebuildRequest(resumes_job)
-        return self._call("POST", _get_job_path(job_id, "rebuild"), api.JobStatus, request)
+        return self._call_api("POST", _get_job_path(job_id, "rebuild"), api.JobStatus, request)
 
     def verify_job(
         self, job_id: str, from_step: int | None = None, to_step: int | None = None
     ) -> api.JobStatus:
         """Start recomputing committed steps. The status's `recomputation` shows the result."""
         request = api.VerifyRequest(from_step, to_step)
-        return self._call("POST", _get_job_path(job_id, "verify"), api.JobStatus, request)
+        return self._call_api("POST", _get_job_path(job_id, "verify"), api.JobStatus, request)
 
     def cancel_verification(self, job_id: str) -> api.JobStatus:
         """End `verify_job` without a result."""
-        return self._call("DELETE", _get_job_path(job_id, "verify"), api.JobStatus)
+        return self._call_api("DELETE", _get_job_path(job_id, "verify"), api.JobStatus)
 
     def get_verdict(self, ancestors: Sequence[Ancestor]) -> api.AncestorVerdict:
         """Return what the cluster knows against `ancestors`, whose jobs may have been deleted."""
-        return self._call("POST", "/verdict", api.AncestorVerdict, tuple(ancestors))
+        return self._call_api("POST", "/verdict", api.AncestorVerdict, tuple(ancestors))
 
     def delete_job(self, job_id: str, is_forced: bool = False) -> None:
         """Remove a finished, failed or cancelled job with its history and stored state.
@@ -421,103 +288,103 @@ class Client:
         Unless `is_forced`, this waits for the job's pending backups, and is refused if they fail.
         """
         query = "?force=true" if is_forced else ""
-        self._call("DELETE", _get_job_path(job_id) + query, type(None))
+        self._call_api("DELETE", _get_job_path(job_id) + query, type(None))
 
     def get_backup(self, url: str) -> api.BackupDescription:
         """Have the cluster read the backup at `url`, which only its Unix account can open."""
-        return self._call("GET", f"/backup?url={quote(url, safe='')}", api.BackupDescription)
+        return self._call_api("GET", f"/backup?url={quote(url, safe='')}", api.BackupDescription)
 
     def list_nodes(self) -> list[api.NodeStatus]:
         """Return every node that has ever joined, by name."""
-        return self._call("GET", "/nodes", list[api.NodeStatus])
+        return self._call_api("GET", "/nodes", list[api.NodeStatus])
 
     def get_cluster(self) -> Cluster:
         """Return the nodes that can run jobs now, as the planner sees them."""
-        return self._call("GET", "/cluster", Cluster)
+        return self._call_api("GET", "/cluster", Cluster)
 
     def get_metadata_health(self) -> api.MetadataHealth:
         """Return the faults of the metadata store that the active controller knows."""
-        return self._call("GET", "/metadata", api.MetadataHealth)
+        return self._call_api("GET", "/metadata", api.MetadataHealth)
 
     def get_recovery(self) -> api.Recovery:
         """Return whether the cluster needs `accept_loss`, and which jobs that would seal."""
-        return self._call("GET", "/recovery", api.Recovery)
+        return self._call_api("GET", "/recovery", api.Recovery)
 
     def accept_loss(self) -> api.Recovery:
         """Begin a new timeline from the latest reachable metadata, and return the successors."""
-        return self._call("POST", "/recovery", api.Recovery)
+        return self._call_api("POST", "/recovery", api.Recovery)
 
     def list_queue(self) -> list[api.QueueEntry]:
         """Return the jobs that have not ended, with estimated starts, in order of submission."""
-        return self._call("GET", "/queue", list[api.QueueEntry])
+        return self._call_api("GET", "/queue", list[api.QueueEntry])
 
     def list_usage(self) -> list[api.UserUsage]:
         """Return what each user holds and has used, by name."""
-        return self._call("GET", "/usage", list[api.UserUsage])
+        return self._call_api("GET", "/usage", list[api.UserUsage])
 
     def list_users(self) -> dict[str, Limits]:
         """Return the limits of every account, by name."""
-        return self._call("GET", "/users", dict[str, Limits])
+        return self._call_api("GET", "/users", dict[str, Limits])
 
     def add_user(self, name: str, limits: Limits | None = None) -> str:
         """Create an account and return its token. Only the token's hash is sent."""
         token = secrets.token_hex(TOKEN_BYTES)
         account = Account(hash_token(token), limits or Limits())
         with _report_if_unanswered(f"the token of user {name} is {token}"):
-            self._call("PUT", _join_path("users", name), type(None), account)
+            self._call_api("PUT", _join_path("users", name), type(None), account)
         return token
 
     def set_limits(self, name: str, limits: Limits) -> None:
         """Replace an account's quotas and role."""
-        self._call("PUT", _join_path("users", name, "limits"), type(None), limits)
+        self._call_api("PUT", _join_path("users", name, "limits"), type(None), limits)
 
     def update_limits(self, name: str, change: api.LimitsChange) -> None:
         """Change some of an account's quotas and role, and keep the others."""
-        self._call("PATCH", _join_path("users", name, "limits"), type(None), change)
+        self._call_api("PATCH", _join_path("users", name, "limits"), type(None), change)
 
     def replace_token(self, name: str) -> str:
         """Revoke an account's token, and return its new one."""
         token = secrets.token_hex(TOKEN_BYTES)
         change = api.TokenChange(hash_token(token))
         with _report_if_unanswered(f"the token of user {name} is {token}"):
-            self._call("PUT", _join_path("users", name, "token"), type(None), change, token)
+            self._call_api("PUT", _join_path("users", name, "token"), type(None), change, token)
         return token
 
     def remove_user(self, name: str) -> None:
         """Remove an account whose jobs have all ended, if it exists."""
-        self._call("DELETE", _join_path("users", name), type(None))
+        self._call_api("DELETE", _join_path("users", name), type(None))
 
     def list_reservations(self) -> dict[str, Reservation]:
         """Return the reservations, by name."""
-        return self._call("GET", "/reservations", dict[str, Reservation])
+        return self._call_api("GET", "/reservations", dict[str, Reservation])
 
     def set_reservation(self, name: str, reservation: Reservation) -> None:
         """Create or replace a reservation."""
-        self._call("PUT", _join_path("reservations", name), type(None), reservation)
+        self._call_api("PUT", _join_path("reservations", name), type(None), reservation)
 
     def remove_reservation(self, name: str) -> None:
         """Remove a reservation, if it exists."""
-        self._call("DELETE", _join_path("reservations", name), type(None))
+        self._call_api("DELETE", _join_path("reservations", name), type(None))
 
     def lift_quarantine(self, name: str) -> None:
         """Let node `name` compute again, if it is quarantined."""
-        self._call("DELETE", _join_path("quarantines", name), type(None))
+        self._call_api("DELETE", _join_path("quarantines", name), type(None))
 
     def set_draining(self, names: Sequence[str], is_draining: bool) -> None:
         """Take nodes out of service, or return them to it."""
-        self._call("POST", "/drains", type(None), api.DrainChange(tuple(names), is_draining))
+        self._call_api("POST", "/drains", type(None), api.DrainChange(tuple(names), is_draining))
 
     def remove_nodes(self, names: Sequence[str]) -> None:
         """Forget drained and disconnected nodes that hold no needed copy."""
-        self._call("POST", "/nodes/removals", type(None), api.NodeRemoval(tuple(names)))
+        self._call_api("POST", "/nodes/removals", type(None), api.NodeRemoval(tuple(names)))
 
     def list_drain_blockers(self) -> dict[str, api.DrainBlocker | None]:
         """Return, for each node that is out of service, why it is still needed, or None."""
-        return self._call("GET", "/drains/blockers", dict[str, api.DrainBlocker | None])
+        return self._call_api("GET", "/drains/blockers", dict[str, api.DrainBlocker | None])
 
     def list_drains(self) -> dict[str, bool]:
         """Return, for each node that is out of service, whether it can be switched off."""
-        return self._call("GET", "/drains", dict[str, bool])
+        return self._call_api("GET", "/drains", dict[str, bool])
 
     def _store_attachments(self, job: Job) -> bool:
         """Upload the blocks that the cluster lacks. Return whether all of them were found."""
@@ -525,21 +392,23 @@ class Client:
             return True
         from soapstone.models.attachments import find_source_blocks
 
-        missing_ids = set(self._call("POST", "/attachments/missing", list[str], block_ids))
+        missing_ids = set(self._call_api("POST", "/attachments/missing", list[str], block_ids))
         blocks = find_source_blocks(job, missing_ids)
         for block_id, block in blocks.items():
-            self._call("PUT", _join_path("attachments", block_id), type(None), zlib.compress(block))
+            self._call_api(
+                "PUT", _join_path("attachments", block_id), type(None), zlib.compress(block)
+            )
         return len(blocks) == len(missing_ids)
 
     def _upload_lost_attachments(self, job: Job) -> None:
-        """Without nodes, a restore can lose blocks between their upload and the job's request."""
+        """Upload again the blocks that a metadata restore lost before the job's request applied."""
         with suppress(SoapstoneError):  # That request has applied, so its result must be returned.
             self._store_attachments(job)
 
     def _read_specification(self, job_id: str) -> tuple[api.Specification, str]:
         """Return the job's specification and its ETag."""
-        response = self._send_request("GET", _get_job_path(job_id, "specification"))
-        return _decode_result(response, api.Specification), str(response.etag)
+        response = self._sender.send_request("GET", _get_job_path(job_id, "specification"))
+        return response.decode_result(api.Specification), str(response.etag)
 
     def _inherits_attachments(self, job: Job, origin: Origin | None) -> bool:
         """Return whether `job` resumes from a job or a backup that has the same attachments."""
@@ -552,7 +421,7 @@ class Client:
             return source is not None and source.model.attachments == job.model.attachments
         return False
 
-    def _call(
+    def _call_api(
         self,
         method: str,
         path: str,
@@ -560,82 +429,9 @@ class Client:
         request: object = None,
         new_token: str | None = None,
     ) -> T:
-        """`new_token` is one by which the request itself may replace this client's token."""
-        response = self._send_request(method, path, request, new_token=new_token)
-        return _decode_result(response, response_type)
-
-    def _send_request(
-        self,
-        method: str,
-        path: str,
-        request: object = None,
-        extra_headers: Mapping[str, str] | None = None,
-        new_token: str | None = None,
-    ) -> _Response:
-        """Repeat a request under one id until it has applied or is refused (`request_order`)."""
-        try:
-            body = None if request is None else msgspec.json.encode(request)
-        except ValueError as error:  # An integer of thousands of digits, or a surrogate in a path.
-            raise InputError(f"cannot encode the request {method} {path}: {error}") from None
-        headers = {
-            "Authorization": f"Bearer {self._token}",
-            REQUEST_ID_HEADER: secrets.token_hex(REQUEST_ID_BYTES),
-            REQUEST_COUNT_HEADER: "0",
-            **(extra_headers or {}),
-        }
-        may_have_applied = False
-        while True:
-            response, is_repeated = self._send_to_active(method, path, body, headers)
-            status = response.status
-            may_have_applied |= is_repeated
-            if status == OUTCOME_UNKNOWN_STATUS and may_have_applied:
-                raise ClusterUnavailableError(
-                    f"the response to {method} {path} was lost, and the cluster no longer knows "
-                    "whether the request has applied"
-                )
-            if status in (NOT_APPLIED_STATUS, OUTCOME_UNKNOWN_STATUS):
-                mismatch = _decode_response(response.body, CountMismatch)
-                headers[REQUEST_COUNT_HEADER] = str(mismatch.request_count)
-                may_have_applied = False
-            elif status == 401 and may_have_applied and new_token is not None:
-                headers["Authorization"], new_token = f"Bearer {new_token}", None
-            elif status != 202:  # A check or a backup is in progress, which is not a timeout.
-                return response
-
-    def _send_to_active(
-        self, method: str, path: str, body: bytes | None, headers: dict[str, str]
-    ) -> _Result:
-        deadline = time.monotonic() + self._timeout_seconds
-        timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
-        timeout_seconds += len(body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
-        is_repeated = False
-        while True:
-            failures, untrusted_count = [], 0
-            summary = "no controller answered"
-            first_index = self._active_index
-            for offset in range(len(self._urls)):
-                index = (first_index + offset) % len(self._urls)
-                url = self._urls[index]
-                try:
-                    response = _fetch_response(
-                        url, method, path, self._context, timeout_seconds, body, headers
-                    )
-                except CONNECTION_ERRORS as error:
-                    failures.append(f"{url.netloc}: {error}")
-                    is_repeated = True
-                    untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
-                    continue
-                if response.status != 503:
-                    self._active_index = index
-                    return _Result(response, is_repeated)
-                is_repeated = True
-                summary = "the cluster cannot serve the request"
-                failures.append(f"{url.netloc}: {_decode_error(response.status, response.body)}")
-            if untrusted_count == len(self._urls):
-                raise UntrustedClusterError(f"check --ca-file ({'; '.join(failures)})")
-            if time.monotonic() >= deadline:
-                raise ClusterUnavailableError(f"{summary} ({'; '.join(failures)})")
-            time.sleep(RETRY_SECONDS)
+        """Send `request`, and return the decoded result. See `RequestSender.send_request`."""
+        response = self._sender.send_request(method, path, request, new_token=new_token)
+        return response.decode_result(response_type)
 
 
 def _build_tokenizer_error(job: Job) -> InputError:
@@ -662,35 +458,3 @@ def _get_job_path(job_id: str, *segments: str) -> str:
 
 def _join_path(*segments: str) -> str:
     return "".join("/" + quote(segment, safe="") for segment in segments)
-
-
-def _is_json(content: bytes) -> bool:
-    try:
-        msgspec.json.decode(content, type=msgspec.Raw)
-    except msgspec.DecodeError:
-        return False
-    return True
-
-
-def _decode_result(response: _Response, response_type: type[T]) -> T:
-    """Return the body of a successful `response`, or raise the error that it reports."""
-    if response.status == 200:
-        return _decode_response(response.body, response_type)
-    message = _decode_error(response.status, response.body)
-    if response.status == 401:
-        raise InvalidTokenError(message)
-    raise (InputError if response.status < 500 else SoapstoneError)(message)
-
-
-def _decode_response(body: bytes, response_type: type[T]) -> T:
-    try:
-        return msgspec.json.decode(body, type=response_type)
-    except msgspec.DecodeError as error:
-        raise SoapstoneError(f"invalid response {body[:200]!r}: {error}") from error
-
-
-def _decode_error(status: int, body: bytes) -> str:
-    try:
-        return msgspec.json.decode(body, type=api.ErrorResponse).error
-    except msgspec.DecodeError:
-        return f"HTTP status {status}: {body[:200].decode(errors='replace')}"

@@ -19,3 +19,8 @@ def test_an_invalid_ca_file_is_refused(tmp_path, name, reason):
     (tmp_path / "text").write_text("no certificate")
     with pytest.raises(InputError, match=f"ca_file .*{name}: .*{reason}"):
         Client(ADDRESS, "secret", ca_file=tmp_path / name)
+
+
+def test_an_address_with_credentials_is_refused():
+    with pytest.raises(InputError, match="is not of the form"):
+        Client("https://user@127.0.0.1:1", "secret")
