@@ -1,13 +1,14 @@
-# The override for a false RoPE table is refused for two Gemma configs (open)
+# The override for a false RoPE table was refused for two Gemma configs
 
 **Found by.** An independent model tester, clients.
 
-**Symptom.** If `rope_parameters` has only `sliding_attention`, the override that the error names is refused too.
+**Symptom.** If `rope_parameters` had only `sliding_attention`, the override that the error named was refused too. By reading: in such a
+config, an override of `full_attention` silently replaced `rope_scaling` instead of being merged with it.
 
-**Cause.** `_set_value` takes a table of layer types without `full_attention` for a flat table.
+**Cause.** `_set_value` guessed from the keys of `rope_parameters` whether it has one table for each layer type.
 
-**Fix.** Open, and not attempted: resumes apply the overrides again, and must give the stored configs.
+**Fix.** The family decides that. Before an override applies, `rope_scaling` is copied to its place in `rope_parameters`.
 
-**Cost.** The user must remove the false value from the config.
+**Cost.** `train` refuses to resume a job that lost its `rope_scaling` in that way, until an override states the stored table.
 
-**Test.** `test_the_named_override_works_without_a_full_attention_table` in `tests/known_issues/test_model_inputs.py`.
+**Test.** `test_the_named_override_works_without_a_full_attention_table` and the test after it, in `tests/jobs/test_overrides.py`.

@@ -1,6 +1,6 @@
 # An update from the previous release's client dropped new fields
 
-**Found by** an independent model tester, operator, by reading, while this round's fixes added fields to `Job`. No release had the bug.
+**Found by** an independent model tester, operator, by reading, while later fixes added fields to `Job`. No release had the bug.
 
 **How it showed.** An update reads the specification, edits it and writes it back. A client of 61a24c2 leaves out the fields that it does not know.
 That would have reset `patterns_hash` and a backup's `ancestors` silently, and refused every update of a job with `gradient_version` 2.

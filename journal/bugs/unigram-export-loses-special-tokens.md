@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_rewrite_for_exact_scores_keeps_additional_special_tokens` in `tests/models/test_tokenizer_pipelines.py`; `tests/known_issues/test_model_inputs.py`.
+**Test.** `test_a_rewrite_for_exact_scores_keeps_additional_special_tokens` in `tests/models/test_tokenizer_pipelines.py`.

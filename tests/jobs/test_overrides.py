@@ -16,6 +16,7 @@ from soapstone.spec.fingerprint import compute_job_fingerprint
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 
+DEFAULT = {"rope_type": "default"}
 LINEAR = {"rope_type": "linear", "factor": 2.0, "rope_theta": 500.0}
 LLAMA3 = {"rope_type": "llama3", "factor": 2.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
 
@@ -209,3 +210,24 @@ def test_the_named_override_lifts_the_refusal_of_a_false_table(tmp_path, family,
     job = resolve_job(path, [override])
     assert parse_architecture(job.model.config).rotary.scaling == "default"
     assert resolve_job(path, [override], previous=job) == job
+
+
+@pytest.mark.parametrize(
+    ("scaling", "sliding_table"),
+    [(False, {"rope_type": "default"}), ({"rope_type": "linear", "factor": 2.0}, False)],
+)
+def test_the_named_override_works_without_a_full_attention_table(tmp_path, scaling, sliding_table):
+    config = {"rope_scaling": scaling, "rope_parameters": {"sliding_attention": sliding_table}}
+    path = write_job_file(tmp_path, "gemma3_text", config=config)
+    with pytest.raises(InputError, match="must be tables") as error:
+        resolve_job(path)
+    job = resolve_job(path, [str(error.value).rpartition(", set ")[2].replace(" ", "")])
+    assert job.model.config["rope_parameters"]["sliding_attention"]["rope_type"] == "default"
+
+
+def test_an_override_of_the_full_attention_table_keeps_rope_scaling(tmp_path):
+    config = {"rope_scaling": LINEAR, "rope_parameters": {"sliding_attention": DEFAULT}}
+    path = write_job_file(tmp_path, "gemma3_text", config=config)
+    job = resolve_job(path, ["model.overrides.rope_parameters.full_attention.rope_theta=700"])
+    rotary = parse_architecture(job.model.config).rotary
+    assert (rotary.scaling, rotary.factor, rotary.theta) == ("linear", 2.0, 700)

@@ -123,21 +123,33 @@ def _check_json_value(key: str, value: object) -> None:
 
 def _set_value(config: dict[str, Any], key: str, value: Any) -> None:
     """Set `key`, and keep `rope_scaling` equal to its table in `rope_parameters`."""
-    tables = config.get("rope_parameters")
-    tables = tables if isinstance(tables, dict) else {}
-    table = tables.get("full_attention") or tables
-    if key == "rope_scaling" and table and isinstance(value, dict):
+    has_scaled_table = bool(_get_scaled_table(config))
+    if key == "rope_scaling" and has_scaled_table and isinstance(value, dict):
         key = "rope_parameters"
-        value = value if table is tables else {"full_attention": value}
-    elif key == "rope_parameters" and not tables and (scaling := config.get("rope_scaling")):
-        config[key] = {"full_attention": scaling} if has_layer_rope_tables(config) else scaling
+        value = _nest_scaled_table(config, value)
+    elif key == "rope_parameters" and not has_scaled_table and config.get("rope_scaling"):
+        nested = _nest_scaled_table(config, config["rope_scaling"])
+        config[key] = _merge_values(config.get(key), nested)
     config[key] = _merge_values(config.get(key), value)
     if key == "rope_parameters" and isinstance(value, dict):
-        table = config[key].get("full_attention") or config[key]
+        table = _get_scaled_table(config)
         if config.get("rope_scaling"):
             config["rope_scaling"] = table
-        if "rope_theta" in config and isinstance(table, dict):
+        if "rope_theta" in config:
             config["rope_theta"] = table.get("rope_theta", config["rope_theta"])
+
+
+def _get_scaled_table(config: dict[str, Any]) -> dict[str, Any]:
+    """Return the part of `rope_parameters` that corresponds to `rope_scaling`, or {}."""
+    table = config.get("rope_parameters")
+    if has_layer_rope_tables(config) and isinstance(table, dict):
+        table = table.get("full_attention")
+    return table if isinstance(table, dict) else {}
+
+
+def _nest_scaled_table(config: dict[str, Any], table: Any) -> Any:
+    """Return the `rope_parameters` that hold only `table`, a value of `rope_scaling`."""
+    return {"full_attention": table} if has_layer_rope_tables(config) else table
 
 
 def _set_other_spellings(config: dict[str, Any], override: dict[str, Any]) -> None:
