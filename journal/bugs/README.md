@@ -142,7 +142,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A full disk deleted the only copy in its rack](full-disk-loses-second-rack.md)
 - [Tokenizer blocks that a full disk had refused counted as copies](full-disk-loses-tokenizer-copies.md)
 - [A controller on etcd did not start on a full disk](full-disk-stops-controller-start.md)
-- [The override for a false RoPE table is refused for two Gemma configs (open)](gemma-false-table-hint-is-refused.md)
+- [The override for a false RoPE table was refused for two Gemma configs](gemma-false-table-hint-is-refused.md)
 - [Gemma's `rope_scaling.type` is applied, unlike in Transformers](gemma-rope-type-differs.md)
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
 - [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
@@ -426,6 +426,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A stale update got the ETag of a later read](stale-update-gets-newer-etag.md)
 - [A returning holder deleted a log that it had not read](stalled-holder-deletes-unread-rows.md)
 - [`steps.jsonl` and `job.json` were never compared with the job](step-log-keeps-other-history.md)
+- [`steps.jsonl` lacked steps after `recover --accept-loss`](step-log-lacks-sealed-steps.md)
 - [A line of the step log took quadratic time in the number of phases](step-log-quadratic-in-phases.md)
 - [A step was written before the previous commit had freed its space](step-written-before-deletion.md)
 - [A store's handshake had no deadline](store-handshake-deadline.md)

@@ -1,6 +1,7 @@
 """A directory of `train` holds one job, through interruptions, moves and concurrent readers."""
 
 import contextlib
+import os
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -121,6 +122,7 @@ def test_recover_continues_a_job_whose_metadata_and_witnesses_are_lost(tmp_path)
         train.wait_for_exit(130)
     for name in ("controller0", "node0/replica", "node1/replica"):
         shutil.rmtree(output / "state" / name)
+    os.truncate(output / "steps.jsonl", 1)  # A kill can lose the last lines.
     error = run_command(*arguments, 2, status=1).stderr
     assert "1 of 3 witnesses have answered" in error and f"--directory {output}" in error
     assert "continues as" in run_command("recover", "--directory", output, "--accept-loss").stdout

@@ -15,11 +15,11 @@ from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 
 
-def run_until_submission(monkeypatch, job_path, job, committed_step):
+def run_until_submission(monkeypatch, job_path, job, committed_step, start_step=0):
     """Return the job that `train` runs if its cluster has `job`, and its log has no step."""
     cluster = MagicMock()
     cluster.__enter__.return_value.create_client.return_value.get_job.return_value = job
-    status = MagicMock(step=committed_step, start_step=0)
+    status = MagicMock(step=committed_step, start_step=start_step)
     submit = MagicMock(side_effect=RuntimeError("submitted"))
     monkeypatch.setattr(training, "EmbeddedCluster", lambda *_, **__: cluster)
     monkeypatch.setattr(stored_job, "find_stored_job", lambda *_: status)
@@ -32,14 +32,17 @@ def run_until_submission(monkeypatch, job_path, job, committed_step):
 
 
 @pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-@pytest.mark.parametrize(("committed_step", "expected_file_count"), [(0, 2), (1, 1)])
+@pytest.mark.parametrize(
+    ("committed_step", "start_step", "expected_file_count"),
+    [(0, 0, 2), (1, 0, 1), pytest.param(1, 1, 1, id="successor")],
+)
 def test_only_a_started_job_keeps_its_files(
-    tmp_path, monkeypatch, committed_step, expected_file_count
+    tmp_path, monkeypatch, committed_step, start_step, expected_file_count
 ):
     job_path = write_job_file(tmp_path, data={"paths": ["*.bin"]})
     job = resolve_job(job_path)
     shutil.copy(tmp_path / "tokens.bin", tmp_path / "further.bin")
-    resumed = run_until_submission(monkeypatch, job_path, job, committed_step)
+    resumed = run_until_submission(monkeypatch, job_path, job, committed_step, start_step)
     assert len(resumed.data.files) == expected_file_count
 
 

@@ -105,6 +105,30 @@ def test_train_refuses_the_state_of_another_cluster():
     assert read_relative_tree(Path("run")) == expected
 
 
+@pytest.mark.parametrize("logged_step_count", [0, 1, 3])
+def test_the_log_of_a_successor_has_the_steps_of_its_sealed_predecessors(
+    job, directory, logged_step_count
+):
+    with StepLog(directory, job) as log:
+        log.remove_steps_after(logged_step_count)
+    histories = {
+        "job-a": build_rows([1, 2, 7]),  # Its successor has started from an earlier, kept step.
+        "job-b": build_rows([1, 2, 3])[2:],
+        "job-1": build_rows([1, 2, 3, 4])[3:],
+    }
+    client = build_client(job, [])
+    client.get_status.return_value = build_status(start_step=3, step=4)
+    client.list_jobs.return_value = [
+        build_status(job_id="job-a", step=3, successor_job_id="job-b"),
+        build_status(job_id="job-b", start_step=2, step=3, successor_job_id="job-1"),
+    ]
+    client.get_history.side_effect = lambda job_id, after_step=0: histories[job_id]
+    with build_follower(client, job, directory, owns_log=True) as follower:
+        follower.poll()
+    lines = read_steps(directory.path)
+    assert [(line["step"], line["loss"]) for line in lines] == [(1, 1), (2, 2), (3, 3), (4, 4)]
+
+
 @pytest.mark.parametrize("losses", [[], [1], [1, 7], [1, 7, 8, 9], [6, 7]])
 def test_train_removes_lines_of_another_history(job, directory, losses):
     with build_follower(build_client(job, losses), job, directory, owns_log=True) as follower:

@@ -82,8 +82,7 @@ class Training:
             try:
                 client = self._connect_client(cluster, job)
                 stored = stored_job.find_stored_job(client, self.directory)
-                if previous is None and stored is not None and stored.step > stored.start_step:
-                    started = client.get_job(stored.job_id)
+                if previous is None and (started := _fetch_started_job(client, stored)):
                     job = self._resolve_unlogged_job(job, started, overrides, origin_options)
                 elif new_job_error is not None:
                     raise new_job_error
@@ -252,7 +251,7 @@ class Training:
         status = self._submit_or_resume(client, stored, specification)
         self.directory.check_location()
         self.directory.write_job(specification.job)
-        if status.start_step < status.step < status.last_step:
+        if specification.job.start_step < status.step < status.last_step:
             print(describe_remaining_steps(specification.job, status.step), flush=True)
         cluster.wait_for_nodes(functools.partial(print, flush=True))
         monitor = TrainMonitor(cluster, self.directory.state_path, self.pause_timeout_seconds)
@@ -300,7 +299,8 @@ class Training:
         if status is not None:
             stored_job.record_job_id(self.directory, status.job_id)
             stored = client.get_specification(status.job_id)
-            if status.step > status.start_step:  # `steps.jsonl` may have lost its rows.
+            start_step = stored.job.start_step
+            if status.step > start_step:  # `steps.jsonl` may have lost its rows.
                 with prefix_errors(self.job_path):
                     check_same_files(stored.job, specification.job, self.accepts_timestamps)
             if not list_changes(stored.job, specification.job):
@@ -317,9 +317,9 @@ class Training:
                 ):
                     client.update_job(status.job_id, specification)
                 return client.resume_job(status.job_id)
-            if status.step == status.start_step:
+            if status.step == start_step:
                 status = client.cancel_job(status.job_id)
-            if status.step > status.start_step:
+            if status.step > start_step:
                 self._check_unchanged(stored.job, specification.job)
             client.delete_job(status.job_id)
         planning = specification.planning
@@ -333,3 +333,11 @@ class Training:
         )
         stored_job.record_job_id(self.directory, job_id)  # A later timeline changes the id.
         return client.get_status(job_id)
+
+
+def _fetch_started_job(client: Client, status: JobStatus | None) -> Job | None:
+    """Return the job of `status` if it, or a sealed job that it continues, has committed a step."""
+    if status is None:
+        return None
+    job = client.get_job(status.job_id)
+    return job if status.step > job.start_step else None

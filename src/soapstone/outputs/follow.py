@@ -52,6 +52,7 @@ class JobFollower:
         self._written_job = job
         self._owns_log = owns_log
         self._initial_step: int | None = None
+        self._has_inherited_steps = False
         self._display = display
         self._last_row: HistoryRow | None = None
         # The shown steps, or until there is one, those of the last generation.
@@ -96,6 +97,7 @@ class JobFollower:
         if self._directory is not None:
             self._directory.check_location()
         self._remove_lost_steps(status)
+        self._append_inherited_steps(status)
         known_step = self._last_row.metrics.step if self._last_row else self._job.start_step
         rows = (
             self._client.get_history(self._job_id, known_step) if status.step > known_step else []
@@ -149,6 +151,16 @@ class JobFollower:
         if status.step > self._initial_step or status.state in ("running", "finished"):
             self._log.remove_steps_after(self._initial_step)
             self._initial_step = None
+
+    def _append_inherited_steps(self, status: JobStatus) -> None:
+        """Append the steps of sealed predecessors that the log lacks, at the first poll."""
+        log = self._log
+        if self._has_inherited_steps or log is None or log.last_step >= status.start_step:
+            return
+        rows = _fetch_inherited_rows(self._client, status)
+        self._compare_rows(rows)
+        log.append_rows([row for row in rows if row.metrics.step > log.last_step])
+        self._has_inherited_steps = True
 
     def _compare_rows(self, rows: list[HistoryRow]) -> None:
         if self._directory is None or self._log is None:
@@ -228,6 +240,17 @@ class JobFollower:
         self._summary_due_at = time.monotonic() + SUMMARY_INTERVAL_SECONDS
         summary = build_summary(self._totals, status.peak_memory_bytes, status.recovery_count)
         write_json(self._directory.summary_path, summary)
+
+
+def _fetch_inherited_rows(client: Client, status: JobStatus) -> list[HistoryRow]:
+    """Return the rows up to `status.start_step` of the sealed jobs that the job continues."""
+    predecessors = {item.successor_job_id: item for item in client.list_jobs(limit=None)}
+    rows: list[HistoryRow] = []
+    while (predecessor := predecessors.get(status.job_id)) is not None:
+        history = client.get_history(predecessor.job_id)
+        rows = [row for row in history if row.metrics.step <= status.start_step] + rows
+        status = predecessor
+    return rows
 
 
 def _is_backing_up(status: JobStatus) -> bool:

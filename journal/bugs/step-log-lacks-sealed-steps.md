@@ -1,0 +1,16 @@
+# `steps.jsonl` lacked steps after `recover --accept-loss`
+
+**Found by.** A run that killed `train` and then accepted the loss of its metadata.
+
+**Symptom.** The file lacked the step from which the successor started, and the next `train` cut it at that gap.
+
+**Cause.** A kill can lose the last lines, which `train` restores from the job's history. A successor's history begins after its start step.
+`train` also took a successor without a step of its own for a job that had never started.
+
+**Fix.** `JobFollower` appends the missing lines from the histories of the sealed predecessors. A job has started if its step exceeds the
+`start_step` of its specification.
+
+**Cost.** One listing of the jobs, only if the file ends before the successor's start. Rows that the accepted metadata lacks stay missing.
+
+**Tests.** `test_the_log_of_a_successor_has_the_steps_of_its_sealed_predecessors` in `tests/outputs/test_one_history.py`,
+`tests/outputs/test_lost_step_log.py` and `tests/end_to_end/test_train_directory.py`.
