@@ -133,7 +133,7 @@ An absent key has the default that Transformers gives it.
 - The embedding row of `pad_token_id` starts at zero and gets no gradient from look-ups. Its
   occurrences in the data still count as targets.
 - `gpt2` drops out 10% by default. The masks differ from PyTorch's.
-- Metadata and generation settings are kept for the export (`INERT_KEYS` in
+- Metadata and generation settings are kept for the export (`IGNORED_KEYS` in
   `models/config_keys.py`), as are null values and keys that start with `_`.
 - Any other key is refused by name, even if Transformers would ignore it: a misspelled key, or
   `sliding_window` in a `llama` config. A redundant key, such as `rope_theta` in `gpt_neox`, must equal the effective one.

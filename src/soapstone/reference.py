@@ -75,7 +75,7 @@ def _round_to_pages(byte_count: int) -> int:
 
 
 def _allocate_parameter_arrays(encodings: Mapping[Parameter, Encoding]) -> ParameterArrays:
-    """All arrays share one allocation, because each allocation rounds up to a huge page."""
+    """Return zeroed arrays in one allocation, because each one rounds up to a huge page."""
     sizes = [parameter.region.get_size_bytes(item) for parameter, item in encodings.items()]
     offsets = [0, *accumulate(-(-size // _LINE_BYTES) * _LINE_BYTES for size in sizes)]
     memory = _allocate_zeros((1, offsets.pop()), np.uint8)
@@ -111,7 +111,9 @@ class _GraphWalker:
     def __init__(
         self, graph: Graph, weights: ParameterArrays, accumulators: ParameterArrays, max_rows: int
     ) -> None:
-        self._graph, self._weights, self._accumulators = graph, weights, accumulators
+        self._graph = graph
+        self._weights = weights
+        self._accumulators = accumulators
         self._max_rows = max_rows
         outputs = [operator.output for operator in graph.operators if operator.output]
         self._edges = {*outputs, *(output.gradient for output in outputs)}
@@ -134,7 +136,8 @@ class _GraphWalker:
         forward: list[_Call] = []
         backward: list[_Call] = []
         for operator in self._graph.operators:
-            whole, tile = operator.get_whole_shard(row_count), operator.tile_tokens or row_count
+            whole = operator.get_whole_shard(row_count)
+            tile = operator.tile_tokens or row_count
             tiles = [range(row, min(row + tile, row_count)) for row in range(0, row_count, tile)]
             calls = [
                 _Call(operator, tokens, work)
@@ -148,7 +151,8 @@ class _GraphWalker:
         return forward + backward
 
     def _run_call(self, call: _Call, context: PassContext, inspector: PassInspector | None) -> None:
-        work, batch = call.work, context.batch
+        work = call.work
+        batch = context.batch
         for read in work.reads:
             self._sum_terms(read.tensor, batch.row_count)
         paths = self._graph.list_term_paths(call.operator, work)
@@ -179,7 +183,8 @@ class _GraphWalker:
     def _sum_terms(self, tensor: Tensor, row_count: int) -> None:
         terms = self._terms[tensor]
         if len(terms) > 1:
-            total, paths = self._acquire_buffer(tensor), sorted(terms)
+            total = self._acquire_buffer(tensor)
+            paths = sorted(terms)
             sources = [terms[path][:row_count] for path in paths]
             merge_counts = np.array([count_merges(path) for path in paths], np.int64)
             combine_tree(total[:row_count], sources, merge_counts, "sum")
@@ -279,7 +284,8 @@ class ReferenceTrainer:
         memory_bytes: int | None = None,
         load_weights: WeightLoader | None = None,
     ) -> None:
-        self._job, self._thread_count = job, thread_count
+        self._job = job
+        self._thread_count = thread_count
         self.gradient_exponent = job.start_gradient_exponent
         self.graph = graph = build_graph(job)
         mode = Mode.TRAINING if load_weights is None else Mode.VALIDATION
@@ -427,6 +433,7 @@ def _group_samples(lengths: Sequence[int], max_rows: int) -> Iterator[slice]:
     for index, length in enumerate(lengths):
         if row_count + length > max_rows:
             yield slice(start, index)
-            start, row_count = index, 0
+            start = index
+            row_count = 0
         row_count += length
     yield slice(start, len(lengths))

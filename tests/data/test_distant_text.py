@@ -10,7 +10,7 @@ from tokenizers import Regex, Tokenizer, models, normalizers, pre_tokenizers
 from soapstone.data import text as text_module
 from soapstone.data import text_pieces
 from soapstone.data.regex_barriers import RegexBarriers
-from soapstone.data.text_pieces import Piece, split_piece
+from soapstone.data.text_pieces import TextPiece, split_piece
 from soapstone.data.tokenize import tokenize_files
 from soapstone.data.tokenizer import load_encoder
 
@@ -129,11 +129,11 @@ def test_the_matches_between_barriers_depend_on_no_other_text():
 def test_ordinary_text_is_still_cut(tmp_path, word, pre_tokenizer):
     write_bpe(tmp_path, "xa 12", [("a", "a"), (" ", "aa"), *DIGIT_MERGES], pre_tokenizer)
     is_token_boundary = load_encoder(str(tmp_path)).is_token_boundary
-    pieces = split_piece(Piece("", word * 2000, ends_document=True), is_token_boundary)
+    pieces = split_piece(TextPiece("", word * 2000, ends_document=True), is_token_boundary)
     assert max(len(piece.text) for piece in pieces) < 1000
 
 
 def test_bytes_are_cut_anywhere():
     is_token_boundary = load_encoder("bytes").is_token_boundary
-    pieces = split_piece(Piece("", "a" * 10_000, ends_document=True), is_token_boundary)
+    pieces = split_piece(TextPiece("", "a" * 10_000, ends_document=True), is_token_boundary)
     assert max(len(piece.text) for piece in pieces) < 1000

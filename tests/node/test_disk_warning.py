@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from soapstone.operations.doctor import judge_disks
+from soapstone.operations.doctor import assess_disks
 
 
 @pytest.mark.parametrize(("free_bytes", "level"), [(30, "warning"), (300, "ok")])
@@ -17,4 +17,4 @@ def test_a_disk_that_was_nearly_full_at_the_start_is_reported(free_bytes, level)
         total_disk_bytes=1000,
         set_aside_paths=(),
     )
-    assert [finding.level for finding in judge_disks([status])] == [level]
+    assert [finding.level for finding in assess_disks([status])] == [level]

@@ -6,7 +6,7 @@ from soapstone.controller.commands import node_commands
 from soapstone.controller.job.phases import JobPhase
 from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
 from soapstone.controller.reports import node_reports
-from soapstone.operations.doctor import judge_nodes
+from soapstone.operations.doctor import assess_nodes
 from soapstone.protocol.messages import StepWork
 from soapstone.protocol.registry import SuspectSteps
 from soapstone.spec.errors import InputError
@@ -176,7 +176,7 @@ def test_a_miscomputing_node_is_quarantined_until_an_operator_lifts_it():
     running = world.wait_for_status(job_id, "running", step + 20)
     assert running.nodes == ("node0", "node1", "node3")
     assert running.quarantines["node2"].suspect_steps == (SuspectSteps(job_id, 1, step),)
-    (finding,) = judge_nodes(node_reports.list_nodes(world.coordinator))
+    (finding,) = assess_nodes(node_reports.list_nodes(world.coordinator))
     assert "node2 (quarantined: core 3 is wrong" in finding.message
     assert f"soapstone verify {job_id} --from-step 1 --to-step {step}" in finding.message
     with pytest.raises(InputError, match="no node named 'node9'"):

@@ -7,7 +7,7 @@ from soapstone.controller.backups.backup_schedule import MAX_WAITING_STEP_COUNT
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.reservations import set_drained
 from soapstone.controller.job import status
-from soapstone.operations.doctor import judge_kept_steps
+from soapstone.operations.doctor import assess_kept_steps
 from soapstone.protocol import messages
 from soapstone.protocol.storage_notes import describe_lost_steps
 from soapstone.spec.errors import InputError
@@ -134,7 +134,7 @@ def test_a_kept_step_is_listed_only_while_it_has_a_copy(snapshot_interval):
     assert describe_lost_steps(world.get_status(job_id)) == (
         "no reachable copy of kept steps 10, 20, or of the last committed step, 30"
     )
-    (finding,) = judge_kept_steps([world.get_status(job_id)])
+    (finding,) = assess_kept_steps([world.get_status(job_id)])
     assert f"step 10 of {job_id}" in finding.message
     world.restart_node(holders[0])
     world.run_until(lambda: list_steps() == [10, 20, 30])

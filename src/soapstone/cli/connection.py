@@ -15,16 +15,16 @@ from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, warn_user
 
 TOKEN_VARIABLE = "SOAPSTONE_TOKEN"
-# The time for which a directory may be locked without a cluster that answers, as during a start.
+# How long to wait for a locked directory whose cluster does not answer, as during its start.
 BUSY_TIMEOUT_SECONDS = 60.0
 BUSY_POLL_SECONDS = 0.1
 
 
 class JobConnection(NamedTuple):
-    """A job and its cluster.
+    """A job and a client of its cluster.
 
-    A directory's cluster `is_temporary` unless `train` or `local` runs it, and `is_shared` if
-    another command does.
+    `is_temporary` means that a directory's cluster was not started by `train` or `local`.
+    `is_shared` means that another command has started it.
     """
 
     client: Client

@@ -233,7 +233,7 @@ def _print_state(status: JobStatus) -> None:
 def _open_output(
     output: Path | None, job: Job, arguments: dict[str, Path | None]
 ) -> Iterator[OutputDirectory | None]:
-    """Lock `output`, which may hold earlier files only if they are of the same mathematics."""
+    """Lock `output`. Raise InputError if it holds the results of a job that computes others."""
     if output is None:
         yield None
         return
@@ -279,7 +279,7 @@ def _mirror_job(
     from soapstone.outputs.progress import JsonDisplay, ProgressDisplay
 
     def check_training(status: JobStatus | None, _: ProgressDisplay) -> None:
-        """No other controller takes over from that of a directory."""
+        """Raise SoapstoneError if no `train` runs the job, since a directory has no standby."""
         if connection.is_temporary:
             raise SoapstoneError(
                 f"job {job_id} has not ended, and `train` is not running in its directory"
@@ -287,7 +287,8 @@ def _mirror_job(
         if connection.is_shared and status is None:
             raise SoapstoneError(f"the `train` of job {job_id} has stopped, or does not answer")
 
-    client, job_id = connection.client, connection.job_id
+    client = connection.client
+    job_id = connection.job_id
     display = JsonDisplay(job) if as_json else ProgressDisplay(job, stream, list_steps)
     with JobFollower(client, job_id, job, directory, display) as follower:
         status = follower.follow(check_training) if follow else follower.poll()

@@ -110,7 +110,7 @@ def _accept_global_options(
 
 def main() -> None:
     """Run a command. Exit with 2 for bad input, 1 for other failures and 130 if interrupted."""
-    # No kernel uses BLAS, so its idle thread per CPU in every process would be waste.
+    # No kernel uses BLAS, so no process needs OpenBLAS's thread for each CPU.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     os.environ.pop("NUMBA_DISABLE_JIT", None)  # The kernels cannot run in the interpreter.
     atexit.register(gc.freeze)  # The collections at exit would traverse every module, for 0.2 s.

@@ -295,7 +295,10 @@ def _split_list(text: str) -> tuple[str, ...]:
 
 
 def _read_secret(option: str, path: Path | None, variable: str) -> str:
-    """Secrets come from a file or the environment, because process arguments are public."""
+    """Return the secret in `path`, or else in the environment `variable`.
+
+    It is never an argument, because other users can read a process's arguments.
+    """
     try:
         text = read_text_file(path, MAX_SECRET_BYTES) if path else os.environ.get(variable, "")
     except InputError as error:

@@ -37,7 +37,10 @@ def _apply_verdict(
     read_verdict: Callable[[], AncestorVerdict],
     fatal_errors: tuple[type[InputError], ...] = (),
 ) -> None:
-    """Raise for a wrong step or `fatal_errors`. The job has its state, and needs no `source`."""
+    """Raise if `read_verdict` reports a wrong step, or fails with one of `fatal_errors`.
+
+    Other failures are not fatal, because the job has its own copy of the state from `source`.
+    """
     try:
         verdict = read_verdict()
     except fatal_errors as error:
@@ -117,7 +120,7 @@ class OriginOptions:
                 yield pinned
 
     def check_new_job(self, job: Job, origin: Backup | PinnedStep | None) -> None:
-        """Like `check_verdict`, without asking the source that `open_origin` has just asked."""
+        """Run `check_verdict`, but skip the source that `open_origin` has just queried."""
         if not isinstance(origin, PinnedStep):
             self.check_verdict(replace(job, initial_state=origin.state) if origin else job)
         elif not self._is_job_id:
@@ -130,14 +133,14 @@ class OriginOptions:
         or has named for the job's `directory`. Either may be gone, or hold other jobs now.
         """
         ancestors = list_backup_ancestors(job)
-        # Without an initial state, a record is that of a job that was replaced before its step 1.
+        # If the job has no initial state, the record belongs to a job that it has replaced.
         recorded = self._read_reference(directory) if directory and job.initial_state else None
         if origin_id := self._find_origin_id(recorded):
             ancestors = ancestors or (Ancestor(origin_id, job.start_step),)
             self._require_cluster_verdict(origin_id, ancestors)
             return
         reference = self.reference or recorded
-        # A state that an earlier release has copied names no ancestors.
+        # A copied initial state may lack `ancestors`.
         if reference is not None and is_train_directory(reference) and job.initial_state:
 
             def read_verdict() -> AncestorVerdict:
@@ -154,13 +157,13 @@ class OriginOptions:
         return self.reference if self._apply_record(recorded)._is_job_id else None
 
     def _apply_record(self, recorded: str | None) -> Self:
-        """Return options in which a deleted directory that is `recorded` is not a job id."""
+        """Return options that treat the `recorded` origin as a path, even if it was deleted."""
         if self._is_job_id and recorded == get_absolute_url(str(self.reference)):
             return dataclasses.replace(self, reference=recorded)
         return self
 
     def _require_cluster_verdict(self, origin_id: str, ancestors: tuple[Ancestor, ...]) -> None:
-        """Like `_check_cluster_verdict`, but require the credentials that the first run had."""
+        """Run `_check_cluster_verdict`, but fail if the token or the CA file is invalid."""
         with prefix_errors(f"checking --resume-from {origin_id} for wrong steps"):
             client = create_client(self.address, self.ca_file)
             fatal_errors = (InvalidTokenError, UntrustedClusterError)
@@ -175,7 +178,7 @@ class OriginOptions:
 
     @staticmethod
     def _read_reference(directory: OutputDirectory) -> str | None:
-        """Return what `record_origin` has written, unless `directory` has been moved there."""
+        """Return the origin that `record_origin` wrote, unless it is now `directory` itself."""
         path = directory.state_path / _RECORD_NAME
         reference = os.fsdecode(path.read_bytes()) if path.exists() else None
         return None if reference == get_absolute_url(str(directory.path)) else reference
@@ -212,7 +215,7 @@ class OriginOptions:
         return job if is_same_start and self.step in (None, job.start_step) else None
 
     def record_origin(self, directory: OutputDirectory) -> None:
-        """Note in the locked `directory` what its new job starts from."""
+        """Record in the locked `directory` what its new job starts from."""
         directory.create_state_directory()
         write_atomically(directory.state_path / _RECORD_NAME, self._encode_reference())
 
@@ -240,7 +243,7 @@ class OriginOptions:
         # The origin that the same command names may have trained on since, or been deleted.
         may_be_same = recorded in (None, self._encode_reference())
         if recorded is not None and may_be_same and self._is_job_id:
-            # The record precedes `job.json`, which may still be that of a replaced job.
+            # The record is written before `job.json`, which may still describe a replaced job.
             if any(item.job_id != self.reference for item in previous.initial_state.ancestors[-1:]):
                 raise refusal
             return  # A job id is never used again.
@@ -307,7 +310,7 @@ class OriginOptions:
 
     @functools.cached_property
     def _is_job_id(self) -> bool:
-        """An output that is named after a job hides it only if the cluster does not have it."""
+        """Whether the reference is a job id, which shadows a directory of the same name."""
         reference = str(self.reference)
         if not reference.startswith(JOB_ID_PREFIX) or os.sep in reference:
             return False

@@ -1,4 +1,4 @@
-"""The timeout after which a command gives up on a paused job of its embedded cluster."""
+"""The timeout after which a command fails if the job of its embedded cluster stays paused."""
 
 from math import inf
 
@@ -9,9 +9,10 @@ COMMIT_TIMEOUT_SECONDS = 10.0
 
 
 class PauseTimer:
-    """Expires `timeout_seconds` after `started_at`, or once the attempt running then has failed.
+    """Expires `timeout_seconds` after `started_at`, but not during a recovery attempt.
 
-    A job is shown as paused until it commits, which a healthy attempt may need any time for.
+    A job is shown as paused until it commits, and a healthy attempt can take arbitrarily long. So
+    an attempt that is running at the deadline must fail first.
     """
 
     def __init__(self, started_at: float, timeout_seconds: float) -> None:
@@ -20,7 +21,7 @@ class PauseTimer:
         self._workers_seen_at = -inf
 
     def has_expired(self, now: float, status: JobStatus | None) -> bool:
-        """Return whether to give up. Without `status`, no attempt can succeed."""
+        """Return whether the timeout has expired. Without `status`, no attempt is running."""
         if status is not None and status.nodes:
             if now < self._deadline or self._generation is None:
                 self._generation = status.generation

@@ -54,7 +54,8 @@ def _format_entry(entry: QueueEntry) -> Sequence[str]:
 
 
 def _format_usage(usage: UserUsage) -> Sequence[str]:
-    node_quota, storage_quota = usage.limits.node_quota, usage.limits.storage_quota_bytes
+    node_quota = usage.limits.node_quota
+    storage_quota = usage.limits.storage_quota_bytes
     return (
         usage.user,
         str(usage.active_job_count),

@@ -123,13 +123,14 @@ def _open_computing_job(
     """
     directory = OutputDirectory(Path(reference))
     with connect_job(reference, address, ca_file, is_writing=True, needs_workers=True) as opened:
-        client, job_id = opened.client, opened.job_id
+        client = opened.client
+        job_id = opened.job_id
         if opened.is_shared or not opened.is_temporary:
             yield client, job_id, None
             return
         recomputation = client.get_status(job_id).recomputation
         if recomputation and recomputation.purpose == "verify" and not recomputation.is_automatic:
-            # No command holds the directory, so the one that began this verification has ended.
+            # No command holds the directory, so the one that began this verification has exited.
             recomputation = client.cancel_verification(job_id).recomputation
         if recomputation is None or not recomputation.is_active or not recomputation.previous:
             client.pause_job(job_id)
@@ -173,7 +174,8 @@ def _follow_recomputation(
             reported_at = now
             _report(f"recomputed step {current.step} of {current.last_step}")
         if pause_timeout is None or status.recomputation_state != "paused" or current.step != step:
-            timer, step = None, current.step
+            timer = None
+            step = current.step
         elif (timer := timer or PauseTimer(now, pause_timeout)).has_expired(now, status):
             raise _PausedError(f"{current.purpose} cannot continue: {status.reason}")
         time.sleep(POLL_SECONDS)
@@ -184,7 +186,7 @@ def _follow_recomputation(
 
 
 def _get_result(status: JobStatus, start_hint: str = "") -> Recomputation:
-    """Raise the recomputation's error, with `start_hint` if it has computed no step."""
+    """Return the recomputation, or raise its error, with `start_hint` if it computed no step."""
     result = status.recomputation
     assert result is not None
     if result.error is not None:

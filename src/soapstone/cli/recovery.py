@@ -63,7 +63,7 @@ def _open_cluster(
         OutputDirectory(Path(directory)) as opened,
         EmbeddedCluster(opened, None, is_temporary=True) as cluster,
     ):
-        if cluster.find_lasting_problem() is None:
+        if cluster.find_persistent_problem() is None:
             cluster.wait_for_nodes()  # Their stores may be ahead of the metadata.
         yield cluster.create_client()
 

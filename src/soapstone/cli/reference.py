@@ -89,7 +89,7 @@ def _prepare_job(
 
 @contextlib.contextmanager
 def _stage_logs(directory: OutputDirectory) -> Iterator[OutputDirectory]:
-    """Yield the directory for the job and its steps. An earlier model keeps its own on failure."""
+    """Yield the directory for `job.json` and the logs. A failure keeps the previous ones."""
     from soapstone.models.export_layout import has_weights
 
     if not has_weights(directory.model_path):
@@ -131,8 +131,9 @@ def _publish_results(
 ) -> None:
     """Write the model, and move the files of `logs` to `directory`.
 
-    The earlier files leave before the model is replaced, and the new ones arrive after it, so a
-    kill never leaves those of two runs. They return if the model has not been replaced.
+    The previous files are moved away before the model is replaced, and the new ones are moved in
+    afterwards, so a kill never leaves a mixture of two runs. The previous files are restored if the
+    model has not been replaced.
     """
     from soapstone.atomic_files import create_directory, sync_path
     from soapstone.models.ancestor_file import write_ancestors
@@ -140,7 +141,8 @@ def _publish_results(
     from soapstone.models.export_layout import check_model_target
     from soapstone.models.publishing import stage_directory
 
-    states, replaced_path = trainer.states, directory.replaced_results_path
+    states = trainer.states
+    replaced_path = directory.replaced_results_path
     earlier_paths = [] if logs is directory else _list_earlier_results(directory)
     config_path = directory.model_path / "config.json"
     earlier_config = config_path.stat() if config_path.exists() else None

@@ -152,7 +152,7 @@ def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
 
 
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:
-    """An optional column appears only if a job has a value for it."""
+    """Print the table of jobs, without the optional columns in which no job has a value."""
     header = ["JOB", "NAME", "STATE", "STEP", "LOSS", "VALIDATION", "TOKENS/S", "ETA", "NODES"]
     header += ["ENDED", "OVERRIDES", "REASON"]
     rows = list(map(_format_job, statuses))

@@ -1,4 +1,4 @@
-"""Keeps a job of `train` independent of the machines that Slurm has lent it.
+"""Back up the job of `train` periodically, so that it can move to other Slurm machines.
 
 A save is an ordinary backup. After a move to other machines, a rebuild loads the newest one.
 """
@@ -24,7 +24,7 @@ from soapstone.spec.job import Job
 POLL_SECONDS = 0.1
 # The newest save may prove unreadable, and a rebuild of the last step needs an earlier one.
 KEPT_SAVE_COUNT = 2
-# A backup is repeated on another node after an error, so only a lasting one ends the wait.
+# A backup is repeated on another node after an error, so only a persistent error ends the wait.
 ERROR_TIMEOUT_SECONDS = 30.0
 
 Report = Callable[[str], object]
@@ -140,13 +140,16 @@ class Saves:
         return unsaved_steps.isdisjoint(steps)
 
     def _poll_status(self, follower: JobFollower) -> JobStatus:
-        """The follower's client has a short timeout, which must not end a save."""
+        """Return the job's status, even if the follower's short timeout expires."""
         with suppress(ClusterUnavailableError):
             return follower.poll()
         return self._client.get_status(self._job_id)
 
     def _abandon_lost_backup(self, status: JobStatus) -> None:
-        """An earlier allocation may have left a pending backup of a step that no rebuild passes."""
+        """Cancel the pending backup if its step has no stored copy and no rebuild is running.
+
+        An earlier allocation may have left such a backup.
+        """
         step = status.pending_backup_step
         if step and status.kept_copy_counts.get(step) == 0 and not _is_recomputing(status):
             self._client.unpin_step(self._job_id, f"{BACKUP_PREFIX}{step}")

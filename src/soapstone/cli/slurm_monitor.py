@@ -1,4 +1,4 @@
-"""Follows the job of a `train` that has used several machines: its saves, and its stop."""
+"""Follows the job of a `train` on several machines, saves it, and stops it for a requeue."""
 
 import math
 from contextlib import suppress

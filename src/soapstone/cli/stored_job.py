@@ -107,7 +107,7 @@ def relocate_initial_state(directory: OutputDirectory, job: Job) -> Job:
 
 
 def _read_identity(directory: OutputDirectory) -> _JobIdentity:
-    """If the file is absent or corrupt, `job.json` identifies the job."""
+    """Return the content of `state/train.json`, or no job id if it is absent or corrupt."""
     try:
         return msgspec.json.decode(directory.identity_path.read_bytes(), type=_JobIdentity)
     except (FileNotFoundError, ValueError):

@@ -1,4 +1,4 @@
-"""Watches the embedded cluster of `train`, and gives up on a job that cannot continue."""
+"""Monitors the embedded cluster of `train`, and fails the command if the job cannot continue."""
 
 import time
 from pathlib import Path
@@ -10,7 +10,7 @@ from soapstone.outputs.progress import ProgressDisplay
 from soapstone.protocol.api import JobStatus
 from soapstone.spec.errors import SoapstoneError
 
-# With less, the controller may be unable to record that the job has paused.
+# With less free disk, the controller may be unable to record that the job has paused.
 MIN_METADATA_BYTES = 256 << 10
 
 

@@ -73,7 +73,7 @@ class Training:
                     self._check_fit(job)
                 self._lock_directory(stack)
             job = stored_job.relocate_initial_state(self.directory, job)
-            # The stored job must not train on before it has this invocation's settings.
+            # The stored job must not continue before it has this invocation's settings.
             cluster = stack.enter_context(
                 self.allocation.create_cluster()
                 if self.allocation
@@ -233,7 +233,9 @@ class Training:
 
     def _connect_client(self, cluster: EmbeddedCluster, job: Job) -> Client:
         shares = self._get_shares(job)
-        print(f"{job.name}: starting {shares.describe()}. {cluster.storage_note}", flush=True)
+        print(
+            f"{job.name}: starting {shares.describe()}. {cluster.storage_description}", flush=True
+        )
         cluster.wait_for_controller()
         if self.allocation is not None:  # The controller admits the job for the nodes that it has.
             cluster.wait_for_nodes(functools.partial(print, flush=True))
@@ -285,7 +287,10 @@ class Training:
     def _keep_gradient_version(
         self, client: Client, status: JobStatus | None, specification: Specification
     ) -> Specification:
-        """Without rows in `steps.jsonl`, a job of an earlier release is resolved as a new one."""
+        """Return `specification` with the `gradient_version` of the same stored job, if any.
+
+        If `steps.jsonl` has no rows, the job was resolved as a new one, with the latest version.
+        """
         stored = None if status is None else client.get_job(status.job_id)
         if stored is None or list_changes(stored, specification.job):
             return specification
@@ -295,7 +300,10 @@ class Training:
     def _submit_or_resume(
         self, client: Client, status: JobStatus | None, specification: Specification
     ) -> JobStatus:
-        """A stored job without a committed step, such as one that failed at once, is replaced."""
+        """Resume the stored job, or submit a new one, and return its status.
+
+        A different stored job is replaced if it has no committed step, and refused otherwise.
+        """
         if status is not None:
             stored_job.record_job_id(self.directory, status.job_id)
             stored = client.get_specification(status.job_id)

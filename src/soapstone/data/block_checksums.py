@@ -37,7 +37,7 @@ def choose_block_bytes(total_bytes: int) -> int:
 
 
 class FileHashes(msgspec.Struct, frozen=True, array_like=True):
-    """The result of reading a whole file. `zero_bytes` are in pages that have only zeros."""
+    """The hashes of a whole file. `zero_bytes` counts the bytes of its all-zero pages."""
 
     content_hash: str
     zero_bytes: int
@@ -62,7 +62,7 @@ def hash_file(url: str, size_bytes: int) -> FileHashes:
 
 
 def _compute_leaf_checksums(content: bytes, offset: int) -> bytes:
-    """Each leaf's offset in the file is its seed, so that a sum changes if leaves are swapped."""
+    """Return the checksum of each leaf, seeded with its file offset to detect swapped leaves."""
     view = memoryview(content)
     hashes = [
         xxhash.xxh3_64_intdigest(view[start : start + LEAF_BYTES], offset + start)
@@ -109,10 +109,10 @@ def read_by_leaves(
     stop: int,
     read_checksums: Callable[[range], bytes | None],
 ) -> bytes | None:
-    """Return the bytes from `start` to `stop`, of which only the leaves are read and verified.
+    """Return the bytes from `start` to `stop`, reading only the leaves that contain them.
 
-    `read_checksums` supplies those of whole blocks' leaves, which `blocks` verify in turn. The
-    result is None if they are absent or anything differs; then the whole blocks must decide.
+    `read_checksums` returns cached leaf checksums, which are first verified against `blocks`.
+    Return None if they are absent or any checksum differs; the caller must then read whole blocks.
     """
     block_bytes = blocks.block_bytes
     indices = range(start // block_bytes, -(-stop // block_bytes))

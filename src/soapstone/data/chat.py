@@ -14,7 +14,7 @@ from jinja2.ext import Extension, loopcontrols
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from soapstone.data.records import InvalidRecordError, Record, describe_value
-from soapstone.data.text_pieces import Piece
+from soapstone.data.text_pieces import TextPiece
 from soapstone.data.tokenizer_files import (
     SETTINGS_NAME,
     TEMPLATE_DIRECTORY,
@@ -80,7 +80,7 @@ class ChatConverter:
             ) from None
         self._special_tokens = dict(special_tokens)
 
-    def convert_record(self, record: Record) -> Piece:
+    def convert_record(self, record: Record) -> TextPiece:
         messages, first_reply_index = _list_messages(record)
         variables = self._special_tokens | _read_variables(record)
         text = self._render_chat(messages, variables)
@@ -91,7 +91,7 @@ class ChatConverter:
         )
         if not spans:
             raise InvalidRecordError(f"has no message with the role {_ASSISTANT_ROLE!r}")
-        return Piece("", text, ends_document=True, target_spans=spans)
+        return TextPiece("", text, ends_document=True, target_spans=spans)
 
     def _find_reply(
         self, text: str, messages: list[Message], index: int, variables: dict[str, Any]
@@ -124,7 +124,7 @@ class ChatConverter:
 
 
 def _count_equal_characters(text: str, prefix: str) -> int:
-    """Return the length of the longest start of `prefix` with which `text` starts."""
+    """Return the length of the longest common prefix of `text` and `prefix`."""
     if text.startswith(prefix):
         return len(prefix)
     return next(
@@ -163,7 +163,7 @@ def _read_messages(record: Record, key: str, text_role: str | None) -> list[Mess
 
 
 def _read_variables(record: Record) -> dict[str, Any]:
-    """Return the template's further variables. Tables often store them as JSON text."""
+    """Return the additional template variables of `record`, which may be JSON text."""
     values = {key: record.get(key) for key in ("tools", "documents", "chat_template_kwargs")}
     for key, value in values.items():
         try:

@@ -7,13 +7,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.text_pieces import Piece
+from soapstone.data.text_pieces import TextPiece
 
 MaskedTokens = tuple[NDArray[np.int32], NDArray[np.bool_]]
 
 
 class ChatEncoder:
-    """Uses `tokenizer`, whose post-processor it removes, because that trims tokens' offsets."""
+    """Encodes chats. It removes the post-processor of `tokenizer`, which would trim offsets."""
 
     def __init__(self, tokenizer: Any) -> None:
         tokenizer.post_processor = None
@@ -21,13 +21,13 @@ class ChatEncoder:
         added_tokens = tokenizer.get_added_tokens_decoder()
         self._special_ids = {token_id for token_id, token in added_tokens.items() if token.special}
 
-    def encode_chats(self, chats: Sequence[Piece]) -> list[MaskedTokens]:
+    def encode_chats(self, chats: Sequence[TextPiece]) -> list[MaskedTokens]:
         """Return the ids of each chat, and whether each is in a reply or ends one."""
         texts = [chat.text for chat in chats]
         encodings = self._tokenizer.encode_batch(texts, add_special_tokens=False)
         return list(map(self._mark_replies, chats, encodings))
 
-    def _mark_replies(self, chat: Piece, encoding: Any) -> MaskedTokens:
+    def _mark_replies(self, chat: TextPiece, encoding: Any) -> MaskedTokens:
         ids = encoding.ids
         offsets = encoding.offsets
         mask = np.zeros(len(ids), bool)
@@ -42,7 +42,7 @@ class ChatEncoder:
     def _find_end_of_turn(
         self, text: str, ids: list[int], offsets: list[tuple[int, int]], start_index: int
     ) -> int:
-        """Return the index after a special token that only white space precedes, if one does."""
+        """Return the index after the next token if it is special. White space is skipped."""
         for index in range(start_index, len(ids)):
             if ids[index] in self._special_ids:
                 return index + 1

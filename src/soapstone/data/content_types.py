@@ -1,4 +1,4 @@
-"""Recognize files that hold something else than tokens, although every id in them may be valid."""
+"""Recognize files that are not token files, even if all their ids would be valid."""
 
 import codecs
 import pickle
@@ -73,7 +73,7 @@ def _read_middle(url: str, size_bytes: int) -> bytes:
 
 
 def _is_named_pickle(url: str, size_bytes: int) -> bool:
-    """Not every pickle has a signature, but each ends with the STOP opcode."""
+    """Return whether the file has a pickle's suffix, and ends with the STOP opcode."""
     has_suffix = remove_query(url).endswith((".pkl", ".pickle"))
     return has_suffix and read_range(url, max(size_bytes - 1, 0), size_bytes) == pickle.STOP
 
@@ -88,7 +88,7 @@ def _is_gzip(head: bytes) -> bool:
 
 
 def _has_offset_table(url: str, size_bytes: int, head: bytes) -> bool:
-    """Such a file starts with an item count, and the offsets from the first item to its end."""
+    """Return whether the file starts with an item count and the offsets of all its items."""
     item_count, first_offset = struct.unpack_from("<II", head.ljust(8, b"\0"))
     if first_offset != 4 * (item_count + 2) or first_offset >= size_bytes:
         return False
@@ -96,7 +96,10 @@ def _has_offset_table(url: str, size_bytes: int, head: bytes) -> bool:
 
 
 def _is_text(content: bytes) -> bool:
-    """Every id below 2,304, and a tenth of the others, has a byte that text does not have."""
+    """Return whether `content` is text, and not token ids.
+
+    Token files contain control bytes: every id below 2,304 has one, as do a tenth of the others.
+    """
     if len(content) < _MIN_UTF8_BYTES or _CONTROL_BYTE.search(content) or len(set(content)) <= 2:
         return False
     try:

@@ -1,4 +1,4 @@
-"""The inputs of `tokenize` as one sequence of blocks, which a later run can enter at any block."""
+"""The inputs of `tokenize` as one sequence of blocks, which a later run can resume at any block."""
 
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -52,7 +52,7 @@ class Corpus:
     def hash_inputs(self, position: CorpusPosition) -> str | None:
         """Return a hash of the names and versions of the inputs up to `position`.
 
-        It returns None if one has no version, so that nothing shows that it is unchanged.
+        Return None if an input has no version, because a change to it could not be detected.
         """
         count = position.input_index + 1
         statuses = self._statuses[:count]
@@ -104,7 +104,10 @@ def _read_input(
 
 
 def _find_text_error(url: str, status: FileStatus | None, allows_nul: bool) -> str | None:
-    """A text file is one document, so it is checked before any of it is written."""
+    """Return why the file is not valid text, or None.
+
+    The whole file is one document, so it must be checked before any of its tokens are written.
+    """
     try:
         if status is not None:  # A pipe can be read only once.
             with open_input(url, status) as source:

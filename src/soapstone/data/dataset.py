@@ -87,7 +87,7 @@ def freeze_sources(
     The size of all sources together decides how much is read, and how much the job stores.
     """
     for source in sources:
-        with source.name_errors():
+        with source.prefix_source_errors():
             _check_settings(source, vocabulary_size)
     urls = [url for source in sources for url in source.urls]
     file_sources = [source._replace(urls=[url]) for source in sources for url in source.urls]
@@ -111,7 +111,7 @@ def freeze_sources(
         own_summaries = list(islice(summaries, len(own_files) * (source.packing == "document")))
         for index, summary in enumerate(own_summaries, start):
             files[index] = replace(files[index], segments=summary.segments)
-        with source.name_errors():
+        with source.prefix_source_errors():
             if checks_content:
                 _check_eos_token(source, own_files, own_summaries)
             parts.append(_build_part(source, start, own_files, own_summaries, sequence_length))
@@ -144,7 +144,7 @@ def _check_settings(source: SourceFiles, vocabulary_size: int) -> None:
 def _check_eos_token(
     source: SourceFiles, files: list[TokenFile], summaries: list[DocumentSummary]
 ) -> None:
-    """Refuse an `eos_token_id` that must divide some of `files`, and occurs in none of those."""
+    """Raise InputError if files without an index need `eos_token_id`, and none contains it."""
     urls = [file.file.url for file in files if file.index is None and file.token_count]
     if urls and summaries and not any(summary.has_eos_token for summary in summaries):
         raise InputError(
@@ -202,7 +202,7 @@ def _summarize_files(
     """Return the samples that document packing gives the file of each of `items`."""
     for source, file in items:
         if file.index is None and source.eos_token_id is None:
-            with source.name_errors():
+            with source.prefix_source_errors():
                 raise InputError(
                     f'{file.file.url} has no document index, so data.packing = "document" needs '
                     "data.eos_token_id"
@@ -243,13 +243,16 @@ def _summarize_files(
 
 
 def _get_content_state(file: InputFile) -> object:
-    """Return what changes with the content of `file`, whatever `full_hash` is, or else None."""
+    """Return a value that changes with the content of `file`, or None if there is none."""
     if file.version is None:
         return get_content_hash(file)
     return file.fingerprint, file.size_bytes, file.version, file.stamp
 
 
 def _choose_segment_tokens(token_count: int) -> int:
-    """A reader reads a segment's boundaries to find one sample, and holds a list of segments."""
+    """Return the tokens per segment for a file of `token_count` tokens.
+
+    Large segments slow down the search for one sample, and small ones lengthen the segment list.
+    """
     usual_tokens = min(token_count // _USUAL_SEGMENT_COUNT, _LARGE_SEGMENT_TOKENS)
     return max(_MIN_SEGMENT_TOKENS, usual_tokens, token_count // _MAX_SEGMENT_COUNT)

@@ -12,7 +12,7 @@ from soapstone.spec.job import Segment
 
 
 class DocumentSummary(NamedTuple):
-    """The segments of a file, the inputs of all its samples, and those of its longest sample.
+    """A file's segments, its total number of input tokens, and that of its longest sample.
 
     `has_eos_token` is whether a file without an index has the `eos_token_id`.
     """
@@ -76,7 +76,8 @@ def summarize_documents(
 
 
 def _scan_index_segments(source: TokenSource, segment_tokens: int) -> Iterator[tuple[int, Offsets]]:
-    index, token_file = source.index, source.token_file
+    index = source.index
+    token_file = source.token_file
     assert index is not None and token_file.index is not None
     segment_documents = max(1, index.document_count * segment_tokens // max(index.token_count, 1))
     covered_tokens = 0
@@ -95,7 +96,8 @@ def _scan_index_segments(source: TokenSource, segment_tokens: int) -> Iterator[t
 def _scan_eos_segments(
     source: TokenSource, eos_token_id: int | None, segment_tokens: int
 ) -> Iterator[tuple[int, Offsets]]:
-    token_count, segment_start = source.token_file.token_count, 0
+    token_count = source.token_file.token_count
+    segment_start = 0
     for start in range(0, token_count, segment_tokens):
         stop = min(start + segment_tokens, token_count)
         # The window starts one token early, to find a document that ends exactly at `start`.

@@ -11,7 +11,7 @@ from soapstone.cgroups import count_usable_cpus
 from soapstone.data.corpus import CorpusPosition, TextOptions
 from soapstone.data.parallel import map_in_processes
 from soapstone.data.records import RecordConverter, TextBlock, refuse_invalid_records
-from soapstone.data.text_pieces import Piece, split_piece
+from soapstone.data.text_pieces import TextPiece, split_piece
 from soapstone.data.token_writer import Sequences
 from soapstone.data.tokenizer import TextEncoder
 
@@ -38,9 +38,10 @@ def encode_blocks(
     converter: RecordConverter,
     options: TextOptions,
 ) -> Generator[EncodedBatch, None, None]:
-    """Use the tokenizer's own threads for a small input, and otherwise a process for each core.
+    """Yield the encoded batches of `blocks`, in order.
 
-    Threads are limited by parsing and conversions that hold the GIL (journal/command-timings.md).
+    A small input uses the tokenizer's own threads, and a large one a process for each core. Threads
+    are limited by parsing and conversions that hold the GIL (journal/command-timings.md).
     """
     encode_batch = partial(_encode_batch, encoder=encoder, converter=converter, options=options)
     batches = _group_blocks(blocks)
@@ -86,8 +87,8 @@ def _encode_batch(
     return EncodedBatch(encode_pieces(pieces, encoder), skip_reasons, batch.position)
 
 
-def _encode_chats(chats: list[Piece], encoder: TextEncoder) -> Sequences:
-    """The template has written the special tokens of each chat."""
+def _encode_chats(chats: list[TextPiece], encoder: TextEncoder) -> Sequences:
+    """Return the tokens and loss masks of `chats`. Only the template adds special tokens."""
     encoded = encoder.encode_chats(chats)
     tokens = np.concatenate([np.empty(0, np.int32), *(ids for ids, _ in encoded)])
     mask = np.concatenate([np.empty(0, bool), *(mask for _, mask in encoded)])
@@ -95,7 +96,7 @@ def _encode_chats(chats: list[Piece], encoder: TextEncoder) -> Sequences:
     return Sequences(tokens.astype(encoder.dtype), mask, lengths, np.ones(len(chats), bool))
 
 
-def _encode_documents(unsplit_pieces: list[Piece], encoder: TextEncoder) -> Sequences:
+def _encode_documents(unsplit_pieces: list[TextPiece], encoder: TextEncoder) -> Sequences:
     """Return the ids of each piece, with the encoder's special ids around each document.
 
     Some tokenizers mark the start of a text, so a piece is encoded after its context, whose ids

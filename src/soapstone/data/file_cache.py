@@ -1,7 +1,7 @@
-"""Keep what was computed from a token file, for as long as the file's status stays the same.
+"""Cache values that were computed from a token file, while the file's status is unchanged.
 
-An entry is in `.soapstone/` beside the file, where every user and machine finds it, or else in the
-user's own cache. Whoever can write the first could also replace the file.
+An entry is in `.soapstone/` next to the file, where every user and machine finds it, or else in the
+user's own cache. Anyone who can write to `.soapstone/` could also replace the file.
 """
 
 import os
@@ -35,9 +35,9 @@ _FORMAT_VERSION = 2
 
 
 class CacheEntry(NamedTuple, Generic[T]):
-    """A value of `value_type` that `settings` give the file `url`, while its files have `states`.
+    """A cached `value_type` for the file `url`, keyed by `settings` and the files' `states`.
 
-    A state of None shows no changes, so it excludes caching.
+    A state of None cannot detect changes, so it disables caching.
     """
 
     url: str
@@ -113,7 +113,7 @@ def read_leaf_checksums(url: str, status: FileStatus, leaves: range) -> bytes | 
 
 
 def get_state(status: FileStatus) -> object:
-    """Return what changes with every write of a file, or None if its server reports nothing."""
+    """Return a value that changes with every write, or None if the server reports none."""
     return status.version and (status.size_bytes, status.version, status.stamp)
 
 

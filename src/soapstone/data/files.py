@@ -74,7 +74,7 @@ def remove_query(url: str) -> str:
 
 
 def normalize_url(url: str) -> str:
-    """Return one spelling for all spellings of the URL `url`, to compare it with others."""
+    """Return the canonical form of `url`, for comparisons."""
     if not is_http_url(url):
         filesystem, path = find_filesystem(url)
         return str(filesystem.unstrip_protocol(path))
@@ -128,14 +128,17 @@ def _build_redirect_check() -> Any:
 
 
 def _find_http_filesystem(url: str) -> tuple[Any, str]:
-    """Use the proxy variables, and send percent escapes unchanged: a signature covers them."""
+    """Return an HTTP filesystem that uses the proxy variables, and the encoded `url`.
+
+    Percent escapes are sent unchanged, because a signature covers them.
+    """
     import fsspec
 
     configured = fsspec.config.conf.get("http", {}) | fsspec.config.conf.get("https", {})
     client_options: dict[str, Any] = {"trust_env": True, "requote_redirect_url": False}
     client_options["trace_configs"] = [_build_redirect_check()]
     client_options |= configured.get("client_kwargs", {})
-    # A server that compresses its answer ignores the range.
+    # A server that compresses its response ignores the range.
     headers = {
         "Accept-Encoding": "identity",
         **configured.get("client_kwargs", {}).get("headers", {}),
@@ -149,7 +152,7 @@ def _find_http_filesystem(url: str) -> tuple[Any, str]:
         encoded=is_encoded,
         client_kwargs=client_options | {"headers": headers},
     )
-    filesystem.retries = 0  # Those of newer versions would multiply `retry_transient_errors`.
+    filesystem.retries = 0  # `retry_transient_errors` is the only retry layer.
     return filesystem, url
 
 
@@ -210,7 +213,7 @@ def refuse_unreadable_files() -> Iterator[None]:
 
 @retry_transient_errors
 def exists(url: str) -> bool:
-    """Return whether `url` is a file. fsspec's `isfile` would take any failure for a no."""
+    """Return whether `url` is a file. Unlike fsspec's `isfile`, raise on other failures."""
     with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
         try:
             return _is_file(filesystem, path)
@@ -222,10 +225,11 @@ def exists(url: str) -> bool:
 
 
 def list_existing_files(urls: Sequence[str], known_url: str | None = None) -> list[str]:
-    """Return those of the optional files `urls` that exist beside the file `known_url`.
+    """Return those of the optional files `urls` that exist next to the file `known_url`.
 
-    While a server denies every request, or a directory is gone, every file seems absent. So an
-    absent one is requested again once `known_url`, by default the first one found, has answered.
+    While a server denies every request, or a directory is missing, every file seems absent. So an
+    absent file is requested again after a successful request for `known_url`, which by default is
+    the first file found.
     """
     found_urls = [url for url in urls if exists(url)]
     known_url = known_url or next(iter(found_urls), None)
@@ -277,7 +281,10 @@ def is_glob(pattern: str) -> bool:
 
 
 def _has_listed_matches(pattern: str) -> bool:
-    """A server may have no listings, but a transient failure must not change the selection."""
+    """Return whether a directory listing matches `pattern`, or False if the server has none.
+
+    A transient failure raises InputError, because it must not change which files are selected.
+    """
     try:
         return bool(list_matches(pattern))
     except InputError as error:
@@ -403,7 +410,7 @@ def _list_local_directory(path: str) -> list[DirectoryEntry]:
 
 
 def _list_prefix(filesystem: Any, path: str) -> list[DirectoryEntry]:
-    """An object whose name is the prefix itself marks a directory, and is no member of it."""
+    """Return the entries under an object store's prefix, without its directory marker."""
     try:
         members = filesystem.ls(path, detail=True)
     except FileNotFoundError:  # A prefix exists only while an object has it.
@@ -423,7 +430,7 @@ def _list_prefix(filesystem: Any, path: str) -> list[DirectoryEntry]:
 
 
 def _list_empty_segment(filesystem: Any, prefix: str) -> list[DirectoryEntry]:
-    """List a `prefix` that ends with several slashes, which `ls` would take for one."""
+    """List a `prefix` that ends with several slashes, which `ls` would collapse into one."""
     entries = {}
     for key in filesystem.find(prefix.rstrip("/")):
         if key.startswith(prefix) and (relative_key := key.removeprefix(prefix)):
@@ -520,7 +527,8 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
     if entry["size"] is None:
         raise OSError("the server reports no size")
     versions = (str(entry[key]) for key in _REMOTE_VERSION_KEYS if entry.get(key))
-    media_type, final_url = entry.get("mimetype"), entry.get("url", path)
+    media_type = entry.get("mimetype")
+    final_url = entry.get("url", path)
     may_be_error_page = media_type == "text/html" or (
         media_type in ("text/plain", "application/json")
         and (

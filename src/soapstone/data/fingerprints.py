@@ -30,7 +30,7 @@ from soapstone.spec.errors import DataChangedError, DataUnavailableError
 from soapstone.spec.job import FileStamp, InputFile
 
 MAX_HASHED_BYTES = 1 << 31
-"""Files of up to this size in all have every byte hashed, even without `full_hash`."""
+"""Files of up to this total size are hashed completely, even without `full_hash`."""
 
 _PROBE_BYTES = 4096
 _PROBE_COUNT = 5
@@ -51,7 +51,7 @@ class Check(Enum):
 
 
 def choose_check(total_bytes: int, full_hash: bool = False) -> Check:
-    """Return the check for files of `total_bytes` in all, which are too large for `Check.FULL`."""
+    """Return the check for files whose `total_bytes` exceed the limit of `Check.FULL`."""
     return Check.VERSION_OR_HASH if full_hash or total_bytes <= MAX_HASHED_BYTES else Check.VERSION
 
 
@@ -98,7 +98,7 @@ def get_content_hash(frozen: InputFile) -> str | None:
 
 
 def is_same_version(frozen: InputFile, version: str | None) -> bool:
-    """Compare versions. `tar` and `scp -p` keep only the whole seconds of a modification time."""
+    """Return whether `version` is that of `frozen`, possibly in whole seconds as after `tar`."""
     if frozen.version is None or version is None:
         return False
     is_truncated = not is_url(frozen.url) and version == frozen.version.partition(".")[0]
@@ -121,10 +121,10 @@ def describe_unconfirmed_change(
     checked_at_ns: int | None,
     known_stamp: FileStamp | None,
 ) -> str | None:
-    """Return the reason for refusing a file that has no hash, or None if nothing shows a change.
+    """Return why a file without a hash may have changed, or None if its status shows no change.
 
-    `known_stamp` is one that this machine's copy has had. Without it, a node's own copy is accepted
-    if it has not changed after `checked_at_ns`.
+    `known_stamp` is an earlier stamp of this machine's copy. Without it, a node's own copy is
+    accepted if it has not changed after `checked_at_ns`.
     """
     stamp = status.stamp
     if frozen.version is None:
@@ -169,9 +169,10 @@ def accept_version(frozen: InputFile) -> InputFile:
 
 
 class FrozenFile:
-    """Reads a file that must be as it was at submission. `verified_status` needs no check.
+    """Reads a file, and verifies that it is unchanged since submission.
 
-    `checked_at_ns` is that of the file's `Dataset`. `zero_bytes` is that of `FileHashes`.
+    A file with `verified_status` needs no check. `checked_at_ns` is the field of the file's
+    `Dataset`, and `zero_bytes` the field of `FileHashes`.
     """
 
     def __init__(
@@ -206,7 +207,7 @@ class FrozenFile:
             try:
                 content = self._read_range(start, stop, verified_status)
             except DataUnavailableError:
-                self._verify(read_status(self.url))  # Tells truncated from unreachable.
+                self._verify(read_status(self.url))  # Distinguishes truncated from unreachable.
                 raise
             if (status := read_status(self.url)) == verified_status:
                 return content
@@ -217,7 +218,7 @@ class FrozenFile:
         raise DataUnavailableError(f"cannot read {self.url}: it is being written")
 
     def _read_range(self, start: int, stop: int, status: FileStatus) -> bytes:
-        """Verify the blocks at every read, because no status shows every change."""
+        """Read a range and verify its block checksums, since a status can miss a change."""
         blocks = self.frozen.blocks
         if blocks is None or start == stop:
             return read_range(self.url, start, stop)
@@ -246,7 +247,8 @@ def _has_frozen_status(frozen: InputFile, status: FileStatus) -> bool:
 
 
 def _check_size(frozen: InputFile, status: FileStatus) -> None:
-    url, size = frozen.url, frozen.size_bytes
+    url = frozen.url
+    size = frozen.size_bytes
     if status.size_bytes == size:
         return
     if status.may_be_error_page:
@@ -258,7 +260,8 @@ def _check_size(frozen: InputFile, status: FileStatus) -> None:
 
 
 def _check_content(frozen: InputFile, status: FileStatus, compares_hash: bool) -> None:
-    url, size = frozen.url, frozen.size_bytes
+    url = frozen.url
+    size = frozen.size_bytes
     _check_size(frozen, status)
     if compute_fingerprint(url, size, has_full_fingerprint(frozen)) != frozen.fingerprint or (
         compares_hash and hash_file(url, size).content_hash != frozen.content_hash

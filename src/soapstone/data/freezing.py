@@ -1,4 +1,4 @@
-"""Describe, check and hash the token files of a corpus, without reading what is already known."""
+"""Describe, check and hash the token files of a corpus, reusing cached results."""
 
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
@@ -29,7 +29,7 @@ _MIN_ANNOUNCED_BYTES = 1 << 37
 _PROBE_BYTES = 4096
 
 KnownFiles = Mapping[str, InputFile]
-"""Files that others have hashed, by URL. With None instead, a long read raises `LongReadError`."""
+"""Files that the cluster has hashed, by URL. If it is None, a long read raises `LongReadError`."""
 
 NO_KNOWN_FILES: KnownFiles = {}
 
@@ -47,8 +47,8 @@ class SourceFiles(NamedTuple):
     packing: Packing
     eos_token_id: int | None
 
-    def name_errors(self) -> AbstractContextManager[None]:
-        """Return a context that starts the message of any InputError with the source's name."""
+    def prefix_source_errors(self) -> AbstractContextManager[None]:
+        """Return a context that prefixes the message of any InputError with the source's name."""
         return prefix_errors(f"source {self.name!r}") if self.name else nullcontext()
 
 
@@ -107,7 +107,7 @@ class CorpusFreezer:
     def _find_description(self, source: SourceFiles) -> TokenFile | _PendingFile:
         (url,) = source.urls
         settings = source.dtype, self._check.name, self._block_bytes, self._vocabulary_size
-        with source.name_errors():
+        with source.prefix_source_errors():
             mask_url = find_mask_url(url) if self._uses_masks else None
             if not self._uses_cache:
                 return _PendingFile(source, mask_url, CacheEntry(url, TokenFile, (), [None]), 0)
@@ -123,7 +123,7 @@ class CorpusFreezer:
 
     def _describe_file(self, item: _PendingFile) -> TokenFile:
         url = item.entry.url
-        with item.source.name_errors():
+        with item.source.prefix_source_errors():
             file = freeze_token_file(
                 url, item.source.dtype, self._freeze_part, self._checks_content
             )

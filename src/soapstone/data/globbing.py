@@ -60,7 +60,8 @@ def match_segments(
     pending: dict[str, set[int]] = {root: {0}}
     visited_prefixes: dict[tuple[str, int], list[str]] = defaultdict(list)
     while pending:
-        directories, pending = pending, defaultdict(set)
+        directories = pending
+        pending = defaultdict(set)
         listings = list_directories(list(directories))
         for (directory, indices), entries in zip(directories.items(), listings, strict=True):
             canonical_path = resolve_links(directory)

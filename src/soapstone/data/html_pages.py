@@ -67,7 +67,8 @@ def _get_path(url: str) -> PurePosixPath:
 
 def _is_alias(url: str, final_url: str) -> bool:
     """Return whether `final_url` keeps the name or the non-HTML suffix, or adds a text suffix."""
-    path, final_path = _get_path(url), _get_path(final_url)
+    path = _get_path(url)
+    final_path = _get_path(final_url)
     return (
         final_path.name in (path.name, path.stem)
         or (path.stem == "index" and final_path.name == path.parent.name)
@@ -99,11 +100,12 @@ def _may_start_with_tag(path: PurePosixPath, head: str) -> bool:
 
 
 def refuse_html_page(url: str, flags: ResponseFlags, head: str) -> None:
-    """Raise DataUnavailableError if a response that starts with `head` is a page other than `url`.
+    """Raise DataUnavailableError if the response is an HTML page instead of the file `url`.
 
-    A page declares itself as HTML, or has two of: either of `flags`, and a leading HTML tag.
-    Each alone is ordinary: servers mislabel files and redirect, and Markdown may start with a tag.
-    The tag suffices if the content cannot have the format that `url` names.
+    The response, which starts with `head`, is a page if it declares itself as HTML, or if it has
+    two of three signs: an HTML media type, a redirect to another name, and a leading HTML tag. One
+    sign is not enough, because servers mislabel files and redirect, and Markdown may start with a
+    tag. The tag suffices if the content cannot have the format that `url` names.
     """
     path = _get_path(url)
     if path.suffix in _HTML_SUFFIXES and not flags.has_other_name:

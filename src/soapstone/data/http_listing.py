@@ -86,7 +86,7 @@ def parse_listing(directory_url: str, page: str) -> list[DirectoryEntry]:
 
 
 def _is_outside_entry(directory: SplitResult, link: SplitResult, text: str) -> bool:
-    """Tell an entry under another path from a link to an ancestor or to the server's home page."""
+    """Return whether `link` is an entry under another path, and not a parent or the home page."""
     path = unquote(link.path).rstrip("/")
     name = path.rpartition("/")[2]
     if not name or text.strip().rstrip("/") != name:
@@ -97,7 +97,7 @@ def _is_outside_entry(directory: SplitResult, link: SplitResult, text: str) -> b
 
 
 def _is_listing(page: _LinkParser, directory_name: str, member_names: set[str]) -> bool:
-    """A listing has the directory's path in a heading, or no other text than `member_names`."""
+    """Return whether `page` has the directory's path as a heading, or only `member_names`."""
     path_pattern = re.compile(rf"(^|\s)(/.*)?/{re.escape(directory_name)}/?$")
     headings = (unquote(heading).strip() for heading in page.headings)
     if any(_LISTING_HEADING.match(text) or path_pattern.search(text) for text in headings):

@@ -38,7 +38,7 @@ def pin_revision(source: str, directory: str) -> str:
 
 
 def locate_source(name: str, base_directory: Path = Path()) -> str:
-    """Return `name` as a hub id, a URL or an absolute path. A local path hides a hub id."""
+    """Return `name` as a hub id, a URL or an absolute path. A local path shadows a hub id."""
     path = base_directory / name
     if is_hub_id(name) and (not path.exists() or _is_output_directory(path)):
         return name
@@ -46,7 +46,10 @@ def locate_source(name: str, base_directory: Path = Path()) -> str:
 
 
 def _is_output_directory(path: Path) -> bool:
-    """`--output gpt2` must not change the meaning of `init_from = "gpt2"`."""
+    """Return whether `path` is empty or holds only outputs, and so does not shadow a hub id.
+
+    For example, `--output gpt2` must not change the meaning of `init_from = "gpt2"`.
+    """
     if not path.is_dir():
         return False
     names = {entry.name for entry in path.iterdir()}

@@ -73,7 +73,8 @@ class MegatronIndex:
         """Return the token offsets that delimit the documents from `start` to `stop`."""
         sequences = _read_offsets(self._file, self._boundaries_start, start, stop + 1)
         _check_ascending(self._file, sequences, self._sequence_count, "document boundaries")
-        first, last = int(sequences[0]), int(sequences[-1])
+        first = int(sequences[0])
+        last = int(sequences[-1])
         stored_stop = min(last + 1, self._sequence_count)
         offsets = _read_offsets(self._file, self._offsets_start, first, stored_stop)
         end_offset = self.token_count * self._token_bytes
@@ -131,8 +132,10 @@ def _find_window(index: MegatronIndex | DatatroveIndex, offset: int) -> int:
     Each read of an index is verified in whole blocks, so the search interpolates, which needs few.
     Occasional bisection bounds their number if the lengths of documents are very uneven.
     """
-    low, high = 0, index.document_count
-    low_offset, high_offset = 0, index.token_count
+    low = 0
+    high = index.document_count
+    low_offset = 0
+    high_offset = index.token_count
     attempts = itertools.count(1)
     while high - low > _WINDOW_DOCUMENTS:
         guess = low + (high - low) * (offset - low_offset) // max(1, high_offset - low_offset)
@@ -141,9 +144,11 @@ def _find_window(index: MegatronIndex | DatatroveIndex, offset: int) -> int:
         first = min(max(guess - _WINDOW_DOCUMENTS // 2, low), high - _WINDOW_DOCUMENTS)
         boundaries = index.read_boundaries(first, first + _WINDOW_DOCUMENTS)
         if boundaries[0] > offset:
-            high, high_offset = first, int(boundaries[0])
+            high = first
+            high_offset = int(boundaries[0])
         elif boundaries[-1] <= offset:
-            low, low_offset = first + _WINDOW_DOCUMENTS, int(boundaries[-1])
+            low = first + _WINDOW_DOCUMENTS
+            low_offset = int(boundaries[-1])
         else:
             return first
     return low

@@ -81,10 +81,10 @@ _COMPRESSIONS = (
 
 
 class RangeReader(io.RawIOBase):
-    """A seekable file or URL, which can prove that all its reads were of one version.
+    """A seekable file or URL, which can verify that all its reads were of one version.
 
-    The version in `status` proves nothing: each mirror has its own ETag, and a link or a server may
-    switch files and switch back.
+    The version in `status` is not sufficient: each mirror has its own ETag, and a link or a server
+    may switch files and switch back.
     """
 
     def __init__(self, url: str, status: FileStatus) -> None:
@@ -180,7 +180,7 @@ def open_input(url: str, initial_status: FileStatus | None) -> Iterator[OpenInpu
     try:
         yield from _decompress_input(url, status, file, io.BufferedReader(file, _READ_BYTES))
     except (InputError, DataUnavailableError):
-        file.check_unchanged()  # A mixture of two versions explains any error.
+        file.check_unchanged()  # A concurrent change may be the cause of the error.
         raise
     file.check_unchanged()
 
@@ -188,7 +188,7 @@ def open_input(url: str, initial_status: FileStatus | None) -> Iterator[OpenInpu
 def _decompress_input(
     url: str, status: FileStatus | None, file: RangeReader | None, stream: Any
 ) -> Iterator[OpenInput]:
-    """Yield one item. Errors of the decompressor become InputError, also while it is in use."""
+    """Yield the decompressed input once, and convert the decompressor's errors to InputError."""
     head, buffered = _peek_head(stream)
     compression = next((c for c in _COMPRESSIONS if re.match(c.signature, head)), None)
     if compression is None:

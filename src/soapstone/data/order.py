@@ -56,7 +56,8 @@ def _permute_values(values: NDArray[Any], parameters: NDArray[Any], columns: Pos
         half_bits = half_bit_counts[selected]
         mask = (np.uint64(1) << half_bits) - np.uint64(1)
         offsets = values[pending] - starts[selected]
-        left, right = offsets >> half_bits, offsets & mask
+        left = offsets >> half_bits
+        right = offsets & mask
         for keys in round_keys:
             left, right = right, (left + _mix_bits(right ^ keys[selected])) & mask
         values[pending] = (left << half_bits | right) + starts[selected]

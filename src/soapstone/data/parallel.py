@@ -32,7 +32,7 @@ Result = TypeVar("Result")
 def map_files(
     function: Callable[[Item], Result], items: Sequence[Item], urls: Sequence[str], read_bytes: int
 ) -> list[Result]:
-    """Apply `function`, which reads `read_bytes` in all, to the item of each URL.
+    """Apply `function`, which reads a total of `read_bytes`, to the item of each URL.
 
     Remote files wait for requests, so they get threads. Local ones compete for the GIL, so they
     get processes, if there is enough work (journal/command-timings.md).
@@ -49,7 +49,7 @@ def map_files(
 
 
 def map_in_threads(function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
-    """Like `map`. After an error or Ctrl-C it does not wait for calls, which may take hours."""
+    """Return `function` of each item. An error or Ctrl-C does not wait for running calls."""
     futures: list[Future[Result]] = [Future() for _ in items]
     tasks = deque(zip(futures, items, strict=True))
 
@@ -73,10 +73,10 @@ def map_in_threads(function: Callable[[Item], Result], items: Sequence[Item]) ->
 def map_in_processes(
     function: Callable[[Item], Result], items: Iterable[Item], process_count: int
 ) -> Generator[Result, None, None]:
-    """Like `map`, with a bounded number of `items` in memory. `function` is never pickled.
+    """Yield `function` of each item in order, with a bounded number of items in memory.
 
-    Each process has its own connection, so the end of one cannot leave a reader waiting for the
-    rest of a message, as it does in a ProcessPoolExecutor.
+    `function` is never pickled. Each process has its own connection, so a killed one cannot leave a
+    reader waiting for the rest of a message, as it does in a ProcessPoolExecutor.
     """
     remaining = iter(items)
     pending: deque[Future[Result]] = deque()
@@ -108,7 +108,7 @@ def map_in_processes(
 def run_in_order(
     executor: Executor, tasks: Iterable[Callable[[], Result]], pending_count: int
 ) -> Iterator[Result]:
-    """Yield the results of `tasks`, of which at most `pending_count` have started early."""
+    """Yield the results of `tasks` in order, with at most `pending_count` started in advance."""
     pending: deque[Future[Result]] = deque()
     try:
         for task in tasks:

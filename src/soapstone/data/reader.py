@@ -20,11 +20,13 @@ from soapstone.spec.job import Dataset, Segment
 MAX_CACHE_BYTES = 1 << 24
 """The memory that a reader keeps for the document boundaries of recently used segments."""
 
-_FILE_BYTES, _SEGMENT_BYTES, _CACHED_DOCUMENT_BYTES = 1200, 400, 24
+_FILE_BYTES = 1200
+_SEGMENT_BYTES = 400
+_CACHED_DOCUMENT_BYTES = 24
 
 
 def estimate_reader_bytes(dataset: Dataset) -> int:
-    """Return the memory that `dataset` and a reader of it can come to use."""
+    """Return the peak memory of `dataset` and of one reader of it."""
     segment_count = sum(len(file.segments) for file in dataset.files)
     cache_bytes = min(MAX_CACHE_BYTES, dataset.sample_count * _CACHED_DOCUMENT_BYTES)
     files = dataset.list_input_files()

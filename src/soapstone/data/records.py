@@ -1,4 +1,4 @@
-"""Turn the records of JSON Lines files and tables into documents, or name what is wrong."""
+"""Convert the records of JSON Lines files and tables to documents, and report invalid ones."""
 
 import json
 from collections.abc import Callable, Iterable
@@ -6,14 +6,14 @@ from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
-from soapstone.data.text_pieces import Piece
+from soapstone.data.text_pieces import TextPiece
 from soapstone.spec.errors import InputError
 
 Record = dict[str, Any]
 
 
 class InvalidRecordError(ValueError):
-    """Its message completes a sentence that begins with the record's location."""
+    """A record is invalid. The message continues a sentence that starts with its location."""
 
 
 class RecordConverter(Protocol):
@@ -22,14 +22,14 @@ class RecordConverter(Protocol):
     @property
     def keys(self) -> tuple[str, ...]: ...
 
-    def convert_record(self, record: Record) -> Piece:
+    def convert_record(self, record: Record) -> TextPiece:
         """Return the whole document, or raise InvalidRecordError."""
 
 
 class ParsedBlock(NamedTuple):
     """The valid documents in a block, whole or in pieces, and why each other one is invalid."""
 
-    pieces: list[Piece]
+    pieces: list[TextPiece]
     invalid_reasons: list[str]
 
 
@@ -49,7 +49,7 @@ class TextConverter(NamedTuple):
     def keys(self) -> tuple[str, ...]:
         return (self.text_key,)
 
-    def convert_record(self, record: Record) -> Piece:
+    def convert_record(self, record: Record) -> TextPiece:
         if self.text_key not in record:
             raise InvalidRecordError(
                 f"has no key {self.text_key!r}; its keys are {list(record)}; see --text-key"
@@ -61,7 +61,7 @@ class TextConverter(NamedTuple):
             raise InvalidRecordError(
                 f"has {describe_value(text)} at {self.text_key!r}, expected a string"
             )
-        return Piece("", text, ends_document=True)
+        return TextPiece("", text, ends_document=True)
 
 
 def describe_value(value: object) -> str:
@@ -113,7 +113,7 @@ def refuse_invalid_records(parsed: ParsedBlock) -> None:
 
 
 def _check_unicode(text: str) -> None:
-    """Bytes that are not UTF-8 were decoded as the surrogates from U+DC80 to U+DCFF."""
+    """Raise InvalidRecordError if `text` has a surrogate. U+DC80 to U+DCFF are invalid bytes."""
     try:
         text.isascii() or text.encode()
     except UnicodeEncodeError as error:

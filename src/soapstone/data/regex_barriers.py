@@ -33,7 +33,7 @@ class _Fragment(NamedTuple):
 
 
 class RegexBarriers:
-    """Knows which pairs of characters `pattern` may consume in a row, and overestimates them."""
+    """Finds barriers from a superset of the character pairs that `pattern` can match in a row."""
 
     def __init__(self, pattern: str) -> None:
         self._pairs: set[tuple[str, str]] = set()
@@ -73,7 +73,8 @@ class RegexBarriers:
             if token == "|":
                 branches.append(_Fragment())
                 continue
-            head, item = branches[-1], self._parse_item(token, tokens)
+            head = branches[-1]
+            item = self._parse_item(token, tokens)
             self._pairs.update(product(head.last, item.first))
             branches[-1] = _Fragment(
                 head.first | item.first if head.is_optional else head.first,
@@ -87,7 +88,10 @@ class RegexBarriers:
         )
 
     def _parse_item(self, token: str, tokens: deque[str]) -> _Fragment:
-        """A lookahead counts as an optional group, and a counted repetition as an unbounded one."""
+        """Parse one item with its quantifiers, and return its fragment.
+
+        A lookahead counts as an optional group, and a counted repetition as an unbounded one.
+        """
         if _ANCHOR.fullmatch(token):
             item = _Fragment()
         elif _GROUP.fullmatch(token):

@@ -25,7 +25,7 @@ _BACKUP_DIRECTORY = re.compile(rf"/({JOB_ID_PATTERN})(?:/\.?)*/(?:step-\d+|\.exp
 MAX_NESTED_BACKUPS = 8
 
 _process_roots: tuple[str, ...] = ()
-# The paths that were given to `open_directory`, by those that it has yielded.
+# Maps each path that `open_directory` has yielded to the path that it was given.
 _open_directories: dict[str, str] = {}
 
 
@@ -37,7 +37,7 @@ class BackupLocation(NamedTuple):
 
 
 def list_backups(url: str) -> list[BackupLocation]:
-    """Return the backups that `url` is or lies in, by its spelling alone."""
+    """Return the backups that contain `url`, from its text alone, without resolving links."""
     text = unquote(url) if is_url(url) else url
     matches = list(_BACKUP_DIRECTORY.finditer(text))
     check_size(f"the path {url[:100]}...", len(matches), MAX_NESTED_BACKUPS, "backup directories")
@@ -67,7 +67,7 @@ def parse_root(text: str) -> str:
 def is_under_roots(url: str, roots: Sequence[str], descriptor: int | None = None) -> bool:
     """Return whether `url`, or its open `descriptor`, is in one of `roots`, with links resolved.
 
-    No link may lead into a backup, because its owner is checked by the spelling of `url`.
+    No link may lead into a backup, because its owner is checked from the text of `url`.
     """
     if is_url(url):
         location = url.partition("?")[0] if url.startswith("http") else url
@@ -120,7 +120,7 @@ def check_descriptor(descriptor: int, url: str) -> None:
 def check_redirect(url: str, target: str) -> None:
     """Raise DataUnavailableError if this process may not follow a redirect of `url` to `target`.
 
-    That fails no job, because `target` may be a temporary maintenance page.
+    That error does not fail the job, because `target` may be a temporary maintenance page.
     """
     if not _process_roots:
         return
@@ -164,7 +164,7 @@ def _has_prefix(location: str, root: str) -> bool:
 
 
 def _format_roots(roots: Sequence[str]) -> str:
-    """Every user can cause a message that lists `roots`, so their passwords are left out."""
+    """Return `roots` for an error message that any user may see, without their passwords."""
     return ", ".join(_USER_INFO.sub("://REDACTED@", root) for root in roots)
 
 
@@ -177,7 +177,8 @@ def describe_refusal(url: str, roots: Sequence[str]) -> str:
 
 def iterate_job_urls(job: Job) -> Iterator[tuple[str, str]]:
     """Yield the job file's key and the URL of everything that nodes read or write for `job`."""
-    model, backup_url = job.model, job.checkpoint.backup_url
+    model = job.model
+    backup_url = job.checkpoint.backup_url
     has_unstored_tokenizer = model.tokenizer not in (None, "bytes") and not model.attachments
     # Only a backup makes a node look for the small files that metadata version 1 did not store.
     reads_small_files = backup_url is not None and (has_unstored_tokenizer or not model.sources)

@@ -30,9 +30,9 @@ _PAGE_BYTES = (_PAGE_RECORDS + 1) * _RECORD_DTYPE.itemsize
 
 
 class SampleTable:
-    """Pages of records, each with a checksum that names the page and the content of the files.
+    """Pages of records, each with a checksum over its page number and the files' content.
 
-    So a page that is corrupt, or of other content or settings, counts as absent.
+    A page that is corrupt, or that belongs to other content or settings, is treated as absent.
     """
 
     def __init__(self, file: TokenFile, sequence_length: int, eos_token_id: int | None) -> None:

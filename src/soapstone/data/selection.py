@@ -69,9 +69,10 @@ def select_files(training_patterns: Sequence[str], validation_patterns: Sequence
 def select_table_files(
     patterns: Mapping[str, tuple[Sequence[str], Sequence[str]]],
 ) -> dict[str, Selection]:
-    """Like `select_files`, for the training and validation `patterns` of each table, by its key.
+    """Return the token files that each table's training and validation `patterns` select.
 
-    No table's glob selects another table's validation file for training.
+    Each file is selected once, for training or for validation, unless the job names it twice in the
+    same way or for both uses. No table's glob selects another table's validation file for training.
     """
     warnings: list[str] = []
     matches = {}
@@ -177,7 +178,7 @@ def _get_name(url: str) -> str:
 
 
 def list_distinct_files(patterns: Sequence[str]) -> list[str]:
-    """Return the files of any kind that `patterns` match, without further names of one file."""
+    """Return the files of any kind that `patterns` match, each under one name only."""
 
     def match_pattern(pattern: str) -> list[_Match]:
         urls = expand_pattern(pattern)
@@ -265,7 +266,7 @@ def _is_temporary(url: str) -> bool:
 
 
 def _is_metadata(url: str) -> bool:
-    """A token file may have any name, so the content must agree with the name."""
+    """Return whether both the name and the content show that `url` is not a token file."""
     if not _METADATA_NAME.search(_get_name(url)):
         return False
     size_bytes = read_status(url).size_bytes
@@ -291,7 +292,7 @@ def _count_links(match: _Match) -> int:
 def _separate_validation(
     key: str, training: list[_Match], validation: list[_Match], warnings: list[str]
 ) -> tuple[list[_Match], list[_Match]]:
-    """Give a file that both lists have to the more specific pattern, and else to validation."""
+    """Assign a file of both lists to the more specific pattern, or in a tie to validation."""
     validation_matches = {match.identity: match for match in validation}
     is_proper_subset = functools.cache(operator.lt)
     owners: dict[str, dict[Hashable, str]] = defaultdict(dict)

@@ -15,7 +15,7 @@ from soapstone.data.records import (
     decode_json_line,
 )
 from soapstone.data.text_formats import detect_encoding
-from soapstone.data.text_pieces import BoundaryCheck, Piece, split_piece
+from soapstone.data.text_pieces import BoundaryCheck, TextPiece, split_piece
 from soapstone.spec.errors import InputError
 
 _READ_BYTES = 1 << 20
@@ -56,9 +56,9 @@ def read_plain_text(
     source: OpenInput, allows_nul: bool, is_token_boundary: BoundaryCheck
 ) -> Iterator[TextBlock]:
     """Yield `source` as the pieces of one document."""
-    remainder = Piece("", "", ends_document=False)
+    remainder = TextPiece("", "", ends_document=False)
     for text, is_last in decode_blocks(source, allows_nul):
-        extended = Piece(remainder.context, remainder.text + text, is_last)
+        extended = TextPiece(remainder.context, remainder.text + text, is_last)
         *pieces, remainder = split_piece(extended, is_token_boundary, len(remainder.text))
         if is_last and remainder.text:
             pieces.append(remainder)

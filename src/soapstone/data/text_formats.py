@@ -1,4 +1,4 @@
-"""Tell plain text, JSON Lines, tables and binary files apart, by name and by their first bytes."""
+"""Distinguish plain text, JSON Lines, tables and binary files, by name and by first bytes."""
 
 import codecs
 import re

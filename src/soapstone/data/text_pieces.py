@@ -23,7 +23,7 @@ BoundaryCheck = Callable[[str, str], bool]
 """Returns whether a document that has these two texts in a row may be cut between them."""
 
 
-class Piece(msgspec.Struct, frozen=True):
+class TextPiece(msgspec.Struct, frozen=True):
     """Consecutive characters of one document, and the `context` that precedes them.
 
     The ids of `text` are those of `context + text` after those of `context`.
@@ -42,8 +42,8 @@ class Piece(msgspec.Struct, frozen=True):
 
 
 def split_piece(
-    piece: Piece, is_token_boundary: BoundaryCheck, searched_count: int = 0
-) -> list[Piece]:
+    piece: TextPiece, is_token_boundary: BoundaryCheck, searched_count: int = 0
+) -> list[TextPiece]:
     """Cut `piece` between tokens, into pieces of about `PIECE_CHARACTERS` where it has such cuts.
 
     An earlier call found no cut in its first `searched_count` characters.
@@ -57,10 +57,10 @@ def split_piece(
     pieces = []
     first_cut = start + max(PIECE_CHARACTERS, searched_count - CONTEXT_CHARACTERS)
     while cut := _find_cut(text, first_cut, limit, is_token_boundary):
-        pieces.append(Piece(_get_context(text, start), text[start:cut], ends_document=False))
+        pieces.append(TextPiece(_get_context(text, start), text[start:cut], ends_document=False))
         start = cut
         first_cut = cut + PIECE_CHARACTERS
-    return [*pieces, Piece(_get_context(text, start), text[start:], piece.ends_document)]
+    return [*pieces, TextPiece(_get_context(text, start), text[start:], piece.ends_document)]
 
 
 def _get_context(text: str, index: int) -> str:

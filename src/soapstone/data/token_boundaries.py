@@ -1,4 +1,4 @@
-"""Decide whether a text can be tokenized in two parts, whatever text is far from the cut."""
+"""Decide whether cutting a text at an index leaves its token ids unchanged, in any context."""
 
 import json
 import re
@@ -27,8 +27,8 @@ class _Stage(NamedTuple):
 class TokenBoundaries:
     """The cuts that `tokenizer`, serialized as `pipeline`, allows. `encode` returns an Encoding.
 
-    That a token ends at a cut in a short window proves nothing: in a run of equal characters or
-    of digits, where tokens end depends on where the run starts.
+    A token boundary in a short window is not sufficient: in a run of equal characters or of digits,
+    the boundaries depend on where the run starts.
     """
 
     def __init__(self, tokenizer: Any, pipeline: str, encode: Callable[[str], Any]) -> None:
@@ -42,7 +42,7 @@ class TokenBoundaries:
         ]
 
     def is_boundary(self, left: str, right: str) -> bool:
-        """Return whether a text that ends with `left` and one that starts with `right` separate."""
+        """Return whether the text may be cut between `left` and `right`."""
         if not _ends_run(left[-1], right[0]) or self._has_long_added_token:
             return False
         if not self._has_barriers(left, right):
@@ -60,10 +60,12 @@ class TokenBoundaries:
                 stops = stage.barriers.list_barriers(right)
                 if not (starts and stops):
                     return False
-                left, right = left[1 + starts[0] :], right[: stops[-1]]
+                left = left[1 + starts[0] :]
+                right = right[: stops[-1]]
             joined = stage.transform(left + right)
             cut = len(stage.transform(left))
-            left, right = joined[:cut], joined[cut:]
+            left = joined[:cut]
+            right = joined[cut:]
         return True
 
     def _encode_right(self, left: str, right: str) -> list[int]:
@@ -79,7 +81,10 @@ class TokenBoundaries:
         return []
 
     def _may_merge(self, left_token: str, right_token: str) -> bool:
-        """Within a word, BPE never joins two characters that no token has next to each other."""
+        """Return whether the model may merge the end of `left_token` with `right_token`.
+
+        BPE merges two characters only if they are adjacent in some token of its vocabulary.
+        """
         from tokenizers.models import BPE
 
         model = self._tokenizer.model

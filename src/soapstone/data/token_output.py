@@ -1,4 +1,4 @@
-"""The output of `tokenize`: what it may replace, where it is staged, and how it appears."""
+"""Check, stage and publish the output files of `tokenize`."""
 
 import re
 import shutil
@@ -22,7 +22,7 @@ _SHARD_NAME = re.compile(r"\d{6}\.(idx|bin|bin\.loss)")
 
 
 def check_output_file(output: Path, input_urls: Sequence[str]) -> None:
-    """Only a token file, its index and its mask may be replaced, and none if it is an input."""
+    """Raise InputError if `output` would replace an input, or anything but a token file."""
     if output.suffix in (".idx", MASK_SUFFIX):
         raise InputError(f"output {output} is an index or a mask; name a .bin file")
     index_path = Path(get_megatron_index_url(str(output)))
@@ -43,7 +43,7 @@ def check_output_file(output: Path, input_urls: Sequence[str]) -> None:
 
 
 def check_output_directory(output: Path, input_urls: Sequence[str]) -> None:
-    """The directory is replaced as a whole, so it may hold only the shards of an earlier run."""
+    """Raise InputError unless `output` is absent or holds only the shards of an earlier run."""
     if output.exists() and not output.is_dir():
         raise InputError(f"output {output} is a file, but its name ends with a slash")
     paths = (

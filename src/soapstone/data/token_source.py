@@ -42,7 +42,8 @@ class TokenSource:
 
     def read_tokens(self, start: int, stop: int) -> Tokens:
         """Return the tokens at the offsets from `start` to `stop`."""
-        header_bytes, token_bytes = self.token_file.header_bytes, self._dtype.itemsize
+        header_bytes = self.token_file.header_bytes
+        token_bytes = self._dtype.itemsize
         content = self._file.read(
             header_bytes + start * token_bytes, header_bytes + stop * token_bytes
         )

@@ -98,13 +98,13 @@ class ShardWriter:
                 self._open_shard()
 
     def sync_files(self) -> None:
-        """Make everything that `shards` counts durable."""
+        """Fsync all data that the counts in `shards` include."""
         for file in self._files.values():
             file.flush()
             os.fsync(file.fileno())
 
     def finish_shards(self) -> None:
-        """Leave only complete shards in the directory. No later run can continue them."""
+        """Complete the shards and delete the temporary files, which a resume would need."""
         self._write_index()
         if not self.shards[-1].sequence_count:
             self.shards.pop()
@@ -118,7 +118,10 @@ class ShardWriter:
         self._open_files.close()
 
     def _open_shard(self) -> None:
-        """The index's arrays stay in separate files, so that a checkpoint can return to them."""
+        """Open the last shard's files, and truncate them to its recorded counts.
+
+        Each array of the index has its own file, so that a resumed run can truncate it too.
+        """
         self.close()
         shard = self.shards[-1]
         sizes = {

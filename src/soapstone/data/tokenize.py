@@ -177,7 +177,7 @@ def _locate_tokenizer(name: str) -> tuple[str, str | None, list[str]]:
 
 
 def _load_progress(staging: Path, settings: str, corpus: Corpus, skips_invalid: bool) -> _Progress:
-    """Return the checkpoint in `staging` if this run would reach it too. Otherwise start anew."""
+    """Return the checkpoint in `staging` if its settings and inputs match, or else a new state."""
     with suppress(FileNotFoundError, msgspec.DecodeError):
         progress = msgspec.json.decode((staging / CHECKPOINT_NAME).read_bytes(), type=_Progress)
         depends_on_skipping = progress.skipped_count > 0 or progress.is_inside_document

@@ -12,7 +12,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from soapstone.data.chat_tokens import ChatEncoder, MaskedTokens
-from soapstone.data.text_pieces import BoundaryCheck, Piece
+from soapstone.data.text_pieces import BoundaryCheck, TextPiece
 from soapstone.data.token_boundaries import TokenBoundaries
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
@@ -57,7 +57,7 @@ class TextEncoder(NamedTuple):
     start_ids: tuple[int, ...]
     end_ids: tuple[int, ...]
     is_token_boundary: BoundaryCheck
-    encode_chats: Callable[[Sequence[Piece]], list[MaskedTokens]]
+    encode_chats: Callable[[Sequence[TextPiece]], list[MaskedTokens]]
     pipeline: str
     files: Files
     special_tokens: dict[str, Any]
@@ -91,7 +91,7 @@ class ExportedTokenizer(NamedTuple):
 def prepare_export(
     files: Files, config: dict[str, Any], hub_id: str | None = None
 ) -> ExportedTokenizer:
-    """Return files that give the ids of `files` beside `config`: the same ones, if they do."""
+    """Return tokenizer files that, next to `config`, give the same ids as `files` do."""
     return _prepare_export(tuple(files.items()), encode_class_keys(config, files), hub_id)
 
 
@@ -204,7 +204,7 @@ def load_encoder(
         with _refuse_unencodable_text(directory):
             return tokenizer.encode(text, add_special_tokens=False)
 
-    def encode_chats(chats: Sequence[Piece]) -> list[MaskedTokens]:
+    def encode_chats(chats: Sequence[TextPiece]) -> list[MaskedTokens]:
         with _refuse_unencodable_text(directory):
             return ChatEncoder(tokenizer).encode_chats(chats)
 
@@ -250,7 +250,10 @@ def _find_enclosing_ids(
 
 
 def _check_eos_token(directory: str, files: Files) -> None:
-    """Transformers gives a misspelled `eos_token` a new id, which would end every document."""
+    """Raise InputError if `eos_token` is not in the vocabulary.
+
+    Transformers would give a misspelled one a new id, which would then end every document.
+    """
     from tokenizers import Tokenizer
 
     if PIPELINE_NAME not in files:

@@ -69,7 +69,7 @@ def list_tokenizer_files(directory: str) -> list[str]:
 
 
 def _list_templates(directory: str, found_names: list[str]) -> list[str]:
-    """Transformers saves further templates beside a default one."""
+    """Return the relative paths of the chat templates other than the default one."""
     url = join_url(directory, TEMPLATE_DIRECTORY)
     file_names = list_file_names(url, join_url(directory, found_names[0]))
     if file_names is None and TEMPLATE_NAME in found_names:

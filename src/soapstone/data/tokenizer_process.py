@@ -1,4 +1,4 @@
-"""Ask Transformers how it reads a tokenizer. journal/tokenizer-parity.md says why.
+"""Load a tokenizer with Transformers in a child process. journal/tokenizer-parity.md says why.
 
 AutoTokenizer rebuilds `tokenizer.json` from the other files and from the model's family. It runs in
 a child process, which does not import PyTorch even if that is installed, and runs no custom code.
@@ -104,7 +104,7 @@ def load_with_transformers(
 
 
 def _compute_cache_key(request: bytes) -> str:
-    """Hash `request` with the code that answers it."""
+    """Return a hash of `request` and of the code that handles it."""
     from importlib.metadata import version
 
     digest = hashlib.sha256(request)
@@ -182,7 +182,8 @@ def _load_for_export(
     }
     settings |= tagged
     source = _load_files(files | {SETTINGS_NAME: json.dumps(settings).encode()}, hub_id)
-    loaded, extra_special_tokens = _describe_tokenizer(source), source.extra_special_tokens
+    loaded = _describe_tokenizer(source)
+    extra_special_tokens = source.extra_special_tokens
     del source
     has_other_stages = _has_other_stages(loaded, files)
     probe_suffix = _build_character_probe() if has_other_stages else ""
@@ -194,7 +195,7 @@ def _load_for_export(
     if export_config is None:
         return described
 
-    def load_beside_config(candidate: Files) -> LoadedTokenizer | None:
+    def load_with_config(candidate: Files) -> LoadedTokenizer | None:
         try:
             return _describe_tokenizer(_load_files(candidate | {CONFIG_NAME: export_config}))
         except Exception:  # The family's class cannot read this kind of tokenizer.
@@ -222,13 +223,13 @@ def _load_for_export(
         return described
     else:
         portable = unchanged
-    beside_config = load_beside_config(portable)
-    is_portable = is_portable and beside_config == loaded
+    with_config = load_with_config(portable)
+    is_portable = is_portable and with_config == loaded
     converted = replace(described, export_files=None if portable is unchanged else portable)
     if is_portable and not is_rounded:
         return converted
-    if CONFIG_NAME not in files and beside_config is not None and _differs_from_file(loaded, files):
-        described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
+    if CONFIG_NAME not in files and with_config is not None and _differs_from_file(loaded, files):
+        described = replace(described, is_ambiguous=not _differs_from_file(with_config, files))
     settings |= loaded.special_tokens | {"padding_side": loaded.padding_side}
     if extra_special_tokens:
         settings["additional_special_tokens"] = extra_special_tokens
@@ -237,10 +238,10 @@ def _load_for_export(
     replaced_names = (GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
     rewritten = {name: content for name, content in unchanged.items() if name not in replaced_names}
     rewritten |= build_generic_files(loaded.pipeline, settings, family)
-    exported = load_beside_config(rewritten)
+    exported = load_with_config(rewritten)
     if exported != loaded:
         rewritten[PIPELINE_NAME] = encode_exact_scores(loaded.pipeline).encode()
-        exported = load_beside_config(rewritten)
+        exported = load_with_config(rewritten)
     if exported == loaded:
         return replace(described, export_files=rewritten)
     if is_portable:  # Only the original class has the exact scores, and only in Transformers 5.
@@ -277,9 +278,9 @@ def _convert_for_transformers_4(
 
 
 def _needs_generic_class(settings: dict[str, Any], files: Files) -> bool:
-    """Return whether only Transformers 5 takes the class that `files` select for the generic one.
+    """Return whether Transformers 5, but not 4, falls back to the generic class for `files`.
 
-    Version 4 refuses an unknown class, and takes the model family's class for an absent one.
+    Version 4 refuses an unknown class, and uses the model family's class if none is named.
     """
     from transformers import PreTrainedTokenizerFast
     from transformers.models.auto.tokenization_auto import (
@@ -354,7 +355,7 @@ def _has_other_stages(loaded: LoadedTokenizer, files: Files) -> bool:
 
 
 def _describe_stages(pipeline: str) -> list[Any]:
-    """Return the parts of `pipeline` that decide ids, without the spellings of "nothing"."""
+    """Return the parts of `pipeline` that decide ids, with all no-op stages normalized."""
 
     def remove_neutral_values(table: dict[str, Any]) -> dict[str, Any] | None:
         kept = {key: value for key, value in table.items() if value not in (None, "", [])}

@@ -46,11 +46,13 @@ PartReader = Callable[[Chunk, str], NDArray[np.float32]]
 class Manifest(msgspec.Struct, frozen=True):
     """The content of `state.json`. It is written last, so it marks a backup as complete.
 
-    The stored `job` has no credentials in its URLs, since the file may be shared.
-    The step after `step` starts at `gradient_exponent`. A node's backup names the job's `user`.
-    `ancestors` end with this step, so that a later verdict reaches the jobs that resume from it.
-    `account_id` tells that user from another account of the same name. `writer_nodes` are the nodes
-    of the host that wrote it, by name and by disk id. Unlike a host's id, these outlast a reboot.
+    The stored `job` has no credentials in its URLs, since the file may be shared. The step after
+    `step` starts with `gradient_exponent`. `ancestors` end with this step, so that a later verdict
+    applies to the jobs that resume from it.
+
+    A backup that a node wrote has the job's `user`, and an `account_id` that distinguishes accounts
+    of the same name. `writer_nodes` are the names and disk ids of the nodes on the writing host.
+    Unlike the host's id, these do not change in a reboot.
     """
 
     step: int
@@ -163,7 +165,7 @@ def read_manifest(directory: str) -> Manifest:
 
 
 def _freeze_part(job: Job, directory: str) -> tuple[InputFile, ...]:
-    """The backup's digest covers every byte, so a copy may have any timestamps."""
+    """Return the tensor files in `directory` without timestamps, since the digest covers them."""
     urls = list_weight_urls(directory, directory, "--resume-from")
     frozen_files = map_files(partial(freeze_file, check=Check.VERSION), urls, urls, 0)
     files = tuple(replace(file.frozen, version=None, stamp=None) for file in frozen_files)

@@ -76,15 +76,15 @@ def list_model_changes(old: Job, new: Job) -> list[Change]:
     # This module imports the operators, which commands that only compare jobs do not need.
     from soapstone.models.registry import is_same_architecture, parse_architecture
 
-    def is_respelling(change: Change) -> bool:
-        """Return whether `change` is between null and absent, and both mean the same."""
+    def is_equivalent(change: Change) -> bool:
+        """Return whether `change` is between null and an absent key with the same meaning."""
         key = change.key.removeprefix("model.config.")
         absent = {name: value for name, value in old.model.config.items() if name != key}
         is_null_change = all(value in (None, _NULL) for value in (change.old, change.new))
         return is_null_change and is_same_architecture(absent, absent | {key: None})
 
     changes = _compare_values(_get_model_values(old), _get_model_values(new))
-    changes = [change for change in changes if not is_respelling(change)]
+    changes = [change for change in changes if not is_equivalent(change)]
     if parse_architecture(old.model.config).position_count is not None:
         return changes  # Learned positions are weights.
     return [item for item in changes if item.key.removeprefix("model.config.") not in _FREE_KEYS]

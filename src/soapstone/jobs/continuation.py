@@ -143,7 +143,10 @@ def _describe_start(job: Job) -> tuple[Mixture, list[list[str]]]:
 
 
 def _mark_sources(mixture: Mixture, unconfirmed_indices: Set[int] | None) -> Mixture:
-    """Return `mixture` with the sources of those files unconfirmed. None confirms all sources."""
+    """Return `mixture` with `is_unconfirmed` set for each source with `unconfirmed_indices`.
+
+    If `unconfirmed_indices` is None, the flag is cleared for all sources.
+    """
     sources = []
     for source in mixture.sources:
         is_unconfirmed = unconfirmed_indices is not None and (
@@ -158,7 +161,10 @@ def _list_group_files(origin: Job, group: Mixture) -> list[TokenFile]:
 
 
 def _has_new_layout(job: Job, origin: Job, group: Mixture, part: DatasetPart | None) -> bool:
-    """Compare by the files of `group`, because a removed or renamed one has no part in `origin`."""
+    """Return whether `part` divides the files of `group` into other samples than `origin` did.
+
+    This compares files, because a removed or renamed group has no part in `origin`.
+    """
     if job.data.sequence_length != origin.data.sequence_length:
         return True
     if part is None:
@@ -207,7 +213,7 @@ def _remove_group(job: Job, origin: Job, group: Mixture) -> Mixture:
     """Return `group` with all files removed. It keeps its position, in case it is added again."""
     sources = []
     for source in group.sources:
-        files = tuple(map(_describe_removed, list_token_files(origin.data, source.files)))
+        files = tuple(map(_remove_block_checksums, list_token_files(origin.data, source.files)))
         samples = (0, source.sample_count) if source.sample_count else ()
         removed = replace(source, files=files, removed_samples=samples)
         sources.append(removed if job.seed == origin.seed else _apply_seed(removed, job.seed))
@@ -244,7 +250,7 @@ def _advance_group(group: Mixture, counts: list[int], seed: int) -> Mixture:
 
 
 def _advance_order(source: SampleSource, count: int, seed: int) -> EpochOrder:
-    """Return the order after `count` positions. An epoch lasts until the next has a position."""
+    """Return the order after `count` positions. An epoch ends only when the next one starts."""
     order = source.order
     stop = order.position + count
     if (excess_count := stop - count_epoch_positions(source)) > 0:
@@ -277,10 +283,12 @@ def _apply_file_changes(
     old_files: list[TokenFile],
     sources: tuple[SampleSource, ...],
 ) -> tuple[SampleSource, ...]:
-    """Refer `sources` to the files of `part`, and make a further source of its other files."""
+    """Return `sources` with the file indices of `part`, plus a new source for added files."""
     offsets = match_files(old_files, data.files[part.start_file : part.stop_file])
     matches = {old_index: part.start_file + offset for old_index, offset in offsets.items()}
-    files = (matches[n] if n in matches else _describe_removed(f) for n, f in enumerate(old_files))
+    files = (
+        matches[n] if n in matches else _remove_block_checksums(f) for n, f in enumerate(old_files)
+    )
     kept_sources = []
     for source in sources:
         built = build_source(data, list(islice(files, len(source.files))), source.order)
@@ -298,13 +306,13 @@ def _apply_file_changes(
     return (added, *kept_sources)  # As source 0, other data has the dropout of a new job.
 
 
-def _describe_removed(file: TokenFile) -> TokenFile:
-    """No node reads a removed file, so the job need not store its block checksums."""
+def _remove_block_checksums(file: TokenFile) -> TokenFile:
+    """Return `file` without its block checksums, because no node reads a removed file."""
     return file.map_files(lambda part: replace(part, blocks=None))
 
 
 def _append_restored_samples(source: SampleSource, seed: int) -> SampleSource:
-    """Let the epoch visit again the positions at which it dropped samples that are back."""
+    """Return `source` with the dropped positions of restored files appended to its epoch."""
     order = source.order
     restored = [
         item for item in order.dropped if not is_subset(item.samples, source.removed_samples)

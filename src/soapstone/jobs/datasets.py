@@ -130,7 +130,7 @@ def _resolve_patterns(directory: Path, table: SourceTable) -> tuple[list[str], l
 
 
 def _resolve_pattern(directory: Path, pattern: str) -> str:
-    """Characters such as `[` in the name of `directory` are not part of the pattern."""
+    """Return the absolute `pattern`, with the glob characters in `directory` escaped."""
     if is_url(pattern):
         return pattern
     is_glob = glob.has_magic(pattern) and not os.path.lexists(directory / pattern)

@@ -8,7 +8,7 @@ SCANNED_TOKENS = 1 << 22
 
 
 def warn_of_absent_eos_token(job: Job) -> None:
-    """Issue an InputWarning for each source whose first unindexed file starts without its id."""
+    """Warn for each source whose first unindexed file has no `eos_token_id` near its start."""
     for part in job.data.list_parts() if job.document_attention else ():
         files = job.data.files[part.start_file : part.stop_file]
         token_file = next((item for item in files if item.index is None and item.token_count), None)
@@ -19,6 +19,6 @@ def warn_of_absent_eos_token(job: Job) -> None:
         if not any(part.eos_token_id in tokens for _, tokens in source.scan_tokens(0, count)):
             warn_user(
                 f"{part.table_key}.eos_token_id = {part.eos_token_id} does not occur in the first "
-                f"{count:,} tokens of {token_file.file.url}, so data.document_attention takes "
-                "them for one document"
+                f"{count:,} tokens of {token_file.file.url}, so data.document_attention treats "
+                "them as one document"
             )

@@ -35,7 +35,7 @@ class EvaluationData(NamedTuple):
 
 
 def resolve_job_evaluation(source: Job, data: EvaluationData) -> Job:
-    """Return the evaluation of `source`, whose validation data, or else data, has the defaults."""
+    """Return the evaluation of `source`. Unset fields of `data` default to those of its dataset."""
     default = source.validation or source.data
     part = default.list_parts()[0]
     first_file = default.files[0]

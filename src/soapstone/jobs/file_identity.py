@@ -67,7 +67,7 @@ def find_copies(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) 
 
 
 def remove_segments(files: Sequence[TokenFile]) -> list[TokenFile]:
-    """Return `files` in a form that matches whatever samples a layout divides them into."""
+    """Return `files` without their segments, so that they match regardless of the packing."""
     return [replace(file, segments=()) for file in files]
 
 

@@ -1,4 +1,4 @@
-"""Warnings about job-file keys that are valid, but do less than they appear to."""
+"""Warnings about job-file keys that are valid, but have no effect or only a partial one."""
 
 import math
 from collections.abc import Iterator
@@ -19,8 +19,14 @@ _Finding = tuple[str, object, str]
 
 def warn_of_ineffective_keys(job: Job) -> None:
     """Issue an InputWarning for each key of `job` that cannot take its full effect."""
-    for check in (_check_schedule, _check_epsilon, _check_intervals, _check_data, _check_phases):
-        for key, value, effect in check(job):
+    for find_keys in (
+        _find_ineffective_schedule,
+        _find_ineffective_epsilon,
+        _find_ineffective_intervals,
+        _find_ineffective_eos_token,
+        _find_ineffective_phases,
+    ):
+        for key, value, effect in find_keys(job):
             warn_user(f"{format_setting(key, value)}: {effect}")
 
 
@@ -65,7 +71,8 @@ def warn_of_replaced_settings(file: JobFile) -> None:
 
 def warn_of_unused_weights(job: Job, origin: Job) -> None:
     """Warn if `job` resumes from `origin`, but names other initial weights."""
-    old, new = origin.model.weights, job.model.weights
+    old = origin.model.weights
+    new = job.model.weights
     if new and (len(old) != len(new) or any(map(_has_other_content, old, new))):
         warn_user(
             f"{format_setting('model.init_from', job.model.sources.get('init_from'))}: no step "
@@ -83,7 +90,7 @@ def _has_other_content(old: InputFile, new: InputFile) -> bool:
     )
 
 
-def _check_schedule(job: Job) -> Iterator[_Finding]:
+def _find_ineffective_schedule(job: Job) -> Iterator[_Finding]:
     settings = job.optimizer
     remaining_count = job.last_step - job.last_warmup_step
     if remaining_count < 0:
@@ -100,7 +107,7 @@ def _check_schedule(job: Job) -> Iterator[_Finding]:
 
 
 def _describe_decay(job: Job, decay_steps: int) -> str | None:
-    """Return how a decay of `decay_steps` misses the end of `job`, or None if it fits."""
+    """Return the effect of `decay_steps` that do not end with `job`, or None if they do."""
     settings = job.optimizer
     remaining_count = job.last_step - job.last_warmup_step
     is_wsd = settings.schedule == "wsd"
@@ -115,8 +122,8 @@ def _describe_decay(job: Job, decay_steps: int) -> str | None:
     return None
 
 
-def _check_epsilon(job: Job) -> Iterator[_Finding]:
-    """Compare `epsilon` with the standard deviation of the mean gradient's rounding error."""
+def _find_ineffective_epsilon(job: Job) -> Iterator[_Finding]:
+    """Yield a finding if `epsilon` is small against the mean gradient's rounding error."""
     job = apply_planned_size(job)
     token_count = job.global_batch_size * job.data.mean_sample_tokens
     rounding_error = estimate_rounding_error(job, TokenCounts(token_count, token_count))
@@ -131,7 +138,7 @@ def _check_epsilon(job: Job) -> Iterator[_Finding]:
         yield "optimizer.epsilon", job.optimizer.epsilon, effect
 
 
-def _check_intervals(job: Job) -> Iterator[_Finding]:
+def _find_ineffective_intervals(job: Job) -> Iterator[_Finding]:
     def count_multiples(interval: int) -> int:
         return job.last_step // interval - job.start_step // interval
 
@@ -162,8 +169,8 @@ def _check_intervals(job: Job) -> Iterator[_Finding]:
         yield "checkpoint.keep_every", settings.keep_every, effect
 
 
-def _check_data(job: Job) -> Iterator[_Finding]:
-    """`eos_token_id` is the default of all sources, so one source that uses it is enough."""
+def _find_ineffective_eos_token(job: Job) -> Iterator[_Finding]:
+    """Yield a finding if `eos_token_id` is set, but no source uses it."""
     parts = [
         (part, data.files[part.start_file : part.stop_file])
         for data in (job.data, job.validation)
@@ -182,7 +189,7 @@ def _check_data(job: Job) -> Iterator[_Finding]:
     yield "data.eos_token_id", parts[0][0].eos_token_id, effect
 
 
-def _check_phases(job: Job) -> Iterator[_Finding]:
+def _find_ineffective_phases(job: Job) -> Iterator[_Finding]:
     phases = job.mixture.phases if job.mixture else ()
     if steps := [phase.start_step for phase in phases if phase.start_step > job.last_step]:
         yield "phases.start_step", steps[0], f"the job ends at step {job.last_step}"

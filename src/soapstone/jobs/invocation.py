@@ -93,12 +93,12 @@ def _infer_overrides(table: dict[str, Any], job: Job) -> list[str]:
 
 
 def _remove_replaced(overrides: Sequence[str]) -> tuple[str, ...]:
-    """Return those of `overrides` that no later one replaces."""
+    """Return those of `overrides` that no later override replaces."""
     return tuple(o for n, o in enumerate(overrides) if not _is_replaced(o, overrides[n + 1 :]))
 
 
 def _is_replaced(override: str, later_overrides: Iterable[str]) -> bool:
-    """Return whether a later one sets any spelling of the key, its table or an exclusive key."""
+    """Return whether a later override sets the key, an alias, its table or an exclusive key."""
     keys = set()
     for later in later_overrides:
         keys.add(key := get_override_key(later))

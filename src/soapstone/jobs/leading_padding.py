@@ -41,7 +41,10 @@ def check_leading_padding(job: Job) -> None:
 
 
 def _estimate_gain_bits(model: LlamaLike) -> float:
-    """Each layer adds the gradient times its output and value matrices, and its norms' gains."""
+    """Return log2 of the factor by which the layers amplify the gradient of zero activations.
+
+    Each layer adds the gradient times its output matrix, its value matrix and its norms' gains.
+    """
     width = math.sqrt(model.hidden_size * model.head_count * model.head_size)
     deviation = model.initial_deviation
     gain = deviation * deviation * width

@@ -105,7 +105,10 @@ def _find_last_step(job: Job, stop_position: int) -> int:
 
 
 def _find_epochs_position(job: Job, epoch_count: int) -> int:
-    """An interrupted epoch counts, unless it is the last: then the next whole epoch replaces it."""
+    """Return the sample position at which `epoch_count` epochs have ended.
+
+    An interrupted epoch counts, unless it would be the last: then the job trains a further one.
+    """
     mixture = get_mixture(job)
     last_epoch = epoch_count - 1
     if (interrupted := mixture.interrupted_epoch) is not None and (

@@ -31,7 +31,7 @@ from soapstone.models.config import (
     locate_sources,
 )
 from soapstone.models.config_checks import check_new_config, warn_of_unused_window
-from soapstone.models.export import is_exported_alike, is_exported_text
+from soapstone.models.export import has_same_exported_config, is_exported_text
 from soapstone.models.overrides import override_model, remove_unset_overrides
 from soapstone.protocol.api import Specification
 from soapstone.spec.errors import InputError, warn_user
@@ -54,10 +54,10 @@ def resolve_model(
 ) -> Model:
     """Return the model of `file`, whose paths are relative to `directory`.
 
-    `pinned` is the model of the job that is resumed. It stands in for a source that `file` still
-    names but that cannot be read any more, and for a hub id, whose revision may have changed.
-    With `is_same_job`, a tokenizer that was never stored stays so, because its directory may hold
-    another one by now.
+    `pinned` is the model of the job that is resumed. It replaces a source that `file` still
+    names but that cannot be read any more, and a hub id, whose revision may have changed.
+    With `is_same_job`, a job without a stored tokenizer gets none, because the tokenizer's
+    directory may hold another one by now.
     """
     overrides = remove_unset_overrides(file.model.overrides, pinned)
     file = replace(file, model=replace(file.model, overrides=overrides))
@@ -87,7 +87,7 @@ def _read_model(
     for key in sources:
         name = getattr(file.model, key)
         if _is_same_path(pinned_sources.get(key, ""), name, directory):
-            # A deleted directory would otherwise be taken for a hub id.
+            # A deleted directory would otherwise be parsed as a hub id.
             sources[key] = locate_file(name, directory)
             pinned_sources[key] = sources[key]
     changed_keys = {key for key, _ in sources.items() ^ pinned_sources.items()}
@@ -133,7 +133,10 @@ def get_sources(model: Model) -> dict[str, str]:
 
 
 def _is_same_path(old_source: str, name: str, directory: Path) -> bool:
-    """A project directory may have moved, so a path that is gone is compared as it is written."""
+    """Return whether `name`, relative to `directory`, is the path `old_source`.
+
+    If `old_source` no longer exists, the project may have moved, and an equal suffix suffices.
+    """
     if name == BYTES_TOKENIZER or not old_source.startswith("/"):
         return False
     has_same_suffix = old_source.endswith(f"/{posixpath.normpath(name)}")
@@ -162,7 +165,7 @@ def _ignore_export_changes(model: Model, pinned: Model, overrides: dict[str, Any
     if _ATTENTION_KEY not in pinned_config:
         config.pop(_ATTENTION_KEY, None)
     model = override_model(replace(model, config=config, base_config=None), overrides)
-    if config == pinned_config or not is_exported_alike(config, pinned_config):
+    if config == pinned_config or not has_same_exported_config(config, pinned_config):
         return model
     if not model.weights and not _has_exported_config(model):
         return model
@@ -170,7 +173,7 @@ def _ignore_export_changes(model: Model, pinned: Model, overrides: dict[str, Any
         kept = override_model(replace(model, config=pinned_config, base_config=None), overrides)
     except InputError:
         return model
-    if is_exported_alike(model.config, kept.config):
+    if has_same_exported_config(model.config, kept.config):
         return kept
     # An override changes a default that only one config states, after an edit or a new export.
     has_same_length = kept.config.get(_LENGTH_KEY) == pinned.config.get(_LENGTH_KEY)

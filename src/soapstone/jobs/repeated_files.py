@@ -109,23 +109,23 @@ def _compare_groups(
             matches = match_files(remove_segments(old_files), remove_segments(new_files))
         else:
             matches = match_files(old_files, new_files)
-        is_begun = [value for source in sources for value in _iterate_begun_flags(old, source)]
+        is_started = [value for source in sources for value in _iterate_started_flags(old, source)]
         kept = {
             new_index
             for n, new_index in matches.items()
-            if is_begun[n] or isinstance(references[n], int)
+            if is_started[n] or isinstance(references[n], int)
         }
         lost += [
             _GroupFile(name, file)
             for n, file in enumerate(old_files)
-            if is_begun[n] and n not in matches
+            if is_started[n] and n not in matches
         ]
         gained += [_GroupFile(name, file) for n, file in enumerate(new_files) if n not in kept]
     return lost, gained
 
 
-def _iterate_begun_flags(data: Dataset, source: SampleSource) -> Iterator[bool]:
-    """Yield for each file of `source` whether the epoch has had a position that did not drop it."""
+def _iterate_started_flags(data: Dataset, source: SampleSource) -> Iterator[bool]:
+    """Yield for each file of `source` whether the epoch may have trained one of its samples."""
     order = source.order
     files = list_token_files(data, source.files)
     dropped = [item for item in order.edits + order.dropped if isinstance(item, DroppedSamples)]

@@ -117,9 +117,10 @@ def resolve_job(
 def _remove_unproven_copies(
     files: Sequence[InputFile], origin: tuple[Job, int] | None
 ) -> list[InputFile]:
-    """Return `files` without those whose hash, which may be wrong, would match one of `origin`.
+    """Return `files` without those that have the hash, but not the blocks, of a file of `origin`.
 
-    Reads verify only block checksums, and a false match would continue the order on other tokens.
+    Such a hash may be wrong, because reads verify only block checksums, and a false match would
+    continue the sample order on other tokens.
     """
     if origin is None:
         return list(files)

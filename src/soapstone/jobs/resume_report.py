@@ -1,4 +1,4 @@
-"""What a resumed job will do, in words for the user."""
+"""Describe to the user what a resumed job will do."""
 
 from collections.abc import Iterator
 

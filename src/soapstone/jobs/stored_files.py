@@ -53,7 +53,8 @@ def select_job_files(
         previous.data.patterns_hash is None and _may_have_selected(patterns, stored)
     )
     if not is_kept and (moved := _find_moved_files(patterns, stored, previous, directory)):
-        stored, is_kept = moved, True
+        stored = moved
+        is_kept = True
     try:
         selections = select_table_files(patterns)
     except InputError as error:
@@ -117,7 +118,7 @@ def _map_urls(
 
 
 def _move_pattern(source: Path, target: Path, pattern: str) -> str:
-    """A glob has its directory with escapes, and the name of a file has it without."""
+    """Return `pattern` under `target` instead of `source`. In a glob, both are escaped."""
     if glob.has_magic(pattern.removeprefix(str(source))):
         return _replace_root(glob.escape(str(source)), glob.escape(str(target)), pattern)
     return _replace_root(str(source), str(target), pattern)
@@ -141,7 +142,7 @@ def _collect_urls(selections: Mapping[str, Selection]) -> set[str]:
 
 
 def _may_have_selected(patterns: TablePatterns, stored: Mapping[str, Selection]) -> bool:
-    """Jobs of metadata versions 1 and 2 have no `patterns_hash`."""
+    """Return whether `patterns` match all `stored` files, for a job without `patterns_hash`."""
     with suppress(InputError):
         return all(
             match_stored_urls(training, stored[key].training)

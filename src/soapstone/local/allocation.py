@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from soapstone.local import slurm
 from soapstone.local.launcher import START_TIMEOUT_SECONDS, EmbeddedCluster, RemoteNodes
 from soapstone.local.machine_nodes import MachineNodes
-from soapstone.local.member import Member, stop_members
+from soapstone.local.member import LocalMember, stop_members
 from soapstone.local.step_file import MAX_IDLE_ALLOCATION_COUNT, StepFile, StepState
 from soapstone.spec.errors import SoapstoneError
 
@@ -27,7 +27,7 @@ POLL_SECONDS = 0.25
 MACHINE_TIMEOUT_SECONDS = 120.0
 END_TIME_INTERVAL_SECONDS = 60.0
 STOP_MARGIN_SECONDS = 60.0
-# Task N requeues after this times the root of N, unless Slurm has begun to end the job by then.
+# Task N requeues after this delay times sqrt(N), unless Slurm is already ending the job.
 REQUEUE_DELAY_SECONDS = 2.0
 
 
@@ -40,7 +40,7 @@ class StopReason(Enum):
 
 
 class Allocation:
-    """The part of one task in `train`. The controller listens on `interface`, if given.
+    """One task's role in a distributed `train`. The controller listens on `interface`, if given.
 
     During `lead_tasks`, the caller sets `is_saved` once no store has a needed step, and
     `needs_requeue` if the job should continue in another allocation.
@@ -96,7 +96,7 @@ class Allocation:
             state = self._read_state()
         if state.address is not None:
             with self.machine.run_nodes(state.address) as group:
-                reported: list[Member] = []
+                reported: list[LocalMember] = []
                 while not is_released.wait(POLL_SECONDS):
                     for member in [m for m in group.members if m.has_exited and m not in reported]:
                         print(f"{member.describe_exit()}; it is not restarted", flush=True)
@@ -140,7 +140,10 @@ class Allocation:
         self._step_file.append_state(replace(self._read_state(), **changes))
 
     def _requeue_job(self, prefix: str = "") -> None:
-        """After SIGTERM, the job is cancelled or already requeued, unless it has a grace time."""
+        """Requeue the Slurm job, unless Slurm has cancelled it or it makes no progress.
+
+        Outside a grace time, SIGTERM means that the job is cancelled or already requeued.
+        """
         try:
             if self._signals.has_arrived(signal.SIGTERM) and not slurm.is_in_grace_time(self._task):
                 return
@@ -155,7 +158,7 @@ class Allocation:
 class _AllocationCluster(EmbeddedCluster):
     """Calls `publish_address` once the other machines can start their nodes."""
 
-    storage_note = "Steps are stored on those machines' disks."
+    storage_description = "Steps are stored on those machines' disks."
 
     def __init__(
         self, machine: MachineNodes, host: str, publish_address: Callable[[str], None]
@@ -172,7 +175,7 @@ class _AllocationCluster(EmbeddedCluster):
         self._machine_group = self._cleanup.enter_context(self._machine.run_nodes(self.address))
         self._cleanup.callback(stop_members, self._controllers)  # Before any node.
 
-    def _list_members(self) -> list[Member]:
+    def _list_members(self) -> list[LocalMember]:
         return [*super()._list_members(), *self._machine_group.members]
 
     def _wait_for_joins(self, report: Callable[[str], object]) -> None:

@@ -86,9 +86,9 @@ def list_wiped_members(directory: Path, names: Collection[str], has_jobs: bool) 
 def list_lagging_members(directory: Path, names: Collection[str]) -> list[str]:
     """Return the members that must not start before the others have elected a leader.
 
-    A disk that was rolled back has forgotten writes that it acknowledged. With a member that never
-    had them, it could elect a leader that discards them. So the first majority is one in which the
-    member with the newest log has a veto.
+    A disk that was rolled back has lost writes that it acknowledged. Together with a member that
+    never had them, it could elect a leader that discards them. So the first majority must need the
+    vote of the member with the newest log.
     """
     from soapstone.local.etcd_log import read_log_position
 
@@ -109,7 +109,7 @@ def is_available(options: EtcdOptions) -> bool:
 
 
 def try_replace_member(name: str, options: EtcdOptions) -> bool:
-    """Remove the stopped member `name` and add it anew. Return False if etcd is not ready."""
+    """Remove the stopped member `name` and add it again. Return False if etcd is not ready."""
     from soapstone.controller.metadata.etcd_store import EtcdStore
 
     with closing(EtcdStore(options)) as store:

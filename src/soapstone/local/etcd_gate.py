@@ -1,6 +1,6 @@
 """Delays the start of a server's etcd member until it cannot help to elect an outdated leader.
 
-A member with an old disk has forgotten writes that it acknowledged. So waiting members publish
+A member with an old disk has lost writes that it acknowledged. So waiting members publish
 their log positions on their client ports, and start in that order until a majority runs.
 """
 
@@ -77,7 +77,7 @@ def may_start(
 ) -> bool:
     """Return whether `own_url` is the next member of the first majority.
 
-    A running member proves nothing about an absent one: it may have been frozen, and be far behind.
+    A running member may have been frozen and be far behind, so an absent one may have a newer log.
     """
     if 2 * len(running_urls) > member_count or len({*positions, *running_urls}) < member_count:
         return False

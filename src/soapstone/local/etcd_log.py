@@ -25,7 +25,10 @@ def read_log_position(member_directory: Path) -> tuple[int, int]:
 
 
 def _split_frames(data: memoryview) -> list[memoryview]:
-    """A header has 7 bytes of length, and the padding in 3 bits. Zeros follow the last frame."""
+    """Return the frames of a write-ahead log file, up to the zeros that follow the last.
+
+    A frame's header has its length in 7 bytes, and the length of its padding in 3 bits.
+    """
     frames = []
     while len(data) > _HEADER_BYTES and (length := int.from_bytes(data[:7], "little")):
         end = _HEADER_BYTES + length

@@ -26,7 +26,7 @@ from soapstone.local.etcd import (
     try_replace_member,
 )
 from soapstone.local.machine import MachineShares
-from soapstone.local.member import ChildMember, Member, NodeGroup, stop_members
+from soapstone.local.member import ChildMember, LocalMember, NodeGroupProcess, stop_members
 from soapstone.local.quarantined_cpus import avoid_quarantined_cpus, record_cpus
 from soapstone.local.roles import ControllerRole, LocalNode, ProgramRole, Role
 from soapstone.local.scratch import find_copied_replica
@@ -66,7 +66,7 @@ class EmbeddedCluster:
     nodes, the members listen on the network, and the controllers use TLS.
     """
 
-    storage_note = "Both copies of each step are on this machine's disk."
+    storage_description = "Both copies of each step are on this machine's disk."
 
     def __init__(
         self,
@@ -94,7 +94,7 @@ class EmbeddedCluster:
         self._is_ready = False
         self._controllers: list[ChildMember] = []
         self._etcd_members: list[ChildMember] = []
-        self.exited_members: list[Member] = []
+        self.exited_members: list[LocalMember] = []
         self.token_path = directory.state_path / "token"
 
     def __enter__(self) -> Self:
@@ -108,7 +108,7 @@ class EmbeddedCluster:
 
     @contextlib.contextmanager
     def serve_readers(self) -> Iterator[None]:
-        """After the block, wait for other commands that use the cluster, unless interrupted."""
+        """Wait after the block for other commands that use the cluster, unless Ctrl-C ends it."""
         try:
             yield
         except Exception:
@@ -123,7 +123,7 @@ class EmbeddedCluster:
     def wait_for_controller(self, report: Callable[[str], object] = lambda message: None) -> None:
         """Return once a controller is active. Only the cluster of `local` awaits an operator."""
         reported_problem = None
-        while (problem := self.find_lasting_problem()) is not None:
+        while (problem := self.find_persistent_problem()) is not None:
             if self._awaits_client or self._is_temporary:
                 advice = f"Here, `recover` needs `--directory {self._directory.path}`"
                 raise SoapstoneError(f"{problem}. {advice}" if "recover" in problem else problem)
@@ -131,8 +131,8 @@ class EmbeddedCluster:
                 report(f"waiting: {problem}")
                 reported_problem = problem
 
-    def find_lasting_problem(self) -> str | None:
-        """Return None once a controller is active, or a problem that two checks have both found."""
+    def find_persistent_problem(self) -> str | None:
+        """Return None once a controller is active, or a problem that two checks have reported."""
         interval_seconds = PROBLEM_CHECK_SECONDS * self._timeout_factor
         addresses = self.address.split(",")
         problem = None
@@ -147,7 +147,8 @@ class EmbeddedCluster:
                 check_at = time.monotonic() + interval_seconds
             if time.monotonic() < check_at:
                 return False
-            previous, problem = problem, self._read_problem()
+            previous = problem
+            problem = self._read_problem()
             check_at = time.monotonic() + interval_seconds
             return problem is not None and problem == previous
 
@@ -185,13 +186,13 @@ class EmbeddedCluster:
                 exits = "; ".join(member.describe_exit() for member in members)
                 raise SoapstoneError(f"{exits}. The same command starts the cluster again.")
 
-    def _list_members(self) -> list[Member]:
+    def _list_members(self) -> list[LocalMember]:
         return [*self._etcd_members, *self._controllers, *self._group.members]
 
     def _wait_for_joins(self, report: Callable[[str], object]) -> None:
         self._wait_for_group(self._group, report)
 
-    def _wait_for_group(self, group: NodeGroup, report: Callable[[str], object]) -> None:
+    def _wait_for_group(self, group: NodeGroupProcess, report: Callable[[str], object]) -> None:
         client = self.create_client()
         nodes = group.members
 
@@ -230,7 +231,10 @@ class EmbeddedCluster:
             time.sleep(0.03)
 
     def _start_members(self) -> None:
-        """Controllers stop first, so that they do not record the shutdown as a failure."""
+        """Start the nodes and the controllers, and register their shutdown.
+
+        Controllers stop first, so that they do not record the shutdown as a failure.
+        """
         directory = self._directory
         directory.check_cluster_file()
         directory.cluster_path.unlink(missing_ok=True)
@@ -249,7 +253,7 @@ class EmbeddedCluster:
         indices = list_node_indices(directory.state_path, max(2, self._node_count))
         nodes = [self._build_node(index, secret) for index in indices]
         self._nodes = nodes = avoid_quarantined_cpus(directory.state_path, nodes)
-        self._group = NodeGroup(self._get_log_path("nodes"), nodes, directory)
+        self._group = NodeGroupProcess(self._get_log_path("nodes"), nodes, directory)
         self._cleanup.callback(self._group.wait_for_descendants)
         self._cleanup.callback(stop_members, [self._group])
         self._cleanup.callback(stop_members, self._etcd_members)
@@ -298,7 +302,7 @@ class EmbeddedCluster:
 
     def _create_etcd_options(self) -> EtcdOptions:
         endpoints = tuple(f"https://{LOOPBACK_HOST}:{self._reserve_port(0)}" for _ in ETCD_NAMES)
-        for name in ETCD_NAMES:  # They tell a later start which store the controllers use.
+        for name in ETCD_NAMES:  # A later start selects etcd if these exist.
             (self._directory.state_path / name).mkdir(0o700, exist_ok=True)
         return create_etcd_options(self._directory.state_path, endpoints)
 
@@ -343,7 +347,8 @@ class EmbeddedCluster:
         return int(reservation.getsockname()[1])
 
     def _check_metadata_store(self) -> None:
-        state_path, uses_etcd = self._directory.state_path, self._controller_count > 1
+        state_path = self._directory.state_path
+        uses_etcd = self._controller_count > 1
         option = f"--controllers {self._controller_count}"
         if uses_etcd and shutil.which("etcd") is None:
             raise InputError(f"{option} requires etcd on PATH (Debian package etcd-server)")
@@ -353,7 +358,7 @@ class EmbeddedCluster:
             raise InputError(f"{option}: the metadata in {state_path} was written by {previous}")
 
     def _write_description(self) -> None:
-        def describe_members(members: Sequence[Member]) -> list[dict[str, object]]:
+        def describe_members(members: Sequence[LocalMember]) -> list[dict[str, object]]:
             state_path = self._directory.state_path
             return [
                 {"name": member.name, "pid": member.pid, "directory": str(state_path / member.name)}

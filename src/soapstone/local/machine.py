@@ -52,7 +52,7 @@ class MachineShares:
 
     @property
     def timeout_factor(self) -> float:
-        """How many times longer than usual a sound process may have to wait for a CPU."""
+        """How many times longer than usual a healthy process may have to wait for a CPU."""
         return max(1.0, self.threads_per_cpu / MAX_NORMAL_TIMEOUT_THREADS)
 
     def build_node(self, index: int, options: NodeOptions) -> LocalNode:
@@ -87,7 +87,8 @@ class MachineShares:
 
     def describe(self) -> str:
         """Return text such as `4 nodes with 2 core(s) and 8.0 GiB each`."""
-        memory, noun = format_bytes(self.memory_bytes), "nodes" if self.node_count > 1 else "node"
+        memory = format_bytes(self.memory_bytes)
+        noun = "nodes" if self.node_count > 1 else "node"
         return f"{self.node_count} {noun} with {self.core_count} core(s) and {memory} each"
 
     def estimate_cluster(self) -> Cluster:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from soapstone.local.launcher import SECRET_FILE_NAME, list_node_indices
 from soapstone.local.machine import USABLE_FRACTION, MachineShares, divide_machine
-from soapstone.local.member import NodeGroup, stop_members
+from soapstone.local.member import NodeGroupProcess, stop_members
 from soapstone.local.roles import LocalNode
 from soapstone.local.slurm import SlurmTask
 from soapstone.local.tls_files import CA_FILE_NAME
@@ -80,7 +80,7 @@ class MachineNodes:
         )
 
     @contextmanager
-    def run_nodes(self, address: str) -> Iterator[NodeGroup]:
+    def run_nodes(self, address: str) -> Iterator[NodeGroupProcess]:
         """Run the nodes of the controller at `address` during the block."""
         path = self._get_local_path()
         with OutputDirectory(path) as local:
@@ -91,7 +91,7 @@ class MachineNodes:
             indices = list_node_indices(local.state_path, self.shares.node_count)
             nodes = [self._build_node(index, local.state_path, address) for index in indices]
             log_path = self.directory.logs_path / f"{self.task.machine_name}-nodes.log"
-            group = NodeGroup(log_path, nodes, local)
+            group = NodeGroupProcess(log_path, nodes, local)
             try:
                 yield group
             finally:
@@ -103,7 +103,7 @@ class MachineNodes:
         shutil.rmtree(self._get_local_path(), ignore_errors=True)
 
     def _get_local_path(self) -> Path:
-        """A copy of `directory` has the same secret, and must not share these stores."""
+        """Return the path of this machine's stores, which differs for a copy of `directory`."""
         key = f"{self._read_secret()} {self.task.machine_name} {self.directory.path.resolve()}"
         return self.local_root / f"soapstone-{hash_bytes(os.fsencode(key))[:16]}"
 

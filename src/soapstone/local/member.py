@@ -18,7 +18,7 @@ from soapstone.outputs.directory import OutputDirectory
 STOP_TIMEOUT_SECONDS = 3.0
 
 
-class Member:
+class LocalMember:
     """The state of one process. `pid` is None until it starts, and `exit_code` until it ends."""
 
     def __init__(self, name: str, log_path: Path) -> None:
@@ -42,7 +42,7 @@ class Member:
         return f"{description} ({self.log_path}: {last_line})"
 
 
-class ChildMember(Member):
+class ChildMember(LocalMember):
     """Starts `role` in a child process, which holds `descriptors` and `directory`'s lock."""
 
     def __init__(
@@ -92,13 +92,15 @@ class ChildMember(Member):
         self._pipe.close()
 
 
-class NodeGroup(ChildMember):
+class NodeGroupProcess(ChildMember):
     """A child that forks `nodes`. `members` holds their states, in the same order."""
 
     def __init__(
         self, log_path: Path, nodes: Sequence[roles.LocalNode], directory: OutputDirectory
     ) -> None:
-        self.members = [Member(str(node.options.name), node.log_path or log_path) for node in nodes]
+        self.members = [
+            LocalMember(str(node.options.name), node.log_path or log_path) for node in nodes
+        ]
         reading_end, writing_end = os.pipe()
         role = roles.NodesRole(tuple(nodes), writing_end)
         super().__init__("nodes", log_path, role, directory, [writing_end])
@@ -115,7 +117,8 @@ class NodeGroup(ChildMember):
             for line in lines:
                 event = msgspec.json.decode(line, type=roles.NodeEvent)
                 member = self.members[event.index]
-                member.pid, member.exit_code = event.pid or member.pid, event.exit_code
+                member.pid = event.pid or member.pid
+                member.exit_code = event.exit_code
 
 
 def stop_members(members: Sequence[ChildMember]) -> None:

@@ -1,4 +1,4 @@
-"""Keeps the CPUs of a quarantined local node from the others, if the machine is divided anew."""
+"""Keeps other local nodes off a quarantined node's CPUs when the machine is divided again."""
 
 import os
 from collections.abc import Collection, Sequence
@@ -56,7 +56,7 @@ def avoid_quarantined_cpus(state_path: Path, nodes: Sequence[LocalNode]) -> list
 
 
 def _avoid_cpus(node: LocalNode, avoided_ids: set[int]) -> LocalNode:
-    """Nodes that have shared all CPUs cannot be told apart, and stay as they are."""
+    """Return `node` on CPUs other than `avoided_ids`. A node without pinned CPUs is unchanged."""
     other_ids = os.sched_getaffinity(0) - avoided_ids
     if node.cpu_ids is None or avoided_ids.isdisjoint(node.cpu_ids) or not other_ids:
         return node

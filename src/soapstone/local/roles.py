@@ -124,7 +124,10 @@ def _kill_group_when_parent_ends() -> None:
 
 
 def _kill_group_when_directory_moves(options: ChildOptions) -> None:
-    """Members write by path, and would recreate their files in another run's directory."""
+    """Kill this process group once the directory has been moved or deleted.
+
+    Otherwise its members would recreate their files at the old path, which another run may use.
+    """
     while not is_directory_moved(options.directory, options.lock_descriptor):
         time.sleep(LOCATION_POLL_SECONDS)
     os.killpg(0, signal.SIGKILL)

@@ -80,7 +80,10 @@ def remove_cluster_file(directory: OutputDirectory) -> None:
 
 
 def _is_running(directory: OutputDirectory, description: ClusterDescription) -> bool:
-    """A killed cluster leaves its `cluster.json`, and a snapshot has that of the original."""
+    """Return whether the cluster of `description` is alive and belongs to `directory`.
+
+    A killed cluster leaves its `cluster.json` behind, and a copied directory has the original's.
+    """
     is_same_path = description.shared_path == str(directory.path.resolve())
     return (
         (is_same_path or description.directory_id == directory.get_id())

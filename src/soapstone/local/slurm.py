@@ -1,4 +1,4 @@
-"""What Slurm tells a task of `srun`, and the Slurm commands that the task runs."""
+"""Reads a task's Slurm environment, and runs the Slurm commands that it needs."""
 
 import os
 import signal
@@ -61,7 +61,7 @@ def read_task(environment: Mapping[str, str]) -> SlurmTask | None:
 
 
 class StopSignals:
-    """Makes SIGTERM and SIGUSR1 harmless to this process and to all its later descendants.
+    """Blocks SIGTERM and SIGUSR1 in this process and its descendants, and records their arrival.
 
     Slurm signals every process of a step, but the controller and the stores must outlive the save.
     Descendants inherit the blocked mask. Threads that exist already get the handler instead.
@@ -126,7 +126,7 @@ def requeue_job(task: SlurmTask) -> None:
 
 
 def _read_job(task: SlurmTask) -> dict[str, str]:
-    """The id of an array selects all of its jobs."""
+    """Return Slurm's record of the job, without those of other jobs of its array."""
     jobs = _read_records("job", task.job_id)
     return next((job for job in jobs if job.get("JobId") == task.job_id), {})
 

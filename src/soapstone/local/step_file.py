@@ -60,7 +60,7 @@ class StepFile:
     def read_state(self) -> StepState | None:
         """Return the last state, or None before the first task has created the file."""
         self._create_directory()
-        # Opening a directory makes NFS forget that it lacked the file.
+        # Opening a directory invalidates NFS's negative lookup cache.
         os.close(os.open(self.path.parent, os.O_RDONLY))
         return _read_last_state(self.path)
 

@@ -41,7 +41,7 @@ class AlternatingLlamaLike(LlamaLike):
         return self.sliding_rotary if self.sliding_windows[index] else self.rotary
 
     def get_export_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
-        # Without this list, a saved `_sliding_window_pattern` could decide in Transformers.
+        # Without this list, Transformers could apply a saved `_sliding_window_pattern`.
         kinds = ["sliding_attention" if size else "full_attention" for size in self.sliding_windows]
         return super().get_export_keys(config) | {"layer_types": kinds}
 

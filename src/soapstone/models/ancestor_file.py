@@ -1,4 +1,4 @@
-"""Names the steps that an export descends from, so that their verdicts reach `model.init_from`."""
+"""Record the steps that an export descends from, so their verdicts apply to `model.init_from`."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -20,7 +20,7 @@ from soapstone.spec.size_limits import MAX_SPECIFICATION_BYTES, check_size
 
 
 class _AncestorFile(msgspec.Struct):
-    """The content of `ANCESTORS_NAME`, and a part of a backup's manifest."""
+    """The content of `ANCESTORS_NAME`. A backup's manifest has the same fields."""
 
     ancestors: Annotated[tuple[Ancestor, ...], msgspec.Meta(max_length=MAX_ANCESTOR_COUNT)]
 

@@ -30,7 +30,7 @@ BlockReader = Callable[[str], bytes | None]
 
 
 class _BackupJob(msgspec.Struct):
-    """A part of a backup's manifest."""
+    """The `job` field of a backup's manifest."""
 
     job: Job
 
@@ -82,9 +82,9 @@ def prepare_model_tokenizer(
 
 
 def convert_stored_tokenizer(model: Model, files: Files) -> Files:
-    """Return the stored `files` with a `tokenizer.json` that gives the ids of `tokenize` alone.
+    """Return the stored `files`, with a `tokenizer.json` that alone gives the ids of `tokenize`.
 
-    Earlier releases checked only that Transformers 5 gives those ids beside the job's config.
+    A stored tokenizer may give those ids only in Transformers 5, next to the job's config.
     """
     if model.has_exact_pipeline or not (model.attachments and files):
         return files
@@ -196,7 +196,7 @@ def _join_blocks(job: Job, read_block: BlockReader, may_convert: bool) -> Files:
 
 
 def _read_unrecorded_tokenizer(job: Job, directory: str, may_convert: bool) -> Files:
-    """A job of metadata version 1 has only the directory of its tokenizer."""
+    """Return the tokenizer files in `directory`, which a job of metadata version 1 only names."""
     files: Files = {}
     with suppress(SoapstoneError):
         files = read_tokenizer_files(directory)

@@ -1,4 +1,4 @@
-"""Appends operators, with new parameters, to a graph. It knows no model family."""
+"""Appends operators and their parameters to a graph, independently of the model family."""
 
 from collections.abc import Sequence
 from dataclasses import replace
@@ -34,7 +34,7 @@ from soapstone.spec.precision import Precision
 
 
 class BuildOptions(NamedTuple):
-    """What a graph takes from its job. No parameter's name or shape depends on it."""
+    """The job's settings that a graph depends on. They affect no parameter's name or shape."""
 
     feature_block: int = 1 << 30
     token_block: int = 1
@@ -56,7 +56,7 @@ class ExpertSettings(NamedTuple):
 
 
 class ModelSizes(Protocol):
-    """What a graph takes from any architecture."""
+    """The sizes that every architecture has."""
 
     vocabulary_size: int
     hidden_size: int

@@ -163,7 +163,10 @@ def attach_tokenizer(
 
 
 def _check_vocabulary_size(model: Model, exported: ExportedTokenizer) -> None:
-    """A checkpoint fixes `vocab_size`, and may have no rows for added tokens, as in Gemma 3."""
+    """Raise InputError if the tokenizer has more ids than `vocab_size`.
+
+    Only warn if the model has weights and the further ids are added tokens, as in Gemma 3.
+    """
     size = get_vocabulary_size(model.config)
     excess_count = (exported.vocabulary_size or 0) - size
     if excess_count <= 0:
@@ -207,7 +210,8 @@ def list_weight_urls(source: str, directory: str, key: str) -> list[str]:
 
 
 def _list_weight_names(directory: str) -> list[str]:
-    url, index_url = join_url(directory, WEIGHTS_NAME), join_url(directory, WEIGHTS_INDEX_NAME)
+    url = join_url(directory, WEIGHTS_NAME)
+    index_url = join_url(directory, WEIGHTS_INDEX_NAME)
     if exists(url) or list_existing_files([url, index_url]) != [index_url]:
         return [WEIGHTS_NAME]
     weight_map = read_json_object(index_url).get("weight_map")

@@ -27,7 +27,7 @@ def check_new_config(
 ) -> None:
     """Refuse settings that cannot take effect, unless the resumed `stored_config` has them too.
 
-    A flag of `checkpoint_config` is no setting of the user: its weights were trained beside it.
+    Flags of `checkpoint_config` are accepted, because the checkpoint was trained with them.
     """
     model = parse_architecture(config)
     keys = ConfigKeys(config, "model config")
@@ -79,7 +79,7 @@ def _check_rope_table(keys: ConfigKeys, key: str, value: Any, overrides: Mapping
 
 
 def _has_ignored_rope_type(config: Mapping[str, Any]) -> bool:
-    """Transformers 5 may merge `rope_scaling` into a table with `rope_type = "default"`."""
+    """Return whether Transformers 5 would replace the type of `rope_scaling` by "default"."""
     table = config["rope_scaling"]
     return (
         has_layer_rope_tables(config)

@@ -1,4 +1,4 @@
-"""Typed access to a Hugging Face config that accounts for every key in it."""
+"""Typed access to a Hugging Face config, which refuses any key that is not handled."""
 
 import difflib
 import json
@@ -11,7 +11,7 @@ import msgspec
 from soapstone.graph.operators.activation import ActivationFunction
 from soapstone.spec.errors import InputError
 
-INERT_KEYS = frozenset(
+IGNORED_KEYS = frozenset(
     """
     architectures attn_implementation bad_words_ids begin_suppress_tokens bos_token_id
     cache_implementation chunk_size_feed_forward classifier_dropout
@@ -218,9 +218,14 @@ class ConfigKeys:
         return function
 
     def refuse_unused_keys(self) -> None:
-        """Refuse any key that was not read, unless it is null, inert or has its neutral value."""
+        """Refuse any key that was not read, unless it is null, ignored or has its neutral value."""
         for key, value in self.values.items():
-            if key in self._used_keys or key in INERT_KEYS or key.startswith("_") or value is None:
+            if (
+                key in self._used_keys
+                or key in IGNORED_KEYS
+                or key.startswith("_")
+                or value is None
+            ):
                 continue
             if key not in NEUTRAL_VALUES:
                 nearest = difflib.get_close_matches(key, self._used_keys, n=1)

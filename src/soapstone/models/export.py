@@ -38,7 +38,7 @@ _FLOAT_KEYS = ("initializer_range", "layer_norm_eps", "layer_norm_epsilon", "rms
 # With these defaults for its calls, Transformers 5 may fail to load or run a model.
 _BREAKING_SETTINGS = (("return_dict", False), ("output_attentions", True))
 _NON_NULL_KEYS = ("layer_types", *NEUTRAL_VALUES)
-"""Training takes their null for an absent key, but Transformers fails or builds another model."""
+"""Training treats their null as absent, but Transformers fails or builds another model."""
 
 
 def write_model(
@@ -70,8 +70,8 @@ def write_small_files(
 ) -> None:
     """Write the generation config and `tokenizer_files` (None: read them from their source).
 
-    A backup keeps their bytes, in which a resume finds the job's blocks. Nodes write backups, so
-    those never run the job's chat template.
+    A backup stores the files unchanged, so that a resume finds the job's attachment blocks in it.
+    Nodes write backups, and must not run the job's chat template.
     """
     files = collect_tokenizer(job) if tokenizer_files is None else tokenizer_files
     end_of_turn_id = None
@@ -116,7 +116,7 @@ def write_config_and_index(
         _write_json(directory / WEIGHTS_INDEX_NAME, index)
 
 
-def is_exported_alike(first: dict[str, Any], second: dict[str, Any]) -> bool:
+def has_same_exported_config(first: dict[str, Any], second: dict[str, Any]) -> bool:
     """Return whether the configs `first` and `second` give the same config in an export."""
     return _build_config(first, "float32") == _build_config(second, "float32")
 

@@ -19,7 +19,7 @@ PART_DIRECTORIES = {
     "second_moment": f"{OPTIMIZER_NAME}/second_moment",
 }
 MARKER_NAMES = (CONFIG_NAME, MANIFEST_NAME)
-"""A directory loads as a model only with the first, and as a backup only with the second."""
+"""A directory loads as a model only with its config, and as a backup only with its manifest."""
 
 _WEIGHT_PATTERNS = (WEIGHTS_NAME, "model-*-of-*.safetensors")
 _MODEL_PATTERNS = (

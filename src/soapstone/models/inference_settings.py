@@ -1,4 +1,4 @@
-"""State in an export the stop token and the context length that the job trained with."""
+"""Write the stop token and the context length that a job trained with into its export."""
 
 import json
 from contextlib import suppress
@@ -98,7 +98,7 @@ def extend_tokenizer_length(files: Files, sequence_length: int) -> Files:
 
 
 def _pin_yarn_length(table: dict[str, Any], length: int) -> dict[str, Any]:
-    """Return `table` with `length` stated in each YaRN table that would follow the new length."""
+    """Return `table` with an explicit original `length` in each YaRN table that lacks one."""
     pinned = {
         k: _pin_yarn_length(v, length) if isinstance(v, dict) else v for k, v in table.items()
     }

@@ -1,4 +1,4 @@
-"""Errors for steps that no gradient scale makes finite: the parameter, the sample, the remedy."""
+"""Errors that name the parameter and sample of a step that no gradient scale makes finite."""
 
 from collections.abc import Sequence
 

@@ -1,4 +1,4 @@
-"""Apply `[model.overrides]` to a config, under each spelling that the config has for a key."""
+"""Apply `[model.overrides]` to a config, under each alias that the config has for a key."""
 
 import copy
 import json

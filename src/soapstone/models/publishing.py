@@ -67,7 +67,7 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
         staging = _create_staging(directory)
     try:
         with open_lock_file(staging / _LOCK_NAME) as lock:
-            with suppress(InputError):  # Without flock, no staging is taken for abandoned.
+            with suppress(InputError):  # Without flock, no staging counts as abandoned.
                 try_lock(lock.fileno(), staging)
             (staging / _STARTED_NAME).touch()  # It stays when the content is moved.
             content = staging / _CONTENT_NAME
@@ -167,7 +167,7 @@ def _remove_if_unlocked(staging: Path) -> None:
 
 
 def _remove_staging(staging: Path) -> None:
-    """A writer that is still alive, as on another host, fails instead of publishing a part."""
+    """Delete `staging`. Renaming it first keeps a live writer from publishing a partial export."""
     with suppress(FileNotFoundError):
         (staging / _CONTENT_NAME).rename(staging / _ABANDONED_NAME)
     shutil.rmtree(staging)

@@ -23,7 +23,7 @@ def find_rotary_table(keys: ConfigKeys, newer: ConfigKeys | None = None) -> Conf
 def remove_false_tables(config: Mapping[str, Any]) -> dict[str, Any]:
     """Return `config` without the RoPE tables that are false, 0, "" or [].
 
-    Training takes these for absent tables, but Transformers may fail to load them.
+    Training treats these as absent, but Transformers may fail to load them.
     """
     kept = dict(config)
     for key in _TABLE_KEYS & kept.keys():
@@ -71,7 +71,7 @@ def parse_rotary(
 
 def _parse_yarn(table: ConfigKeys, settings: RotarySettings) -> RotarySettings:
     def get_number(key: str) -> float | None:
-        """Transformers takes 0 and null for an absent key."""
+        """Return the positive value of `key`, or None if it is absent, null or 0."""
         return table.get_positive(key) if table.get_value(key) not in (0, None) else None
 
     if settings.theta <= 1:

@@ -10,7 +10,7 @@ from soapstone.models.config_keys import ConfigKeys
 from soapstone.models.llama_like import LlamaLike
 
 EXPERT_COUNT_KEYS = ("num_experts", "num_local_experts")
-"""Transformers 5 takes these for one key in every sparse family."""
+"""Transformers 5 treats these as aliases in every sparse family."""
 
 
 class SparseLlamaLike(LlamaLike):

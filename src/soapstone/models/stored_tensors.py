@@ -19,7 +19,7 @@ class StoredTensor(NamedTuple):
     """A checkpoint tensor: the graph's `parameters` stacked by rows, then perhaps transposed.
 
     The stack takes `run_row_count` rows of each parameter in turn, from `first_row` on. With an
-    `expert_count` above 1, it stands for that many tensors, which `split_experts` lists.
+    `expert_count` above 1, it represents that many tensors, which `split_experts` lists.
     """
 
     name: str

@@ -94,7 +94,8 @@ class FileTensor(NamedTuple):
         return np.concatenate([rows, np.broadcast_to(_compute_mean_row(self), added_shape)])
 
     def _read_stored_rows(self, start: int, stop: int) -> NDArray[Any]:
-        dtype, column_count = get_dtype(self.dtype_code), math.prod(self.shape[1:])
+        dtype = get_dtype(self.dtype_code)
+        column_count = math.prod(self.shape[1:])
         row_bytes = column_count * dtype.itemsize
         content = self.file.read(self.start + start * row_bytes, self.start + stop * row_bytes)
         rows = np.frombuffer(content, dtype).reshape(stop - start, column_count)

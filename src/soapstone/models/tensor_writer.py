@@ -38,7 +38,8 @@ class TensorWriter:
         self.dtype = get_dtype(dtype_code)
         self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
         self._read_fields = read_fields
-        self._dtype_code, self._thread_count = dtype_code, thread_count
+        self._dtype_code = dtype_code
+        self._thread_count = thread_count
 
     def write_files(self, paths: Sequence[Path], tensors: Sequence[StoredTensor]) -> None:
         """Write `tensors` in order, to one of `paths` for each field. The caller must fsync."""

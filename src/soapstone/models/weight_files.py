@@ -9,7 +9,7 @@ from soapstone.models.export_layout import WEIGHTS_NAME
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 
 MAX_SHARD_BYTES = 5 * 10**9
-# A file of a backup must be worth the start of a writer, and a resume must check all files quickly.
+# Smaller backup files would not amortize a writer's start, and more files would slow a resume.
 MIN_BACKUP_FILE_ELEMENTS = 8 << 20
 BACKUP_FILE_COUNT = 50
 

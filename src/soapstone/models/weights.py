@@ -125,7 +125,10 @@ class _ChunkReader:
     def _match_needed_tensors(
         self, files: Sequence[InputFile], numbers: Set[int]
     ) -> list[tuple[StoredTensor, FileTensor]]:
-        """Of a backup that nodes have written, open only the files with the chunks `numbers`."""
+        """Pair the model's tensors with those of `files`.
+
+        If nodes have written `files` as a backup, only those with the chunks `numbers` are opened.
+        """
         if self._is_backup:
             layout = list_weight_files(self._model, choose_backup_file_elements(self._model))
             if [posixpath.basename(file.url) for file in files] == [item.name for item in layout]:
@@ -155,7 +158,8 @@ class _ChunkReader:
             columns = _read_finite_rows(source, start, stop).T
             checksums = [_sum_bits(columns[stack_rows]) for _, stack_rows, _ in runs]
             for (chunk, stack_rows, rows), checksum in zip(runs, checksums, strict=True):
-                offset, values = chunk.region.row_start, columns[stack_rows]
+                offset = chunk.region.row_start
+                values = columns[stack_rows]
                 if chunk in matrices:
                     matrices[chunk][rows, start:stop] = values
                     self.checksum += checksum

@@ -36,7 +36,7 @@ def probe_controllers(addresses: Sequence[str], ca_file: Path | None) -> dict[st
         return {url.netloc: result for url, result in zip(urls, results, strict=True)}
 
 
-def judge_controllers(results: dict[str, Probe | str]) -> list[Finding]:
+def assess_controllers(results: dict[str, Probe | str]) -> list[Finding]:
     """Check that all controllers answer, that one is active, and that it has a standby."""
     probes = {name: result for name, result in results.items() if isinstance(result, Probe)}
     failures = [f"{name} ({result})" for name, result in results.items() if name not in probes]
@@ -58,11 +58,14 @@ def judge_controllers(results: dict[str, Probe | str]) -> list[Finding]:
     if not findings:
         message = f"{active[0]} is active; standbys: {len(probes) - 1}"
         findings.append(Finding("controllers", "ok", message))
-    return findings + (_judge_versions(probes) if probes else [])
+    return findings + (_assess_versions(probes) if probes else [])
 
 
-def _judge_versions(probes: dict[str, Probe]) -> list[Finding]:
-    """Connected nodes need no check, because the active controller refuses other versions."""
+def _assess_versions(probes: dict[str, Probe]) -> list[Finding]:
+    """Return findings for controllers whose versions differ from this command's.
+
+    Connected nodes need no check, because the active controller refuses other versions.
+    """
     differences = [
         f"{name} has {difference}"
         for name, probe in probes.items()

@@ -10,7 +10,7 @@ from soapstone.client import Client, ClusterUnavailableError
 from soapstone.client.arguments import parse_address
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.bucket_checks import check_lifecycle_rules
-from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
+from soapstone.operations.controller_checks import Probe, assess_controllers, probe_controllers
 from soapstone.operations.etcd_checks import check_etcd, check_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, JobSummary, LogStatus, NodeStatus
@@ -29,7 +29,7 @@ def examine_cluster(
 ) -> list[Finding]:
     """Return the findings of all checks that are possible. `client` is a client of `address`."""
     results = probe_controllers(address.split(","), ca_file)
-    findings = check_etcd(etcd) + judge_controllers(results)
+    findings = check_etcd(etcd) + assess_controllers(results)
     probes = {name: result for name, result in results.items() if isinstance(result, Probe)}
     try:
         is_active = any(probe.status.is_active for probe in probes.values())
@@ -39,7 +39,7 @@ def examine_cluster(
             raise ClusterUnavailableError("the active controller has another version")
         reporting = [name for name, probe in probes.items() if probe.status.corrupt_member_count]
         health, metadata_findings = check_metadata(client.get_metadata_health, reporting)
-        findings += metadata_findings + judge_witnesses(health.log)
+        findings += metadata_findings + assess_witnesses(health.log)
         if not is_active:
             raise ClusterUnavailableError("no controller is active")
         nodes = client.list_nodes()
@@ -50,7 +50,7 @@ def examine_cluster(
         for name, probe in probes.items()
     }
     listeners |= {node.node.name: node.store_address for node in nodes if node.store_address}
-    findings += judge_nodes(nodes) + check_ports(listeners) + judge_disks(nodes)
+    findings += assess_nodes(nodes) + check_ports(listeners) + assess_disks(nodes)
     try:
         return findings + _check_replication(client) + _check_buckets(client)
     except ClusterUnavailableError as error:
@@ -60,11 +60,11 @@ def examine_cluster(
 def _check_replication(client: Client) -> list[Finding]:
     summary = client.get_summary()
     jobs = list({job.job_id: job for job in summary.jobs_at_risk + client.list_jobs()}.values())
-    replication = judge_replication(jobs) + judge_kept_steps(jobs) + judge_archive(summary, jobs)
+    replication = assess_replication(jobs) + assess_kept_steps(jobs) + assess_archive(summary, jobs)
     return [finding for finding in replication if finding.level != "ok"] or replication
 
 
-def judge_witnesses(log: LogStatus) -> list[Finding]:
+def assess_witnesses(log: LogStatus) -> list[Finding]:
     """Check that the metadata has enough replicas for commands now, and for a restore."""
     findings = [Finding("witnesses", "error", log.problem)] if log.problem else []
     title = "replicas with changes that a restore has lost, which are never merged"
@@ -89,7 +89,7 @@ def _check_buckets(client: Client) -> list[Finding]:
     return check_lifecycle_rules(urls)
 
 
-def judge_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:
+def assess_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:
     """Check that the nodes are connected and healthy, and are on enough hosts for two copies."""
     absent = [node.node.name for node in nodes if not node.is_connected and not node.is_draining]
     title = "disconnected (down, cut off or of another version; see their logs)"
@@ -121,7 +121,7 @@ def check_ports(listeners: dict[str, Address]) -> list[Finding]:
     ]
 
 
-def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
+def assess_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
     """Check the free space and the set-aside files of the connected nodes' stores."""
     connected = [node for node in nodes if node.is_connected]
     full = [
@@ -141,7 +141,7 @@ def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
     return [Finding("disks", "ok", message)] if connected else []
 
 
-def judge_kept_steps(jobs: Sequence[JobStatus]) -> list[Finding]:
+def assess_kept_steps(jobs: Sequence[JobStatus]) -> list[Finding]:
     """Report the kept and pinned steps that have fewer than two copies."""
     findings = []
     for copy_count, description in enumerate(("no reachable copy", "one copy")):
@@ -155,7 +155,7 @@ def judge_kept_steps(jobs: Sequence[JobStatus]) -> list[Finding]:
     return findings
 
 
-def judge_archive(summary: JobSummary, listed: Sequence[JobStatus]) -> list[Finding]:
+def assess_archive(summary: JobSummary, listed: Sequence[JobStatus]) -> list[Finding]:
     """Check the copies of the ended jobs that are not among the `listed` ones."""
     findings = []
     if (count := summary.underreplicated_count - sum(job.is_underreplicated for job in listed)) > 0:
@@ -165,7 +165,7 @@ def judge_archive(summary: JobSummary, listed: Sequence[JobStatus]) -> list[Find
     return findings
 
 
-def judge_replication(jobs: Sequence[JobStatus]) -> list[Finding]:
+def assess_replication(jobs: Sequence[JobStatus]) -> list[Finding]:
     """Check that each job's committed step has two copies, and that its backups succeed."""
     stored = [job for job in jobs if job.latest is not None]
 

@@ -43,7 +43,7 @@ def check_etcd(options: EtcdOptions | None) -> list[Finding]:
     with ThreadPoolExecutor() as executor:
         results = executor.map(lambda url: _read_member(options, url), options.endpoints)
         statuses = dict(zip(options.endpoints, results, strict=True))
-    findings = judge_members(statuses)
+    findings = assess_members(statuses)
     endpoints = tuple(url for url, status in statuses.items() if not isinstance(status, str))
     corrupt_members = _compare_members(replace(options, endpoints=endpoints)) if endpoints else {}
     if errors := _report_corrupt_members("etcd", corrupt_members):
@@ -64,17 +64,17 @@ def check_metadata(
     elapsed_seconds = 0.0
     while (age_seconds := health.comparison_age_seconds) is None or age_seconds > elapsed_seconds:
         if elapsed_seconds > CONTROLLER_COMPARISON_SECONDS:
-            problems = [finding for finding in judge_metadata(health) if finding.level != "ok"]
+            problems = [finding for finding in assess_metadata(health) if finding.level != "ok"]
             if health.corrupt_members:
                 return health, problems
-            return health, problems + _judge_old_comparison(age_seconds, reporting_controllers)
+            return health, problems + _assess_old_comparison(age_seconds, reporting_controllers)
         time.sleep(POLL_SECONDS)
         elapsed_seconds = time.monotonic() - started_at
         health = get_health()
-    return health, judge_metadata(health)
+    return health, assess_metadata(health)
 
 
-def _judge_old_comparison(age_seconds: float | None, reporting: Sequence[str]) -> list[Finding]:
+def _assess_old_comparison(age_seconds: float | None, reporting: Sequence[str]) -> list[Finding]:
     if reporting:
         title = "these controllers have found a corrupt etcd member, which their logs name"
         return report_items("metadata", "error", title, reporting)
@@ -84,7 +84,7 @@ def _judge_old_comparison(age_seconds: float | None, reporting: Sequence[str]) -
     return [Finding("metadata", "ok", message)]
 
 
-def judge_metadata(health: MetadataHealth) -> list[Finding]:
+def assess_metadata(health: MetadataHealth) -> list[Finding]:
     """Return the findings for what the active controller knows about its metadata."""
     repaired_title = "values with a corrupt byte were corrected; check the disk"
     lost_title = "corrupt values were lost, and return from a witness; check the disk"
@@ -115,7 +115,7 @@ def _report_corrupt_members(check: str, evidence: dict[str, str]) -> list[Findin
     return report_items(check, "error", "corrupt etcd members, to be wiped and replaced", members)
 
 
-def judge_members(results: dict[str, MemberStatus | str]) -> list[Finding]:
+def assess_members(results: dict[str, MemberStatus | str]) -> list[Finding]:
     """Return the findings for each endpoint's status, or the reason that it gave none."""
     members = {url: result for url, result in results.items() if not isinstance(result, str)}
     failures = [f"{url} ({result})" for url, result in results.items() if url not in members]

@@ -35,7 +35,7 @@ def is_directory_moved(path: Path, descriptor: int) -> bool:
         return not os.path.samestat(os.fstat(descriptor), path.stat())
     except (FileNotFoundError, NotADirectoryError):
         return True
-    except OSError:  # A disk error says nothing about the name.
+    except OSError:  # A disk error does not mean that the directory has moved.
         return False
 
 
@@ -77,7 +77,7 @@ class OutputDirectory:
         self.distributed_lock_path = self.state_path / "distributed.lock"
         self.saves_path = self.path / "saves"
         self.logs_path = self.path / "logs"
-        # It has the earlier `job.json` and logs while `reference` replaces the model.
+        # Holds the previous `job.json` and logs while `reference` replaces the model.
         self.replaced_results_path = self.path / ".reference-replaced"
 
     def __enter__(self) -> Self:
@@ -92,7 +92,7 @@ class OutputDirectory:
                 message = f"{self.path}: cannot use the directory: {error.strerror}"
                 raise InputError(message) from None
             self.lock_descriptor = descriptors[0]
-            # The members of a killed cluster hold the lock for the moment that they need to exit.
+            # The processes of a killed cluster hold the lock until they have exited.
             deadline = time.monotonic() + (
                 DISTRIBUTED_LOCK_TIMEOUT_SECONDS if self._is_distributed else LOCK_TIMEOUT_SECONDS
             )
@@ -130,7 +130,7 @@ class OutputDirectory:
         return self.state_path / f"initial-{digest}"
 
     def list_event_files(self) -> list[Path]:
-        """Return the TensorBoard files that this or an earlier release has written."""
+        """Return the TensorBoard event files that Soapstone has written."""
         patterns = ("events.out.tfevents.0", "events.out.tfevents.*.soapstone-*")
         return [path for pattern in patterns for path in sorted(self.events_path.glob(pattern))]
 

@@ -61,7 +61,10 @@ def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
 
 
 def _is_same_export(old: Path, new: Path) -> bool:
-    """A second submission has other ancestors, and earlier releases wrote no file record."""
+    """Return whether both exports have equal files, apart from ancestors and the file record.
+
+    A second submission of a job has other ancestors, and an export may have no file record.
+    """
     names = {str(path.relative_to(new)) for path in new.rglob("*") if path.is_file()}
     names |= {path.name for path in list_export_entries(old, new) if path.is_file()}
     names -= {ANCESTORS_NAME, FILE_RECORD_NAME}
@@ -128,7 +131,7 @@ class PinnedStep:
         self._write_model(directory, dtype, self._collect_tokenizer(directory))
 
     def write_final_model(self, directory: OutputDirectory) -> None:
-        """Write the locked `directory`'s model. An equal one that a job starts from stays."""
+        """Write the locked `directory`'s model, unless another job starts from an equal one."""
         path = directory.model_path
         check_export_directory(path, self.job, is_full_state=False)
         try:
@@ -172,7 +175,7 @@ class PinnedStep:
         self.copy_state(directory)
 
     def copy_state(self, directory: Path) -> None:
-        """Write a backup to `directory`, which is internal state and not a user's choice."""
+        """Write a backup to the internal `directory`, without the checks for a user's path."""
         self._failure = None
         manifest = Manifest(
             self.step,
@@ -204,7 +207,7 @@ class PinnedStep:
         return files
 
     def _is_own_export(self, path: Path) -> bool:
-        """Only a backup of the same job is ever replaced."""
+        """Return whether `path` is a backup, or the `model/` of a directory with the same job."""
         parent = OutputDirectory(path.parent)
         job = (
             parent.read_job()
@@ -228,8 +231,9 @@ class PinnedStep:
                 self._renew_pin(self.step)
 
     def _read_part(self, chunk: Chunk, part: str = "weights") -> NDArray[np.float32]:
-        """Ask for fresh holders after each failure, because a recovery moves chunks."""
-        deadline, pinned = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS, None
+        """Return `part` of `chunk`. Retries look up the holders, since recoveries move chunks."""
+        deadline = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS
+        pinned = None
         while self._failure is None:
             with self._lock:
                 if self._failure is None and self._pinned is pinned:
@@ -243,7 +247,7 @@ class PinnedStep:
                 values = reader.read_part(chunk, part)
             except ChunksUnavailableError as error:
                 if time.monotonic() > deadline:
-                    self._failure = error  # The other threads give up too.
+                    self._failure = error  # The other threads fail too.
                 time.sleep(RETRY_SECONDS)
             else:
                 with self._lock:
@@ -252,7 +256,11 @@ class PinnedStep:
         raise self._failure
 
     def _record_digest(self, chunk: Chunk, chunk_digest: str) -> None:
-        """The last chunk fails if the state is not the committed one, or has been doubted."""
+        """Record the digest of `chunk`, and check the state after the last one.
+
+        Raise SoapstoneError if the state's digest is not the committed one, or if the step has
+        become suspect during the export.
+        """
         is_new = chunk.number not in self._chunk_digests
         self._chunk_digests[chunk.number] = chunk_digest
         if is_new and len(self._chunk_digests) == self._chunk_count:

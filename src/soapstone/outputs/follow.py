@@ -93,7 +93,8 @@ class JobFollower:
 
     def poll(self) -> JobStatus:
         """Bring the display and the files up to date, and return the job's status."""
-        status, previous = self._client.get_status(self._job_id), self._status
+        status = self._client.get_status(self._job_id)
+        previous = self._status
         if self._directory is not None:
             self._directory.check_location()
         self._remove_lost_steps(status)
@@ -140,9 +141,10 @@ class JobFollower:
         return status
 
     def _remove_lost_steps(self, status: JobStatus) -> None:
-        """Cut the log to the step that the job had at the first poll, once it trains on from that.
+        """Truncate the log to the job's step at the first poll, once training continues from it.
 
-        `state/` may be an older copy. Until then, `recover` may still find the later steps.
+        `state/` may have been restored from an older copy. Until training continues, `recover` may
+        still find the later steps.
         """
         if self._status is None and self._owns_log:
             self._initial_step = status.step
@@ -211,7 +213,8 @@ class JobFollower:
 
     def _record_rows(self, rows: list[HistoryRow], status: JobStatus) -> None:
         for row in rows:
-            step, last = row.metrics.step, self._last_row
+            step = row.metrics.step
+            last = self._last_row
             is_new_generation = last is not None and row.generation != last.generation
             if step == self._first_step or (step < self._first_step and is_new_generation):
                 self._totals = RunTotals()
@@ -264,7 +267,7 @@ def _has_remaining_work(status: JobStatus) -> bool:
 
 
 def _describe_checked_backups(status: JobStatus) -> str | None:
-    """Name the missing backups, unless a finished job's pending backup may yet find them."""
+    """Describe the missing backups, unless a finished job's pending backup may still find them."""
     is_checking = status.state == "finished" and _is_backing_up(status)
     return None if is_checking else describe_missing_backups(status)
 

@@ -11,7 +11,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
 from soapstone.data.schedule import SampleSchedule
-from soapstone.outputs.step_log import build_step_lines, name_validation_losses
+from soapstone.outputs.step_log import build_step_lines, get_named_validation_losses
 from soapstone.outputs.summary import RunTotals
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
@@ -95,7 +95,7 @@ class ProgressDisplay:
             text += f"  gradient scale 2^{-metrics.gradient_exponent}"
         if metrics.validation_loss is not None:
             text += f"  validation loss {metrics.validation_loss:.4f}"
-        if 0 < len(losses := name_validation_losses(self._job, metrics)) <= MAX_SHOWN_SOURCES:
+        if 0 < len(losses := get_named_validation_losses(self._job, metrics)) <= MAX_SHOWN_SOURCES:
             text += f" ({', '.join(f'{name} {loss:.4f}' for name, loss in losses.items())})"
         totals = RunTotals(self._recent_rows)
         text += f"  {totals.compute_goodput():,.0f} tokens/s"

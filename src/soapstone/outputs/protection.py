@@ -162,7 +162,7 @@ def check_output_directory(directory: OutputDirectory, job: Job, arguments: Name
 
 
 def _check_unused_directory(directory: OutputDirectory) -> None:
-    """Results follow `job.json`, so only the output of `plan` may exist without it."""
+    """Raise InputError if a directory without `job.json` has a user's file with a result's name."""
     for path in (
         directory.job_path,
         directory.summary_path,

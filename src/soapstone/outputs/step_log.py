@@ -49,7 +49,7 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     committed_at: float
 
 
-def name_validation_losses(job: Job, metrics: StepMetrics) -> dict[str, float]:
+def get_named_validation_losses(job: Job, metrics: StepMetrics) -> dict[str, float]:
     """Return the validation loss of each source, by name."""
     parts = job.validation.parts if job.validation else ()
     losses = zip(parts, metrics.validation_losses, strict=False)
@@ -70,7 +70,7 @@ def build_step_lines(
         step_samples = schedule.get_steps(row.metrics.step for row in group)
         for row, samples in zip(group, step_samples, strict=True):
             metrics = msgspec.structs.asdict(row.metrics)
-            metrics["validation_losses"] = name_validation_losses(job, row.metrics)
+            metrics["validation_losses"] = get_named_validation_losses(job, row.metrics)
             metrics["statistics"] = dict(row.metrics.statistics)
             yield StepLine(
                 **metrics,
@@ -121,7 +121,8 @@ class StepLog:
     """
 
     def __init__(self, directory: OutputDirectory, job: Job) -> None:
-        self._job, self._directory = job, directory
+        self._job = job
+        self._directory = directory
         self._schedule = SampleSchedule(job)
         self.last_step = job.start_step
         self._digest_hashes = array("q")
@@ -205,7 +206,8 @@ class StepLog:
             else:
                 os.truncate(old_path, 0)
         self._event_file = path.open("wb")
-        self._events, self._event_type = RecordWriter(self._event_file), Event
+        self._events = RecordWriter(self._event_file)
+        self._event_type = Event
         self._events.write(Event(file_version="brain.Event:2").SerializeToString())
         # TensorBoard discards an earlier run's events when it reads a start.
         start = Event(wall_time=first_line.committed_at, session_log=SessionLog(status="START"))

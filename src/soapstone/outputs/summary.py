@@ -10,7 +10,10 @@ from soapstone.protocol.checkpoint import HistoryRow
 
 
 class Summary(msgspec.Struct, frozen=True):
-    """`tokens_per_second` is goodput, recoveries included. `step_seconds` is the median."""
+    """The content of `summary.json`.
+
+    `tokens_per_second` is goodput, recoveries included. `step_seconds` is the median.
+    """
 
     tokens_per_second: float
     step_seconds: float
@@ -19,7 +22,7 @@ class Summary(msgspec.Struct, frozen=True):
 
 
 class RunTotals:
-    """What a summary needs of consecutive rows, in 8 bytes a step."""
+    """The totals of consecutive history rows that a summary needs. It uses 8 bytes a step."""
 
     def __init__(self, rows: Iterable[HistoryRow] = ()) -> None:
         self.step_seconds = array("d")

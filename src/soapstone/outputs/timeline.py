@@ -41,7 +41,8 @@ def build_measured_trace(measured: MeasuredStep) -> dict[str, Any]:
 def write_timelines(directory: OutputDirectory, job: Job, measured: MeasuredStep) -> None:
     """Write the measured step, and the simulated step of its plan unless that is very large."""
     write_json(directory.timeline_path, build_measured_trace(measured))
-    plan, path = measured.plan, directory.predicted_timeline_path
+    plan = measured.plan
+    path = directory.predicted_timeline_path
     path.unlink(missing_ok=True)
     task_count = plan.schedule.micro_batch_count * sum(
         (2 + stage.defer_weight_gradients) * stage.width for stage in plan.strategy.stages

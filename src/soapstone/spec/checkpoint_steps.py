@@ -28,7 +28,7 @@ def count_required_checkpoints(job: Job) -> int:
 
 
 def count_possible_checkpoints(job: Job) -> int:
-    """Return how many earlier steps the job keeps at most, if disk is ample."""
+    """Return how many earlier steps the job keeps at most, with enough disk space."""
     limit = job.checkpoint.keep_latest
     if limit is None:
         limit = MAX_KEPT_COUNT if job.checkpoint.keep_every else DEFAULT_KEPT_COUNT

@@ -66,7 +66,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
 class Cluster(msgspec.Struct, frozen=True):
     """Nodes and the network between them. `round_trip_ms` holds between racks too by default.
 
-    A job has lost nodes at the rate `losses_per_second`, which only its searches are told.
+    A job has lost nodes at the rate `losses_per_second`, which is set only for its searches.
     """
 
     nodes: tuple[Node, ...]

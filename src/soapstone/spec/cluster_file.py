@@ -39,7 +39,7 @@ _RATE_KEYS = (
 )
 
 
-class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
+class NodeTable(msgspec.Struct, frozen=True, kw_only=True):
     """One `[[nodes]]` table: `count` like nodes, whose hosts and racks no other group shares."""
 
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_NODE_COUNT)]
@@ -87,7 +87,7 @@ class NetworkTable(msgspec.Struct, frozen=True):
 class ClusterFile(msgspec.Struct, frozen=True):
     """A whole cluster file. `make docs` copies the docstrings of all keys to the manual."""
 
-    nodes: list[NodeGroup]
+    nodes: list[NodeTable]
     network: NetworkTable = NetworkTable()
 
 
@@ -113,8 +113,8 @@ def read_cluster(path: Path) -> Cluster:
     return Cluster(tuple(nodes), **msgspec.structs.asdict(file.network))
 
 
-def _build_node(group: NodeGroup, first_index: int, offset: int) -> Node:
-    """Hosts and racks take the index of their first node."""
+def _build_node(group: NodeTable, first_index: int, offset: int) -> Node:
+    """Return node `offset` of `group`. Hosts and racks are numbered by their first node."""
     index = first_index + offset
     return Node(
         name=f"node{index}",

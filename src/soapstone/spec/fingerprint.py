@@ -105,7 +105,7 @@ def _get_omitted_values(struct_type: type[msgspec.Struct]) -> dict[str, object]:
 
 @functools.lru_cache(maxsize=8)
 def _encode_files(files: tuple[TokenFile, ...]) -> msgspec.Raw:
-    """Jobs share their corpora, and 10,000 files take 0.1 s."""
+    """Return the JSON of `files`. It is cached, because 10,000 files take 0.1 s."""
     return msgspec.Raw(msgspec.json.encode(list(map(_select_values, files)), order="sorted"))
 
 

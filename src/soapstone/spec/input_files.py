@@ -6,7 +6,7 @@ from soapstone.spec.job import InputFile, Job
 
 
 def find_edited_file(old: Job, new: Job) -> tuple[str, InputFile, InputFile] | None:
-    """Return the key and both versions of a file whose hash shows what its fingerprint does not."""
+    """Return the key and both versions of a file with equal fingerprints but different hashes."""
     pairs = zip(iterate_input_files(old), iterate_input_files(new), strict=False)
     for (key, old_file), (_, new_file) in pairs:
         hashes = {old_file.content_hash, new_file.content_hash} - {None}

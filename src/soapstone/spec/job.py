@@ -321,7 +321,7 @@ class Ancestor(msgspec.Struct, frozen=True, array_like=True):
     """A `step` of the job `job_id` that a state is or descends from.
 
     The step was committed at the Unix time `committed_at` in the cluster `cluster_id`, with
-    `digest`. The job id includes the timeline. Exports of earlier releases lack the later fields.
+    `digest`. The job id includes the timeline. An export may lack the optional fields.
     """
 
     job_id: Annotated[str, msgspec.Meta(max_length=64)]

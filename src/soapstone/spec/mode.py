@@ -1,4 +1,4 @@
-"""What a pass over samples is for."""
+"""Whether a pass over samples trains or validates."""
 
 from enum import Enum
 

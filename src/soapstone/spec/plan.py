@@ -72,7 +72,7 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
 
     @property
     def is_resident(self) -> bool:
-        """Whether both weights and accumulators are resident, so that a loss spares its work."""
+        """Whether both weights and accumulators are resident, so its work survives a node loss."""
         return self.resident_weights and self.resident_accumulators
 
 
@@ -187,7 +187,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     has_limited_uplinks: bool = False
 
     def __post_init__(self) -> None:
-        routes, order = self.schedule.routes, self.schedule.order
+        routes = self.schedule.routes
+        order = self.schedule.order
         if routes is not UNSET:
             force_setattr(self, "schedule", _convert_order(self.strategy, routes, order or ()))
         force_setattr(self, "version", 2)
