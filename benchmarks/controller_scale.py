@@ -25,7 +25,7 @@ from soapstone.client import Client
 from soapstone.client.http import find_channel_address
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.server import run_controller
-from soapstone.models.config import get_default_blocks, read_model
+from soapstone.models.config import get_default_blocks
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast
@@ -38,6 +38,7 @@ from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan
 from soapstone.storage.replica_files import ReplicaFiles
 from soapstone.transport.channel import open_channel
+from tests.support.models import read_model
 
 SECRET = "benchmark"
 SEQUENCE_LENGTH = 512

@@ -18,13 +18,14 @@ import numpy as np
 
 from soapstone.data.dataset import freeze_dataset
 from soapstone.data.reader import SampleReader
-from soapstone.data.selection import select_files
 from soapstone.data.tokenize import tokenize_files
 from soapstone.models.build import build_graph
-from soapstone.models.config import get_default_blocks, read_model
+from soapstone.models.config import get_default_blocks
 from soapstone.models.export import write_model
 from soapstone.models.weights import load_initial_weights
 from soapstone.spec.job import Dataset, Job
+from tests.support.file_selection import select_files
+from tests.support.models import read_model
 
 
 @contextmanager

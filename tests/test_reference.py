@@ -7,13 +7,13 @@ import pytest
 from soapstone import reference
 from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
-from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.optimizer.state import ChunkState
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import DataChangedError, GradientOverflowError, InputError
 from soapstone.spec.job import InitialState, Optimizer
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job, compute_reference_digests
+from tests.support.models import read_model
 
 STORED_DIGESTS = {
     ("gpt2", "fp32"): "597cc3323f14cef7ac2e1a1fad6ba0da",

@@ -8,13 +8,13 @@ from soapstone.data.roots import iterate_job_urls
 from soapstone.jobs.backup import read_backup
 from soapstone.jobs.continuation import is_continuation
 from soapstone.jobs.resolve import resolve_job
-from soapstone.models.config import read_model
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.support.checkpoints import write_constant_backup, write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 from tests.support.resumes import Corpus
 from tests.support.threaded_controller import ThreadedController
 

@@ -9,10 +9,9 @@ from urllib.parse import unquote
 import fsspec
 import pytest
 
-from soapstone.data.files import expand_pattern
-from soapstone.data.selection import select_files
+from soapstone.data.listing import expand_pattern
 from soapstone.spec.errors import InputError, InputWarning
-from tests.support.file_selection import select_names, write_files
+from tests.support.file_selection import select_files, select_names, write_files
 from tests.support.file_server import serve_directory
 
 NAMES = [

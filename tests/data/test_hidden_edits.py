@@ -6,7 +6,7 @@ import shutil
 import numpy as np
 import pytest
 
-from soapstone.data import block_checksums, files, fingerprints
+from soapstone.data import block_checksums, file_status, files, fingerprints
 from soapstone.data import dataset as dataset_module
 from soapstone.data.reader import SampleReader
 from soapstone.jobs.file_versions import accept_versions
@@ -96,7 +96,7 @@ def test_blocks_detect_an_edit_that_no_metadata_shows(job_path, monkeypatch, exp
     path = job_path.with_name("tokens.bin")
     reader = SampleReader(resolve_job(job_path).data)
     check_readable(reader)
-    cached_status = files.read_status(str(path))
+    cached_status = file_status.read_status(str(path))
     monkeypatch.setattr(fingerprints, "read_status", lambda url: cached_status)
     edit_token(path)
     with pytest.raises(DataChangedError, match=expected):
@@ -137,7 +137,7 @@ def test_weights_are_verified_at_every_read(tmp_path, monkeypatch):
     path = tmp_path / "model.safetensors"
     path.write_bytes(bytes(2 * TOKEN_COUNT))
     file = fingerprints.freeze_file(str(path), fingerprints.Check.VERSION_OR_HASH)
-    cached_status = files.read_status(str(path))
+    cached_status = file_status.read_status(str(path))
     monkeypatch.setattr(fingerprints, "read_status", lambda url: cached_status)
     edit_token(path)
     with pytest.raises(DataChangedError, match=r"model\.safetensors has changed"):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from soapstone.data.files import expand_pattern
+from soapstone.data.listing import expand_pattern
 from tests.support.file_selection import write_files
 
 

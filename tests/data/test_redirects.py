@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.data import files, roots
+from soapstone.data import file_status, files, roots
 from soapstone.runtime.failure_kinds import classify_failure
 from soapstone.spec.errors import DataUnavailableError, InputError
 from tests.support.file_server import serve_directory
@@ -10,7 +10,7 @@ from tests.support.file_server import serve_directory
 BACKUP = "root/job-0123456789ab/step-1"
 READS = {
     "read_file": files.read_file,
-    "exists": files.exists,
+    "exists": file_status.exists,
     "read_ranges": lambda url: files.read_ranges(url, [(0, 4)]),
 }
 
@@ -57,7 +57,7 @@ def test_a_redirect_within_the_roots_is_followed(server):
     assert files.read_file(f"{server.url}/root/first") == b"data"
 
 
-@pytest.mark.parametrize("read", [files.read_status, READS["read_ranges"]])
+@pytest.mark.parametrize("read", [file_status.read_status, READS["read_ranges"]])
 def test_a_refused_redirect_pauses_the_job(server, read):
     add_redirects(server, "/maintenance.html")
     with pytest.raises(DataUnavailableError, match=r"redirects to .*/maintenance\.html") as error:

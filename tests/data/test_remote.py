@@ -11,11 +11,11 @@ from soapstone.data import dataset as dataset_module
 from soapstone.data import fingerprints, retries
 from soapstone.data.reader import SampleReader
 from soapstone.models.build import build_graph
-from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.models.weights import load_initial_weights
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 from tests.support.token_files import (
     freeze_paths,
     generate_documents,

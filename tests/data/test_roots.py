@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.data import files, roots
+from soapstone.data import files, filesystems, roots
 from soapstone.spec.errors import InputError
 
 URL_ROOTS = ["s3://bucket/data", "https://files.invalid/"]
@@ -57,6 +57,6 @@ def test_a_link_that_changes_between_the_check_and_the_open_is_refused(root, mon
         (root / "file").unlink()
         (root / "file").symlink_to(root / "outward/file")
 
-    monkeypatch.setattr(files, "check_access", check_and_replace)
+    monkeypatch.setattr(filesystems, "check_access", check_and_replace)
     with pytest.raises(InputError, match="outside the cluster's data_roots"):
         files.read_range(f"{root}/file", 0, 4)

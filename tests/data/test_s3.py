@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from soapstone.data import files, retries
+from soapstone.data import file_status, files, listing, retries
 from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.node.backup_destination import publish_backup
 from soapstone.operations.bucket_checks import check_lifecycle_rules
@@ -73,11 +73,11 @@ def test_reads_succeed_through_faults(s3, inject_faults):
     s3.filesystem.pipe(url, b"content")
     inject_faults(s3, 5)
     for _ in range(5):
-        assert files.expand_pattern("s3://corpus/data/*.bin") == [url]
-        assert files.read_status(url).size_bytes == 7
+        assert listing.expand_pattern("s3://corpus/data/*.bin") == [url]
+        assert file_status.read_status(url).size_bytes == 7
         assert files.read_range(url, 1, 3) == b"on"
         assert files.read_file(url) == b"content"
-        assert files.exists(url)
+        assert file_status.exists(url)
 
 
 @pytest.mark.parametrize(("error", "expected_count"), [((503, "Busy"), 3), ((403, "Denied"), 1)])

@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from soapstone.data import tokenizer_process
-from soapstone.data.tokenizer_process import LoadedTokenizer, load_with_transformers
+from soapstone.data.loaded_tokenizer import LoadedTokenizer
+from soapstone.data.tokenizer_process import load_with_transformers
 
 FILES = {"tokenizer.json": b"first"}
 

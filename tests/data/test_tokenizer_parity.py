@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from transformers import AutoTokenizer, GenerationConfig
 
 from soapstone.jobs.resolve import resolve_job
-from soapstone.models.config import read_model
 from soapstone.spec.errors import InputError
 from tests.support.checkpoints import read_relative_tree, write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
+from tests.support.models import read_model
 from tests.support.tokenizers import TEXT, tokenize_text, write_tokenizer
 
 pytestmark = pytest.mark.process

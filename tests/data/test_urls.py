@@ -9,7 +9,9 @@ import threading
 import numpy as np
 import pytest
 
-from soapstone.data.files import expand_pattern, get_absolute_url, join_url, read_file
+from soapstone.data.files import read_file
+from soapstone.data.listing import expand_pattern
+from soapstone.data.urls import get_absolute_url, join_url
 from soapstone.spec.errors import InputError
 from tests.support.token_files import freeze_paths, read_samples
 

@@ -10,12 +10,13 @@ from soapstone.data.fingerprints import Check, freeze_file
 from soapstone.data.formats import freeze_token_file
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.ancestor_file import write_ancestors
-from soapstone.models.config import find_tokenizer, freeze_model, read_model
+from soapstone.models.config import find_tokenizer, freeze_model
 from soapstone.spec.errors import InputError, InputWarning, SoapstoneError
 from soapstone.spec.job import Ancestor
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.file_server import serve_directory
+from tests.support.models import read_model
 from tests.support.token_files import write_megatron
 
 DENIAL_COUNTS = (2, 4, 30, 60, 10_000)

@@ -6,11 +6,11 @@ import pytest
 
 from soapstone.data.fingerprints import freeze_file
 from soapstone.jobs.resolve import resolve_job
-from soapstone.models.config import read_model
 from soapstone.spec.errors import InputError, InputWarning
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 

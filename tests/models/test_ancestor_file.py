@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.build import build_graph
-from soapstone.models.config import read_model
 from soapstone.outputs.export import PinnedStep
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Ancestor
 from tests.support.checkpoints import write_constant_model
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 
 ANCESTORS = (Ancestor("job-1", 5, 1.25), Ancestor("job-2", 9, 2.5))
 

@@ -6,10 +6,11 @@ import re
 import pytest
 import transformers
 
-from soapstone.models.config import get_default_blocks, read_model
+from soapstone.models.config import get_default_blocks
 from soapstone.models.registry import parse_architecture
 from soapstone.spec.errors import InputError
 from tests.support.jobs import FAMILY_CONFIGS
+from tests.support.models import read_model
 
 YARN = {"rope_type": "yarn", "factor": 2.0}
 

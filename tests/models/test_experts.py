@@ -10,7 +10,7 @@ from safetensors.torch import load_file, save_file
 
 from soapstone.jobs.compare import list_model_changes
 from soapstone.models.build import build_graph
-from soapstone.models.config import get_default_blocks, read_model
+from soapstone.models.config import get_default_blocks
 from soapstone.models.export import write_model
 from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
@@ -27,6 +27,7 @@ from tests.support.jobs import (
     build_tiny_job,
     read_published_config,
 )
+from tests.support.models import read_model
 
 
 def load_trainer(job, directory):

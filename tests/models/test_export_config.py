@@ -5,10 +5,10 @@ import json
 import pytest
 import transformers
 
-from soapstone.models.config import read_model
 from soapstone.models.registry import parse_architecture
 from tests.support.checkpoints import write_constant_model
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 
 LLAMA3 = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
 

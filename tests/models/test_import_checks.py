@@ -8,11 +8,11 @@ from safetensors.numpy import load_file, save_file
 from soapstone.jobs.backup import read_backup
 from soapstone.models import weights as weights_module
 from soapstone.models.build import build_graph
-from soapstone.models.config import read_model
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.errors import InputError
 from tests.support.checkpoints import write_constant_backup, write_constant_model
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 
 
 @pytest.fixture(autouse=True, params=[1 << 30, 0], ids=["at-submission", "at-loading"])

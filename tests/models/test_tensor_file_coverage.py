@@ -3,10 +3,10 @@
 import pytest
 from safetensors import SafetensorError, safe_open
 
-from soapstone.models.config import read_model
 from soapstone.spec.errors import InputError
 from tests.support.checkpoints import write_constant_model
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 
 
 def prepend_partial_download(content):

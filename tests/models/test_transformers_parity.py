@@ -5,11 +5,11 @@ import pytest
 import torch
 
 from soapstone.data.reader import SampleReader
-from soapstone.models.config import read_model
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.job import Optimizer
 from tests.support import transformers_peer as peer
 from tests.support.jobs import build_tiny_job
+from tests.support.models import read_model
 
 NO_DROPOUT = {"attn_pdrop": 0.0, "embd_pdrop": 0.0, "resid_pdrop": 0.0}
 LLAMA3_SCALING = {

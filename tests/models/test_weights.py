@@ -12,7 +12,6 @@ from safetensors.torch import load_file, save_file
 
 from soapstone.models import weights as weights_module
 from soapstone.models.build import build_graph
-from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
@@ -20,6 +19,7 @@ from soapstone.models.weights import load_initial_weights
 from soapstone.spec.errors import DataChangedError, InputError
 from tests.support import transformers_peer as peer
 from tests.support.jobs import FAMILY_CONFIGS, build_tiny_job
+from tests.support.models import read_model
 from tests.support.transformers_peer import load_model
 
 

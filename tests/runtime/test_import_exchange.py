@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from soapstone.models import weights as weights_module
 from soapstone.models.build import build_graph
-from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.models.tensor_file import FileTensor
 from soapstone.models.weights import load_initial_state
@@ -23,6 +22,7 @@ from soapstone.spec.job import InitialState
 from tests.support.engines import build_cluster
 from tests.support.jobs import build_tiny_job
 from tests.support.mesh import create_mesh_factories
+from tests.support.models import read_model
 
 
 def write_random_model(job, directory):

@@ -3,7 +3,7 @@
 import pytest
 
 from soapstone.spec.errors import InputError
-from soapstone.spec.job_file import read_job_file
+from tests.support.commands import read_job_file
 
 JOB = """\
 seed = 1

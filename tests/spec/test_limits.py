@@ -17,9 +17,8 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.cluster_file import read_cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job_checks import check_job_values
-from soapstone.spec.job_file import read_job_file
 from soapstone.storage.identity import lock_directory
-from tests.support.commands import write_job_file
+from tests.support.commands import read_job_file, write_job_file
 
 CLUSTER = """[[nodes]]
 count = 2

@@ -12,6 +12,8 @@ from pathlib import Path
 import psutil
 import tomlkit
 
+from soapstone.spec.job_file import convert_job_file
+from soapstone.spec.settings import read_table
 from tests.support.jobs import FAMILY_CONFIGS, generate_tokens
 
 COMMAND = (sys.executable, "-m", "soapstone")
@@ -28,6 +30,11 @@ MACHINE_INDEPENDENT_KEYS = (
     "samples",
     "digest",
 )
+
+
+def read_job_file(path, overrides=()):
+    """Return the checked job file at `path`, without resolving it."""
+    return convert_job_file(path, read_table(path), overrides)
 
 
 def write_job_file(directory, family="llama", *, config=None, token_count=8000, **settings) -> Path:

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from soapstone.data.selection import select_files
+from soapstone.data.selection import select_table_files
 
 TOKENS = np.arange(100, dtype=np.uint16)
 
@@ -13,6 +13,11 @@ def write_files(directory, *names, content=None):
     for name in names:
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_bytes(TOKENS.tobytes() if content is None else content)
+
+
+def select_files(training_patterns, validation_patterns):
+    """Return the selection of a job with only a `[data]` table."""
+    return select_table_files({"data": (training_patterns, validation_patterns)})["data"]
 
 
 def select_names(directory, training, validation=()):

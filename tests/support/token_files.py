@@ -6,7 +6,7 @@ import numpy as np
 
 from soapstone.data.dataset import freeze_dataset
 from soapstone.data.reader import SampleReader
-from soapstone.data.selection import select_files
+from tests.support.file_selection import select_files
 
 MEGATRON_CODES = {"uint8": 1, "int8": 2, "int16": 3, "int32": 4, "int64": 5, "uint16": 8}
 

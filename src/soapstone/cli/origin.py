@@ -15,9 +15,9 @@ from soapstone.atomic_files import write_atomically
 from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.client import InvalidTokenError, UntrustedClusterError
 from soapstone.controller.records.ancestry import list_backup_ancestors
-from soapstone.data.files import get_absolute_url
 from soapstone.data.locations import get_parent_url
 from soapstone.data.roots import is_url, list_backups
+from soapstone.data.urls import get_absolute_url
 from soapstone.jobs.backup import Backup, read_backup, read_manifest
 from soapstone.jobs.continuation import starts_within_epoch
 from soapstone.jobs.resolve import JobCheck, resolve_job

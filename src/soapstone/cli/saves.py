@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller.job.loss_spikes import RECENT_PREFIX
 from soapstone.controller.replication.retention import BACKUP_PREFIX
-from soapstone.data.files import get_absolute_url
+from soapstone.data.urls import get_absolute_url
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.follow import JobFollower
 from soapstone.protocol.api import JobStatus

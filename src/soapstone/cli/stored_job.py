@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.atomic_files import write_json
 from soapstone.client import Client
-from soapstone.data.files import get_absolute_url
+from soapstone.data.urls import get_absolute_url
 from soapstone.jobs.compare import list_changes
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus

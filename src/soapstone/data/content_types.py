@@ -6,7 +6,8 @@ import re
 import struct
 import zlib
 
-from soapstone.data.files import read_range, remove_query
+from soapstone.data.files import read_range
+from soapstone.data.urls import remove_query
 
 LFS_POINTER = "a Git LFS pointer; fetch its content with `git lfs pull`"
 

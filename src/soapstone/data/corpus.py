@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import xxhash
 
-from soapstone.data.files import FileStatus
+from soapstone.data.file_status import FileStatus
 from soapstone.data.input_stream import OpenInput, open_input, read_input_status
 from soapstone.data.records import ParsedBlock, TextBlock
 from soapstone.data.tables import read_table

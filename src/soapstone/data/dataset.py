@@ -11,11 +11,9 @@ from msgspec.structs import replace
 from soapstone.data import sample_table
 from soapstone.data.documents import DocumentSummary, scan_segments, summarize_documents
 from soapstone.data.file_cache import MIN_CACHED_CORPUS_BYTES, CacheEntry
-from soapstone.data.files import (
-    BLOCK_BYTES,
-    read_status,
-    refuse_unreadable_files,
-)
+from soapstone.data.file_status import read_status
+from soapstone.data.files import BLOCK_BYTES
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.fingerprints import (
     Check,
     choose_check,

@@ -15,7 +15,8 @@ import msgspec
 import xxhash
 
 from soapstone.data.block_checksums import CHECKSUM_BYTES, FileHashes, hash_file
-from soapstone.data.files import FileStatus, read_status, refuse_unreadable_files
+from soapstone.data.file_status import FileStatus, read_status
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.parallel import map_files
 from soapstone.data.roots import is_url
 from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file

@@ -16,16 +16,11 @@ from soapstone.data.block_checksums import (
     read_verified_range,
 )
 from soapstone.data.file_cache import read_leaf_checksums
-from soapstone.data.files import (
-    FileStatus,
-    format_file_time,
-    is_http_url,
-    read_range,
-    read_ranges,
-    read_status,
-    refuse_unreadable_files,
-)
+from soapstone.data.file_status import FileStatus, format_file_time, read_status
+from soapstone.data.files import read_range, read_ranges
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.roots import is_url
+from soapstone.data.urls import is_http_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError
 from soapstone.spec.job import FileStamp, InputFile
 

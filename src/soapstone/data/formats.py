@@ -9,9 +9,11 @@ from collections.abc import Callable
 import numpy as np
 
 from soapstone.data.content_types import describe_non_token_file
-from soapstone.data.files import list_existing_files, read_range, read_status, remove_query
+from soapstone.data.file_status import list_existing_files, read_status
+from soapstone.data.files import read_range
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import MegatronIndex, get_megatron_index_url, open_index
+from soapstone.data.urls import remove_query
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 

@@ -15,12 +15,14 @@ from soapstone.data.file_cache import (
     get_state,
     read_hashes,
 )
-from soapstone.data.files import FileStatus, is_http_url, read_range, read_status
+from soapstone.data.file_status import FileStatus, read_status
+from soapstone.data.files import read_range
 from soapstone.data.fingerprints import MAX_HASHED_BYTES, Check, FrozenFile, freeze_file
 from soapstone.data.formats import find_index_url, freeze_token_file
 from soapstone.data.masks import check_mask, find_mask_url
 from soapstone.data.parallel import map_files
 from soapstone.data.token_source import TokenSource
+from soapstone.data.urls import is_http_url
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import InputFile, Packing, TokenFile
 from soapstone.spec.units import format_bytes

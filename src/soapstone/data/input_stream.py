@@ -16,8 +16,10 @@ from typing import Any, NamedTuple
 
 import xxhash
 
-from soapstone.data.files import FileStatus, is_http_url, read_range, read_status
+from soapstone.data.file_status import FileStatus, read_status
+from soapstone.data.files import read_range
 from soapstone.data.roots import is_url
+from soapstone.data.urls import is_http_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 
 STANDARD_INPUT = "-"

@@ -3,8 +3,8 @@
 import re
 from pathlib import Path
 
-from soapstone.data.files import get_absolute_url, remove_query
 from soapstone.data.roots import is_url
+from soapstone.data.urls import get_absolute_url, remove_query
 from soapstone.spec.errors import InputError
 
 _MALFORMED_URL = re.compile(r"(\w+::)*[A-Za-z][\w+.-]*://")

@@ -5,7 +5,9 @@ import math
 
 import numpy as np
 
-from soapstone.data.files import list_existing_files, read_range, remove_query
+from soapstone.data.file_status import list_existing_files
+from soapstone.data.files import read_range
+from soapstone.data.urls import remove_query
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 

@@ -11,15 +11,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from soapstone.data.content_types import LFS_POINTER, describe_non_token_file, has_only_flags
-from soapstone.data.files import (
-    expand_pattern,
-    is_glob,
-    normalize_url,
-    read_status,
-    refuse_unreadable_files,
-    remove_query,
-)
+from soapstone.data.file_status import read_status
+from soapstone.data.filesystems import normalize_url, refuse_unreadable_files
+from soapstone.data.listing import expand_pattern, is_glob
 from soapstone.data.roots import is_url
+from soapstone.data.urls import remove_query
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode, warn_user
 from soapstone.spec.job import Dataset, Job
 
@@ -56,14 +52,6 @@ class _Match(NamedTuple):
     pattern: str
     is_glob: bool
     pattern_identities: frozenset[Hashable]
-
-
-def select_files(training_patterns: Sequence[str], validation_patterns: Sequence[str]) -> Selection:
-    """Return each token file once, for training or for validation.
-
-    A job that names a file twice in the same way, or for both uses, gets what it names.
-    """
-    return select_table_files({"data": (training_patterns, validation_patterns)})["data"]
 
 
 def select_table_files(

@@ -13,7 +13,7 @@ import msgspec
 from soapstone.atomic_files import sync_path, write_json
 from soapstone.data.corpus import Corpus, CorpusPosition, TextOptions
 from soapstone.data.encoding import EncodedBatch, encode_blocks
-from soapstone.data.files import join_url, refuse_unreadable_files
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.hub import get_repository, locate_source
 from soapstone.data.input_stream import STANDARD_INPUT
 from soapstone.data.records import RecordConverter, TextConverter
@@ -35,6 +35,7 @@ from soapstone.data.tokenizer_files import (
     list_tokenizer_files,
     resolve_tokenizer,
 )
+from soapstone.data.urls import join_url
 from soapstone.spec.errors import DataChangedError, InputError, refuse_unwritable, warn_user
 
 DEFAULT_SHARD_TOKENS = 1 << 30

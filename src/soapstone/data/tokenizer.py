@@ -12,6 +12,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from soapstone.data.chat_tokens import ChatEncoder, MaskedTokens
+from soapstone.data.loaded_tokenizer import LoadedTokenizer
 from soapstone.data.text_pieces import BoundaryCheck, TextPiece
 from soapstone.data.token_boundaries import TokenBoundaries
 from soapstone.data.tokenizer_files import (
@@ -25,7 +26,6 @@ from soapstone.data.tokenizer_files import (
     read_tokenizer_files,
 )
 from soapstone.data.tokenizer_process import (
-    LoadedTokenizer,
     build_generic_files,
     find_template_ids,
     load_with_transformers,

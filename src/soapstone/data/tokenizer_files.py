@@ -4,16 +4,11 @@ import json
 from contextlib import suppress
 from pathlib import Path
 
-from soapstone.data.files import (
-    is_http_url,
-    join_url,
-    list_existing_files,
-    list_file_names,
-    read_file,
-    read_status,
-    remove_query,
-)
+from soapstone.data.file_status import list_existing_files, read_status
+from soapstone.data.files import read_file
 from soapstone.data.hub import resolve_directory
+from soapstone.data.listing import list_file_names
+from soapstone.data.urls import is_http_url, join_url, remove_query
 from soapstone.spec.errors import InputError, warn_user
 
 BYTES_TOKENIZER = "bytes"

@@ -7,7 +7,6 @@ a child process, which does not import PyTorch even if that is installed, and ru
 import contextlib
 import hashlib
 import inspect
-import itertools
 import json
 import subprocess
 import sys
@@ -19,6 +18,13 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from soapstone.data.loaded_tokenizer import (
+    LoadedTokenizer,
+    count_trailing_added_tokens,
+    differs_at_added_tokens,
+    differs_from_file,
+    has_other_stages,
+)
 from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
     GENERIC_MODULE_NAME,
@@ -58,31 +64,6 @@ _DEFAULT_ADD_BOS_TOKEN = {
 _CONVERTING_CLASSES = ("LlamaTokenizer", "T5Tokenizer")
 """With `add_prefix_space`, these ignore `tokenizer.json` in version 4, and need SentencePiece."""
 
-_PROBE_TOKEN_COUNT = 2000
-
-
-class LoadedTokenizer(msgspec.Struct, frozen=True):
-    """The serialized `pipeline` that Transformers runs, and the settings that it keeps beside it.
-
-    `export_files` are set if the original files would give other ids beside the export's config, or
-    would not load in Transformers 4. With `differs_from_file`, the pipeline gives other ids than
-    `tokenizer.json`. `is_ambiguous` adds that it does so only because the files have no config.
-    With `is_export_rounded`, the parser changes the last bit of a Unigram score of `export_files`.
-    """
-
-    pipeline: str
-    vocabulary_size: int
-    bos_token_id: int | None
-    eos_token_id: int | None
-    special_tokens: dict[str, Any]
-    splits_special_tokens: bool
-    padding_side: str
-    export_files: Files | None = None
-    trailing_added_count: int = 0
-    differs_from_file: bool = False
-    is_ambiguous: bool = False
-    is_export_rounded: bool = False
-
 
 def load_with_transformers(
     files: Files, export_config: bytes | None = None, hub_id: str | None = None
@@ -109,7 +90,7 @@ def _compute_cache_key(request: bytes) -> str:
 
     digest = hashlib.sha256(request)
     digest.update(f"{version('transformers')} {version('tokenizers')}".encode())
-    for path in (__file__, inspect.getfile(encode_exact_scores)):
+    for path in (__file__, inspect.getfile(LoadedTokenizer), inspect.getfile(encode_exact_scores)):
         digest.update(Path(path).read_bytes())
     return digest.hexdigest()
 
@@ -185,12 +166,12 @@ def _load_for_export(
     loaded = _describe_tokenizer(source)
     extra_special_tokens = source.extra_special_tokens
     del source
-    has_other_stages = _has_other_stages(loaded, files)
-    probe_suffix = _build_character_probe() if has_other_stages else ""
+    are_stages_changed = has_other_stages(loaded, files)
+    probe_suffix = _build_character_probe() if are_stages_changed else ""
     described = replace(
         loaded,
-        trailing_added_count=_count_trailing_added_tokens(loaded),
-        differs_from_file=_differs_from_file(loaded, files, probe_suffix),
+        trailing_added_count=count_trailing_added_tokens(loaded),
+        differs_from_file=differs_from_file(loaded, files, probe_suffix),
     )
     if export_config is None:
         return described
@@ -207,8 +188,8 @@ def _load_for_export(
     family = json.loads(export_config)["model_type"]
     is_portable = not (
         described.differs_from_file
-        or has_other_stages
-        or _differs_at_added_tokens(loaded, files)
+        or are_stages_changed
+        or differs_at_added_tokens(loaded, files)
         or _differs_in_class_of_version_4(loaded, files, portable_settings, family)
     )
     is_rounded = has_rounded_scores(files.get(PIPELINE_NAME, b""), loaded.pipeline)
@@ -228,8 +209,8 @@ def _load_for_export(
     converted = replace(described, export_files=None if portable is unchanged else portable)
     if is_portable and not is_rounded:
         return converted
-    if CONFIG_NAME not in files and with_config is not None and _differs_from_file(loaded, files):
-        described = replace(described, is_ambiguous=not _differs_from_file(with_config, files))
+    if CONFIG_NAME not in files and with_config is not None and differs_from_file(loaded, files):
+        described = replace(described, is_ambiguous=not differs_from_file(with_config, files))
     settings |= loaded.special_tokens | {"padding_side": loaded.padding_side}
     if extra_special_tokens:
         settings["additional_special_tokens"] = extra_special_tokens
@@ -338,82 +319,10 @@ def find_template_ids(tokenizer: Any) -> tuple[tuple[int, ...], tuple[int, ...]]
     return tuple(probe.ids[:index]), tuple(probe.ids[index + 1 :])
 
 
-def _count_trailing_added_tokens(loaded: LoadedTokenizer) -> int:
-    added_ids = {token["id"] for token in json.loads(loaded.pipeline)["added_tokens"]}
-    return next(n for n in itertools.count() if loaded.vocabulary_size - 1 - n not in added_ids)
-
-
-def _has_other_stages(loaded: LoadedTokenizer, files: Files) -> bool:
-    """Return whether `loaded` normalizes, splits or encodes text by other rules than the file."""
-    from tokenizers import Tokenizer
-
-    try:
-        stored = Tokenizer.from_buffer(files[PIPELINE_NAME]).to_str()
-    except Exception:  # There is no such file, or it cannot run without its class.
-        return False
-    return _describe_stages(stored) != _describe_stages(loaded.pipeline)
-
-
-def _describe_stages(pipeline: str) -> list[Any]:
-    """Return the parts of `pipeline` that decide ids, with all no-op stages normalized."""
-
-    def remove_neutral_values(table: dict[str, Any]) -> dict[str, Any] | None:
-        kept = {key: value for key, value in table.items() if value not in (None, "", [])}
-        kept.pop("trim_offsets", None)
-        return None if kept == {"type": "Sequence"} else kept
-
-    values = json.loads(pipeline)
-    vocabulary = values["model"].pop("vocab")
-    if isinstance(vocabulary, list):  # `has_rounded_scores` compares a Unigram model's scores.
-        vocabulary = [token for token, _ in vocabulary]
-    stages = json.dumps([values["normalizer"], values["pre_tokenizer"], values["model"]])
-    return [vocabulary, *json.loads(stages, object_hook=remove_neutral_values)]
-
-
 def _build_character_probe() -> str:
     """Return each character that a Unicode normalization or lower-casing changes, as a word."""
     characters = map(chr, range(0x10000))
     return "".join(f" {c}" for c in characters if unicodedata.normalize("NFKD", c).lower() != c)
-
-
-def _differs_from_file(loaded: LoadedTokenizer, files: Files, suffix: str = "") -> bool:
-    """Return whether `tokenizer.json` has other ids for ordinary tokens, followed by `suffix`."""
-    from tokenizers import Tokenizer
-
-    try:
-        stored = Tokenizer.from_buffer(files[PIPELINE_NAME])
-        stored.no_truncation()
-        stored.no_padding()
-        size = stored.get_vocab_size(with_added_tokens=False)
-        running = Tokenizer.from_str(loaded.pipeline)
-        stored.decoder = stored.decoder or running.decoder
-        text = stored.decode(list(range(0, size, 1 + size // _PROBE_TOKEN_COUNT)))
-        for tokenizer in (stored, running):
-            for token in tokenizer.get_added_tokens_decoder().values():
-                text = text.replace(token.content, "")
-        ids = [
-            item.encode(text.strip() + suffix, add_special_tokens=False).ids
-            for item in (stored, running)
-        ]
-    except Exception:  # There is no such file, or it cannot run without its class.
-        return False
-    return bool(ids[0] != ids[1])
-
-
-def _differs_at_added_tokens(loaded: LoadedTokenizer, files: Files) -> bool:
-    """Return whether `loaded` and `tokenizer.json` give other ids beside an added token."""
-    from tokenizers import Tokenizer
-
-    try:
-        pair = Tokenizer.from_buffer(files[PIPELINE_NAME]), Tokenizer.from_str(loaded.pipeline)
-        pair[0].no_truncation()
-        pair[0].no_padding()
-        tokens = [token.content for token in pair[0].get_added_tokens_decoder().values()]
-        text = "".join(f" a{token}a {token} a" for token in tokens[:_PROBE_TOKEN_COUNT])
-        ids = [item.encode(text, add_special_tokens=False).ids for item in pair]
-    except Exception:  # There is no such file, or it cannot run without its class.
-        return False
-    return bool(ids[0] != ids[1])
 
 
 def _serve_parent() -> None:

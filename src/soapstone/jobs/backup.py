@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from soapstone.atomic_files import write_json
-from soapstone.data.files import get_absolute_url, join_url
 from soapstone.data.fingerprints import Check, freeze_file
 from soapstone.data.parallel import map_files
 from soapstone.data.roots import is_url, list_backups
 from soapstone.data.tokenizer_files import Files, read_json_text
+from soapstone.data.urls import get_absolute_url, join_url
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.jobs.compare import list_changes
 from soapstone.models.config import list_weight_urls

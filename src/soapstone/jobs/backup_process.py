@@ -12,7 +12,7 @@ import zlib
 
 import msgspec
 
-from soapstone.data.files import list_directory
+from soapstone.data.listing import list_directory
 from soapstone.data.roots import check_access, restrict_process
 from soapstone.data.tokenizer_files import read_tokenizer_files
 from soapstone.jobs.backup import read_backup, read_manifest

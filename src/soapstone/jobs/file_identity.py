@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Sequence
 
 from msgspec.structs import replace
 
-from soapstone.data.files import refuse_unreadable_files
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.fingerprints import compute_fingerprint, get_content_hash, has_full_fingerprint
 from soapstone.spec.job import InputFile, TokenFile
 

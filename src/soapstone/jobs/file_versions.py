@@ -5,7 +5,8 @@ import time
 from msgspec.structs import replace
 
 from soapstone.data.block_checksums import choose_block_bytes, hash_file
-from soapstone.data.files import FileStatus, refuse_unreadable_files
+from soapstone.data.file_status import FileStatus
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.fingerprints import (
     FrozenFile,
     accept_version,

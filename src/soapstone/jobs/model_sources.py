@@ -8,7 +8,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from soapstone.data.files import exists, join_url, read_json_object, refuse_unreadable_files
+from soapstone.data.file_status import exists
+from soapstone.data.files import read_json_object
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.hub import find_cached_hub_id, is_hub_id
 from soapstone.data.locations import get_parent_url, locate_file
 from soapstone.data.tokenizer_files import (
@@ -18,6 +20,7 @@ from soapstone.data.tokenizer_files import (
     Files,
     read_json_text,
 )
+from soapstone.data.urls import join_url
 from soapstone.models.attachments import (
     find_generation_config,
     get_tokenizer_source,

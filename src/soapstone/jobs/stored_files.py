@@ -9,7 +9,7 @@ from pathlib import Path
 
 import xxhash
 
-from soapstone.data.files import exists, get_absolute_url
+from soapstone.data.file_status import exists
 from soapstone.data.roots import is_url
 from soapstone.data.selection import (
     Selection,
@@ -18,6 +18,7 @@ from soapstone.data.selection import (
     match_stored_urls,
     select_table_files,
 )
+from soapstone.data.urls import get_absolute_url
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Dataset, Job
 

@@ -6,13 +6,10 @@ from typing import Annotated
 
 import msgspec
 
-from soapstone.data.files import (
-    join_url,
-    list_existing_files,
-    read_range,
-    read_status,
-    refuse_unreadable_files,
-)
+from soapstone.data.file_status import list_existing_files, read_status
+from soapstone.data.files import read_range
+from soapstone.data.filesystems import refuse_unreadable_files
+from soapstone.data.urls import join_url
 from soapstone.models.export_layout import ANCESTORS_NAME, MANIFEST_NAME
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor

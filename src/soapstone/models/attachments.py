@@ -5,7 +5,8 @@ from contextlib import suppress
 
 import msgspec
 
-from soapstone.data.files import exists, join_url, read_status, refuse_unreadable_files
+from soapstone.data.file_status import exists, read_status
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.hub import find_cached_hub_id, get_repository
 from soapstone.data.locations import get_parent_url
 from soapstone.data.tokenizer import ExportedTokenizer, build_bytes_files, prepare_export
@@ -18,6 +19,7 @@ from soapstone.data.tokenizer_files import (
     read_json_text,
     read_tokenizer_files,
 )
+from soapstone.data.urls import join_url
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, MANIFEST_NAME
 from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user

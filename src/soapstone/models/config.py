@@ -7,15 +7,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from soapstone.data.files import (
-    check_readable,
-    exists,
-    join_url,
-    list_existing_files,
-    read_json_object,
-    read_status,
-    refuse_unreadable_files,
-)
+from soapstone.data.file_status import check_readable, exists, list_existing_files, read_status
+from soapstone.data.files import read_json_object
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.fingerprints import choose_check, freeze_file
 from soapstone.data.hub import is_hub_id, locate_source, pin_revision, resolve_directory
 from soapstone.data.locations import get_parent_url, locate_file
@@ -31,6 +25,7 @@ from soapstone.data.tokenizer_files import (
     read_tokenizer_files,
     resolve_tokenizer,
 )
+from soapstone.data.urls import join_url
 from soapstone.models.ancestor_file import read_ancestors
 from soapstone.models.architecture import Architecture
 from soapstone.models.attachments import prepare_model_tokenizer, read_generation_config
@@ -53,22 +48,6 @@ _SMALL_FILE_PATTERNS = (
     *TOKENIZER_PATTERNS,
 )
 _SUBSTITUTES = TOKENIZER_SUBSTITUTES | {WEIGHTS_INDEX_NAME: WEIGHTS_NAME}
-
-
-def read_model(
-    config: str | None = None,
-    init_from: str | None = None,
-    tokenizer: str | None = None,
-    full_hash: bool = False,
-) -> Model:
-    """Read and validate a model, given its `config` file or a checkpoint to `init_from`.
-
-    `init_from` and `tokenizer` are directories, URLs or hub ids. With both `config` and
-    `init_from`, `config` replaces the checkpoint's own. The default tokenizer is the checkpoint's.
-    With `full_hash`, every byte of the weights is hashed whatever their size.
-    """
-    model = freeze_model(locate_sources(config, init_from, tokenizer), full_hash, {})
-    return attach_tokenizer(model, *find_tokenizer(model))
 
 
 def locate_sources(

@@ -8,7 +8,8 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import BLOCK_BYTES, refuse_unreadable_files
+from soapstone.data.files import BLOCK_BYTES
+from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.parallel import map_files
 from soapstone.failpoints import reach_failpoint

@@ -8,7 +8,8 @@ from pathlib import Path
 import msgspec
 
 from soapstone.atomic_files import write_json
-from soapstone.data.files import exists, read_file
+from soapstone.data.file_status import exists
+from soapstone.data.files import read_file
 from soapstone.data.roots import check_access, is_url
 from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
 from soapstone.models.export_layout import OPTIMIZER_NAME

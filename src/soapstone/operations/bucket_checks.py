@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from contextlib import suppress
 
-from soapstone.data.files import find_filesystem
+from soapstone.data.filesystems import find_filesystem
 from soapstone.data.roots import is_s3_url
 from soapstone.operations.findings import Finding, report_items
 

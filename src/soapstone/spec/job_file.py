@@ -27,7 +27,6 @@ from soapstone.spec.settings import (
     convert_settings,
     format_setting,
     get_override_key,
-    read_table,
 )
 
 JobName = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
@@ -204,11 +203,6 @@ class JobFile(msgspec.Struct, frozen=True, kw_only=True):
             batch_size = phase.global_batch_size or batch_size
             phases[phase.start_step] = PhaseSettings(phase.start_step, batch_size, weights)
         return list(phases.values())
-
-
-def read_job_file(path: Path, overrides: Sequence[str] = ()) -> JobFile:
-    """Read and check `path`."""
-    return convert_job_file(path, read_table(path), overrides)
 
 
 def convert_job_file(path: Path, table: dict[str, Any], overrides: Sequence[str]) -> JobFile:

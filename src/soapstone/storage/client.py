@@ -16,7 +16,7 @@ from soapstone.protocol.checkpoint import StateLocation
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunks
 from soapstone.storage import messages
-from soapstone.storage.errors import ChunksUnavailableError, CorruptDataError
+from soapstone.storage.errors import ChunksUnavailableError
 from soapstone.storage.replay import replay_chain
 from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.connection import Connection, open_connection
@@ -83,14 +83,6 @@ class StateReader:
     def compute_digest(self) -> str:
         """Return the digest of the chunks read so far, which is the state's once all are read."""
         return sum_digests(self.digests.values())
-
-    def check_digest(self, expected_digest: str) -> None:
-        """Raise CorruptDataError unless the chunks read so far have `expected_digest`."""
-        if (digest := self.compute_digest()) != expected_digest:
-            raise CorruptDataError(
-                f"the stored chunks of step {self._location.key.step} of job"
-                f" {self._location.job_id} have digest {digest}, expected {expected_digest}"
-            )
 
     def read_weights(self, chunk: Chunk) -> NDArray[np.float32]:
         """Return the weights of `chunk` as a flat array."""
