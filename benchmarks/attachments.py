@@ -62,8 +62,8 @@ def measure_tokenizer(client, directory: Path, seed: int) -> None:
     time_call("second submission", client.submit_job, job)
     assert time_call("read for an export", collect_tokenizer, job, client.read_attachment_block)
     stored_bytes = sum(len(client.read_attachment_block(key)) for key in list_block_ids(job))
-    bare_job = replace(job, model=Model(job.model.config))
-    job_bytes = len(compress_value(job)) - len(compress_value(bare_job))
+    job_without_tokenizer = replace(job, model=Model(job.model.config))
+    job_bytes = len(compress_value(job)) - len(compress_value(job_without_tokenizer))
     print(f"  {stored_bytes:,} bytes stored once, and {job_bytes:,} more in each job")
 
 

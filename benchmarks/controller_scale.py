@@ -220,10 +220,10 @@ def observe_job(client, job_id, process, is_done):
     started_at, cpu_seconds = time.monotonic(), sum(process.cpu_times()[:2])
     latencies, state_times = [], {}
     while True:
-        asked_at = time.monotonic()
+        requested_at = time.monotonic()
         status = client.get_status(job_id)
-        latencies.append(time.monotonic() - asked_at)
-        state_times.setdefault(status.reason or status.state, round(asked_at - started_at, 2))
+        latencies.append(time.monotonic() - requested_at)
+        state_times.setdefault(status.reason or status.state, round(requested_at - started_at, 2))
         # An emulated node that was silent for too long never joins again.
         if status.is_final or "no reachable valid copy" in (status.reason or ""):
             raise SystemExit(f"the job is {status.state}: {status.reason}")

@@ -35,7 +35,7 @@ class Trials:
     def __init__(self, check: RecomputationCheck, options: argparse.Namespace) -> None:
         self.seconds: list[float] = []
         self.unconfirmed_count = 0
-        self.false_accusation_count = 0
+        self.false_positive_count = 0
         self._check = check
         self._options = options
         self._cpu_ids = sorted(os.sched_getaffinity(0))
@@ -81,7 +81,7 @@ class Trials:
                 self.unconfirmed_count += 1
             except MiscomputationError as error:
                 named_ids = [cpu_id for cpu_id in self._cpu_ids if f"core {cpu_id} " in str(error)]
-                self.false_accusation_count += named_ids != self._cpu_ids[-1:]
+                self.false_positive_count += named_ids != self._cpu_ids[-1:]
                 self._finish_trial()
             return 0
 
@@ -114,7 +114,7 @@ def main() -> None:
         f"found within {TARGET_SECONDS:g} s in {sum(s <= TARGET_SECONDS for s in seconds)} of",
         f"{len(seconds)} trials; median {median(seconds):.1f} s, longest {max(seconds):.1f} s;",
         f"{trials.unconfirmed_count} unconfirmed mismatches;",
-        f"{trials.false_accusation_count} named another core;",
+        f"{trials.false_positive_count} named another core;",
         f"{clean_count / (time.perf_counter() - start_time):.1f} clean slices a second",
     )
 

@@ -71,7 +71,7 @@ class LoopbackCluster:
             ]
 
     def __enter__(self) -> "LoopbackCluster":
-        """Nodes that share CPUs start one at a time, so that none disturbs another's profile."""
+        """Start the members. Nodes that share CPUs start in turn, to measure their own speed."""
         self.data_root.mkdir(parents=True, exist_ok=True)
         try:
             self.start_member("controller")

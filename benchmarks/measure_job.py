@@ -56,10 +56,10 @@ class Observer:
         self.failed_request_count = 0
 
     def poll_status(self):
-        previous, asked_at = self.status, time.monotonic()
+        previous, requested_at = self.status, time.monotonic()
         try:
             status = self.status = self.client.get_status(self.job_id)
-            latency = time.monotonic() - asked_at
+            latency = time.monotonic() - requested_at
             if status.nodes and status.generation not in self.plans:
                 plan = self.plans[status.generation] = self.client.get_plan(self.job_id)
                 print(f"predicted step: {plan.predicted.step_seconds:.1f} s", file=sys.stderr)
@@ -154,7 +154,7 @@ def describe_generation(plan, rows, cores):
 
 
 def build_report(observer, rows, reference_path):
-    """Top-level figures are those of the generation with the most steps."""
+    """Return the run's figures. Top-level ones are of the generation with the most steps."""
     status = observer.status
     cores = {item.node.name: item.node.cores for item in observer.client.list_nodes()}
     generations = [

@@ -55,7 +55,7 @@ def time_planner(job, cluster, previous=None):
 
 
 def describe_commit(result, node):
-    """The busiest node is assumed to have a partner that owns as much."""
+    """Return the cost of a commit on the busiest node, whose partner is assumed equally busy."""
     element_bytes = get_written_bytes_per_element(result.problem.job, result.plan.snapshot_interval)
     owned_bytes = element_bytes * max(result.assembly.owned_elements)
     day_bytes = COPY_COUNT * owned_bytes * DAY_SECONDS / result.plan.predicted.step_seconds

@@ -11,7 +11,7 @@ from collections import Counter
 from itertools import pairwise
 from pathlib import Path
 
-from tests.support.queue_trace import Trace, TraceOptions, play_trace
+from tests.support.queue_trace import Trace, TraceOptions, replay_trace
 
 
 def report_allocation(trace: Trace) -> None:
@@ -78,7 +78,7 @@ def main() -> None:
         timeout_seconds=3600,
     )
     with tempfile.TemporaryDirectory() as directory:
-        trace = play_trace(Path(directory), options)
+        trace = replay_trace(Path(directory), options)
     started_at = trace.samples[0].unix_time
     faults = ", ".join(f"{name} at {time - started_at:.0f} s" for time, name in trace.faults)
     print(

@@ -85,7 +85,7 @@ class RecoveryTimer:
         return result
 
     def time_failover(self) -> dict:
-        """A frozen controller is the slower case, because its connections stay open."""
+        """Time the recovery from a frozen controller, which is slower than from a killed one."""
         status = self._wait_until_steady()
         pairs = zip(self._cluster["controllers"], self._cluster["address"].split(","), strict=True)
         (pid,) = (member["pid"] for member, address in pairs if find_channel_address([address]))

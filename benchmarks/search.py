@@ -103,7 +103,7 @@ def build_hand_strategy(job: Job, node_count: int, shape: tuple[int, int, int, i
     return Strategy(stages, job.data.sequence_length, "rack", racks)
 
 
-def run_hand(options: argparse.Namespace) -> None:
+def run_hand_plans(options: argparse.Namespace) -> None:
     for name, (job, cluster, shapes) in list_server_cases().items():
         if name in (options.cases or [name]):
             report_plan(name, search_nodes(job, cluster))
@@ -240,7 +240,7 @@ def run_methods(options: argparse.Namespace) -> None:
 
 
 def run_size(options: argparse.Namespace) -> None:
-    """A constant is a fractional literal other than a half, or a power of ten."""
+    """Print the planner's lines and constants: floats other than 0, 0.5 and powers of ten."""
     directory = options.directory or Path(planner.__file__).parent
     line_count = constant_count = 0
     for path in directory.rglob("*.py"):
@@ -256,7 +256,9 @@ def run_size(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    suites = {f.__name__[4:]: f for f in (run_hand, run_pairs, run_optimum, run_methods, run_size)}
+    suites = {
+        f.__name__[4:]: f for f in (run_hand_plans, run_pairs, run_optimum, run_methods, run_size)
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("suite", choices=suites)
     parser.add_argument("--cases", nargs="+")

@@ -8,7 +8,7 @@ COST_NODE_SECONDS = 20.0
 
 
 def select_new_nodes(offers, now):
-    """`offers` has the offered names by time. Node a is planned."""
+    """Return the names that a job on node a adds, given the offered names by time."""
     selector = GrowthSelector()
     for time, names in offers.items():
         selector.record_offer(Cluster(tuple(map(build_node, names))), time)

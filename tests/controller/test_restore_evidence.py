@@ -12,7 +12,7 @@ STATE_FILE = "position"
 
 @pytest.fixture
 def cluster(tmp_path):
-    """Has the snapshots `older` and `newer`, each with one more account, and then a third one."""
+    """A cluster with three accounts. The snapshot `older` has one of them, and `newer` two."""
     with WitnessedCluster(tmp_path, node_count=len(NAMES)) as cluster:
         for name in ("older", "newer", "last"):
             cluster.client.add_user(name)

@@ -12,9 +12,9 @@ from tests.support.s3 import serve_s3
 
 @pytest.fixture
 def http_server(tmp_path):
-    """Serves `tmp_path`. `failure_status` makes it fail, and `ignores_ranges` send whole files.
+    """A server of `tmp_path`, which sends whole files if `ignores_ranges` is set.
 
-    Only paths that end with `failure_suffix` fail.
+    With `failure_status`, it fails the paths that end with `failure_suffix`.
     """
     server = SimpleNamespace(
         failure_status=None, failure_suffix="", ignores_ranges=False, upload=lambda: None

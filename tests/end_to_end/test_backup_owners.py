@@ -19,7 +19,7 @@ from tests.support.local_clusters import start_cluster
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Ada's job is deleted as soon as it has finished. `backup` is that of its last step."""
+    """A cluster on which ada's finished job was deleted. `backup` is that of its last step."""
     with start_cluster(tmp_path_factory.mktemp("backups")) as cluster:
         cluster.ada_token = cluster.operator.add_user("ada")
         cluster.ada = Client(cluster.address, cluster.ada_token, 120)

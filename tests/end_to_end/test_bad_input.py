@@ -54,9 +54,9 @@ def exceed_memory(directory):
 MISTAKES = [misspell_key, exceed_vocabulary, truncate_tokens, add_unsupported_config_key]
 
 
-@pytest.mark.parametrize("write_mistake", [*MISTAKES, exceed_memory])
-def test_mistake_creates_and_changes_nothing(tmp_path, trained_path, write_mistake):
-    arguments, expected_parts = write_mistake(tmp_path)
+@pytest.mark.parametrize("write_invalid_input", [*MISTAKES, exceed_memory])
+def test_mistake_creates_and_changes_nothing(tmp_path, trained_path, write_invalid_input):
+    arguments, expected_parts = write_invalid_input(tmp_path)
     message = get_refusal("train", *arguments, "--output", tmp_path / "new")
     assert [part for part in expected_parts if part not in message] == [], message
     assert not (tmp_path / "new").exists()
@@ -64,7 +64,7 @@ def test_mistake_creates_and_changes_nothing(tmp_path, trained_path, write_mista
     output = trained_path.parent / "output"
     files = read_tree(output)
     message_with_state = get_refusal("train", *arguments, "--output", output)
-    assert message_with_state == message or write_mistake is exceed_memory
+    assert message_with_state == message or write_invalid_input is exceed_memory
     assert read_tree(output) == files
 
 

@@ -128,7 +128,7 @@ def test_wrong_token_is_refused(session):
 
 
 def check_etcd_needs_a_certificate(member, ca_file):
-    """Any user of the machine can reach the loopback port."""
+    """Assert that etcd refuses a client without a certificate, even on loopback."""
     (etcd,) = wait_until(psutil.Process(member["pid"]).children)
     (option,) = (argument for argument in etcd.cmdline() if "listen-client" in argument)
     with requests.Session() as session, pytest.raises(requests.ConnectionError):

@@ -1,6 +1,6 @@
 """A small version of the trace of `benchmarks/queue_trace.py`."""
 
-from tests.support.queue_trace import TraceOptions, play_trace
+from tests.support.queue_trace import TraceOptions, replay_trace
 
 
 def test_every_users_jobs_finish_correctly_while_a_node_and_a_controller_fail(tmp_path):
@@ -12,6 +12,6 @@ def test_every_users_jobs_finish_correctly_while_a_node_and_a_controller_fail(tm
         light_job_count=4,
         heavy_step_count=40,
     )
-    trace = play_trace(tmp_path, options)
+    trace = replay_trace(tmp_path, options)
     assert [name.rstrip("012") for _, name in trace.faults] == ["node", "controller"]
     assert len(trace.histories) == 14

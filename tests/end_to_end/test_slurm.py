@@ -51,7 +51,7 @@ class BatchJob:
         return self._slurm.read_job(self.job_id)["JobState"]
 
     def wait_until(self, condition):
-        """The job must not end before `condition` is true."""
+        """Wait until `condition` is true, and fail if the batch job ends first."""
 
         def check_condition():
             has_ended = self.get_state() in ("COMPLETED", "FAILED", "CANCELLED")

@@ -14,7 +14,7 @@ def launcher():
 
 @pytest.fixture
 def snapshot_interval():
-    """Tests that depend on the durable format override this with `in_both_formats`."""
+    """The redo log's interval. Tests of both durable formats override it with `in_both_formats`."""
     return REDO_LOG_INTERVAL
 
 

@@ -54,7 +54,7 @@ def test_a_job_continues_after_read_errors_on_all_holders(create_scenario):
 
 
 def log_wrong_coefficients(flag_path, is_once=False):
-    """While `flag_path` exists, logs match their checksums and replay to wrong states."""
+    """Write logs with valid checksums that replay to wrong states, while `flag_path` exists."""
 
     def build_update(original, coefficients, digest):
         divisor = 2 if flag_path.exists() else 1

@@ -19,7 +19,7 @@ ALARM_TIMEOUT_SECONDS = 25
 
 
 def raise_space_alarm(store):
-    """A compaction copies pages, so a member's file can reach the quota before its content does."""
+    """Activate etcd's NOSPACE alarm, which a compaction can trigger below the quota."""
     member_id = store._post_request("/maintenance/status", {})["header"]["member_id"]
     alarm = {"action": "ACTIVATE", "memberID": member_id, "alarm": "NOSPACE"}
     store._post_request("/maintenance/alarm", alarm)

@@ -32,7 +32,7 @@ def find_target(scenario, role):
 
 
 def run_phase(scenario, action, role, phase):
-    """A recovery is started by a first fault, so there the fault under test is the second."""
+    """Inject `action` into `role` during `phase`. A recovery phase needs an earlier fault."""
     cluster = scenario.cluster
     first_target = scenario.find_computing_node()
     if phase == "copy":  # A node that has just joined the plan holds nothing before a commit.

@@ -57,7 +57,7 @@ def check_metadata(directory, expected):
 
 
 def check_store(directory, record):
-    """A store treats what it cannot decode as lost, so the other copy could hide a failure."""
+    """Assert that this store alone has every chunk, so that no other copy hides a failure."""
     copy = shutil.copytree(directory, Path(directory.name))
     with contextlib.closing(ChunkStore(copy, None, 600, pytest.fail)) as store:
         assert store.identity.disk_id == read_json(directory / "identity.json")["disk_id"]

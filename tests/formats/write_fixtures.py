@@ -61,7 +61,7 @@ def train_until_killed(name, step):
 
 
 def write_killed_cluster(name):
-    """A blocked commit blocks the whole log, so the other writes precede the last one."""
+    """Write a cluster that was killed in a commit. That blocks the log, so it comes last."""
     directory = Path(name)
     train_until_killed(name, STORED_STEP - 1)
     with open_job(name, None, None, is_writing=True) as (client, _):

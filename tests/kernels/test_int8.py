@@ -12,7 +12,7 @@ from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.int8.quantize import quantize
 from soapstone.kernels.int8.token_rows import accumulate_token_rows
 from soapstone.kernels.threadpool import pool
-from tests.support.int8 import model_int8_gradient, model_int8_product, model_token_rows
+from tests.support.int8 import emulate_int8_gradient, emulate_int8_product, emulate_token_rows
 from tests.support.products import assert_equal_bits, build_tree, create_matrix, encode_bfloat16
 
 
@@ -69,7 +69,7 @@ def compute_gradient(left, right, boundaries, rounding, **options):
 def test_products_equal_the_model(row_count, column_count, length, leaf_length, block_length):
     left, right = create_matrix(1, row_count, length), create_matrix(2, length, column_count)
     tree = build_tree(length, leaf_length)
-    expected = model_int8_product(left, right, tree, block_length)
+    expected = emulate_int8_product(left, right, tree, block_length)
     for operands in ((left, right), (narrow_matrix(left), narrow_matrix(right))):
         for transpose_right in (False, True):
             actual = compute_product(*operands, tree, transpose_right, block_length=block_length)
@@ -88,7 +88,7 @@ def test_wide_rows_and_targets_equal_the_model(is_narrow):
     tree = build_tree(701, 400)
     targets = np.random.default_rng(4).integers(-50, 750, 53)
     for options in ({"wide_rows": np.array([0, 1, 7, 52])}, {"targets": targets}):
-        expected = model_int8_product(left, right, tree, 128, **options)
+        expected = emulate_int8_product(left, right, tree, 128, **options)
         assert_equal_bits(compute_product(*operands, tree, block_length=128, **options), expected)
 
 
@@ -150,13 +150,13 @@ def test_one_token_documents_stay_within_the_workspace_bounds(monkeypatch):
     left, right = create_matrix(1, 300, 70), create_matrix(2, 70, 90)
     tree, rows = build_tree(70, 70), np.arange(1, 300)
     actual = compute_product(left, right, tree, wide_rows=rows)
-    assert_equal_bits(actual, model_int8_product(left, right, tree, wide_rows=rows))
+    assert_equal_bits(actual, emulate_int8_product(left, right, tree, wide_rows=rows))
     assert len(workspace.reserve_workspace(0)) <= layout.get_product_workspace_bytes(
         (300, 90), tree[0]
     )
     boundaries, rounding = np.arange(301), create_rounding(70, 300)
     targets = np.arange(300) % 80
-    expected = model_int8_gradient(left, actual, boundaries, rounding, targets=targets)
+    expected = emulate_int8_gradient(left, actual, boundaries, rounding, targets=targets)
     sums, _ = compute_gradient(left, actual, boundaries, rounding, targets=targets)
     np.testing.assert_array_equal(sums, expected)
     assert len(workspace.reserve_workspace(0)) <= layout.get_gradient_workspace_bytes((70, 90), 300)
@@ -180,7 +180,7 @@ def test_gradients_equal_the_model(shape, block_lengths, block_length, thread_co
     rounding = create_rounding(shape[0], len(block_lengths))
     targets = np.random.default_rng(4).integers(-5, shape[0] + 5, len(left))
     for options in ({}, {"targets": targets}):
-        expected = model_int8_gradient(left, right, boundaries, rounding, block_length, **options)
+        expected = emulate_int8_gradient(left, right, boundaries, rounding, block_length, **options)
         for operands in ((left, right), (narrow_matrix(left), narrow_matrix(right))):
             actual, mask = compute_gradient(
                 *operands, boundaries, rounding, block_length=block_length, **options
@@ -196,7 +196,7 @@ def test_token_rows_equal_the_model():
     rounding = create_rounding(21, 2, limit=20)
     accumulator = np.zeros((21, 8300), np.int32)
     accumulate_token_rows(accumulator, rows, indices, boundaries, rounding)
-    expected = model_token_rows(21, rows, indices, boundaries, rounding)
+    expected = emulate_token_rows(21, rows, indices, boundaries, rounding)
     np.testing.assert_array_equal(accumulator, expected)
     assert abs(accumulator).max() == 2 * 20
 

@@ -16,9 +16,9 @@ from tests.support.products import (
     assert_equal_bits,
     build_tree,
     create_matrix,
+    emulate_chain,
+    emulate_multiply,
     encode_bfloat16,
-    model_chain,
-    model_multiply,
 )
 
 LIMIT = 2.0**60
@@ -56,7 +56,7 @@ def compute_product(left, right, tree, transpose_right=False, precision=Precisio
 def test_multiply_equals_the_model(row_count, column_count, length, leaf_length, precision):
     left, right = create_matrix(1, row_count, length), create_matrix(2, length, column_count)
     tree = build_tree(length, leaf_length)
-    expected = model_multiply(left, right, *tree, precision)
+    expected = emulate_multiply(left, right, *tree, precision)
     for transpose_right in (False, True):
         assert_equal_bits(compute_product(left, right, tree, transpose_right, precision), expected)
 
@@ -66,7 +66,7 @@ def test_multiply_equals_the_model(row_count, column_count, length, leaf_length,
 def test_denormals_and_signed_zeros_equal_the_model(left_scale, right_scale, precision):
     left, right = create_matrix(1, 300, 9) * left_scale, create_matrix(2, 9, 300) * right_scale
     tree = build_tree(9, 5)
-    expected = model_multiply(left, right, *tree, precision)
+    expected = emulate_multiply(left, right, *tree, precision)
     assert_equal_bits(compute_product(left, right, tree, precision=precision), expected)
 
 
@@ -127,7 +127,7 @@ def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count,
     padded = np.full((shape[0] + 1, shape[1] + 1), 2**40 + 1)
     expected = padded.copy()
     for start, stop in itertools.pairwise(boundaries):
-        product = model_chain(left[start:stop].T, right[start:stop], precision)
+        product = emulate_chain(left[start:stop].T, right[start:stop], precision)
         expected[:-1, :-1] += np.rint(product * SCALE).astype(np.int64)
     accumulator = padded[:-1, :-1]
     mask = accumulate_product(accumulator, left, right, boundaries, LIMIT, precision=precision)

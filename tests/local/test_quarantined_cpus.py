@@ -27,7 +27,7 @@ def start_nodes(state_path, node_count, quarantined_names):
 
 @pytest.fixture
 def state_path(tmp_path, monkeypatch):
-    """Has node1 of 4, which has miscomputed on CPUs 2 and 3."""
+    """The state of 4 nodes, of which node1 has miscomputed on CPUs 2 and 3."""
     monkeypatch.setattr(os, "sched_getaffinity", lambda pid: set(range(8)))
     start_nodes(tmp_path, 4, ())
     report = WorkerFailed(job_id="job", generation=1, kind="miscomputation", reason="")

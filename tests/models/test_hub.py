@@ -29,7 +29,7 @@ def hub(tmp_path, monkeypatch):
 
 
 def write_revision(index, **options):
-    """The revision's `rope_theta` is its index plus 2."""
+    """Write revision `index` of the repository, whose `rope_theta` is `index` + 2."""
     job = build_tiny_job("data", config={"rope_theta": index + 2})
     directory = write_constant_model(job, Path("repository", COMMITS[index]), **options)
     (directory / "vocab.json").write_text("{}")

@@ -14,7 +14,7 @@ def prepend_partial_download(content):
 
 
 def overlap_first_tensors(content):
-    """The embedding and the head have one size, so the head can take the embedding's range."""
+    """Return `content` with the head at the byte range of the equally large embedding."""
     size_bytes = 101 * 48 * 4
     data_bytes = len(content) - 8 - int.from_bytes(content[:8], "little")
     old = f"[{data_bytes - size_bytes},{data_bytes}]".encode()

@@ -170,8 +170,8 @@ def test_training_resumes_from_stored_chunks_with_the_reference_digests(controll
     assert second.collect_step() == expected[3]
 
 
-@pytest.mark.parametrize("fate", ["started", "killed", "fenced"])
-def test_a_restart_uses_the_standby_worker_unless_that_has_ended(controller, job, fate):
+@pytest.mark.parametrize("outcome", ["started", "killed", "fenced"])
+def test_a_restart_uses_the_standby_worker_unless_that_has_ended(controller, job, outcome):
     expected = run_reference(job)
     processes, sessions = start_pair(controller)
     first = Generation(sessions, job, 1)
@@ -185,14 +185,14 @@ def test_a_restart_uses_the_standby_worker_unless_that_has_ended(controller, job
     wait_until(lambda: zygote.children() not in ([], [previous]))
     (standby,) = zygote.children()
     sessions[0].receive(messages.Heartbeat, lambda h: h.worker is None)
-    if fate == "killed":
+    if outcome == "killed":
         standby.kill()
-    second = Generation(sessions, job, 3 if fate == "fenced" else 2)
-    if fate != "started":
+    second = Generation(sessions, job, 3 if outcome == "fenced" else 2)
+    if outcome != "started":
         wait_until(lambda: not zygote.children())
     assert second.run_workers(StateKey(1, 1)) == expected[0][1]
     assert second.collect_step() == expected[1]
-    assert (zygote.children() == [standby]) == (fate == "started")
+    assert (zygote.children() == [standby]) == (outcome == "started")
 
 
 def test_the_first_step_after_a_restart_extends_the_stored_chains(controller, job):

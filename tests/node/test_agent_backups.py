@@ -26,7 +26,7 @@ SYSTEM_CALL_NAMES = ("stat", "lstat", "mkdir", "scandir", "open")
 
 @pytest.fixture(autouse=True)
 def clear_memory_filesystem():
-    """It outlives a test, and a later test may get the same `tmp_path`."""
+    """Empty fsspec's in-memory filesystem, which outlives a test."""
     fsspec.filesystem("memory").store.clear()
 
 

@@ -13,7 +13,7 @@ from soapstone.protocol.api import ControllerStatus
 from soapstone.protocol.versions import VERSIONS
 
 GUIDE = (Path(__file__).parents[2] / "docs/operations.md").read_text()
-STAND_INS = """
+STUB_COMMANDS = """
 sleep() { :; }
 jq() { cat >/dev/null; return 1; }  # A warning remains.
 soapstone() { echo "soapstone $*"; }
@@ -23,7 +23,7 @@ ssh() { :; }; etcdctl() { :; }; pip() { :; }; install_release() { :; }; xargs() 
 
 def run_commands(commands, home_directory):
     function = re.search(r"^wait_for_cluster\(\) \{.*?^\}", GUIDE, re.DOTALL | re.MULTILINE)[0]
-    command = ["bash", "-c", f"HOME={home_directory}{STAND_INS}{function}\n{commands}"]
+    command = ["bash", "-c", f"HOME={home_directory}{STUB_COMMANDS}{function}\n{commands}"]
     return subprocess.run(command, capture_output=True, text=True, timeout=60).stdout
 
 

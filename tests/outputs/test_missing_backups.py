@@ -6,7 +6,7 @@ import pytest
 
 from soapstone.outputs.follow import JobFollower
 from soapstone.spec.job import Checkpoint
-from tests.support.simulation.actions import finish_job
+from tests.support.simulation.actions import wait_until_finished
 from tests.support.simulation.jobs import start_job, update_checkpoint
 from tests.support.simulation.world import World
 
@@ -15,7 +15,7 @@ from tests.support.simulation.world import World
 def test_existing_backups_are_not_named_as_missing(is_deleted, monkeypatch):
     world = World(seed=1, node_count=3)
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     if is_deleted:
         del world.backups[f"/backups/{job_id}/step-5"]
     update_checkpoint(world, job_id, backup_url=None, backup_every=None)

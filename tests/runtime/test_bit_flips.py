@@ -155,7 +155,7 @@ def test_flip_in_a_gradient_sum_is_detected(tmp_path, name, options, is_packed):
         lock = threading.Lock()
 
         def flip_first_byte(arrays, **values):
-            """Other bytes may be padding."""
+            """Flip a bit of the first byte, because later bytes may be padding."""
             if options.items() <= values.items() and lock.acquire(blocking=False):
                 arrays[0][0] ^= 1
 

@@ -41,7 +41,7 @@ def build_case(directory, strategy, precision="fp32", is_tied=False):
 
 
 def count_written_pages(matrix):
-    """Pages that were only read all map to one shared page of zeros."""
+    """Return the pages of `matrix` that were written. Others map the shared zero page."""
     with Path("/proc/self/pagemap").open("rb", buffering=0) as file:
         file.seek(matrix.ctypes.data // mmap.PAGESIZE * 8)
         entries = np.frombuffer(file.read(-(-matrix.nbytes // mmap.PAGESIZE) * 8), np.int64)

@@ -13,7 +13,7 @@ from soapstone.protocol.messages import Heartbeat, WriteBackup
 from soapstone.protocol.registry import Quarantine
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
-from tests.support.simulation.actions import drop_messages, finish_job, retire_absent_nodes
+from tests.support.simulation.actions import drop_messages, retire_absent_nodes, wait_until_finished
 from tests.support.simulation.jobs import start_job, update_checkpoint
 from tests.support.simulation.stored_steps import list_backup_steps
 from tests.support.simulation.world import World
@@ -24,7 +24,7 @@ def run_job(node_count, unmounted_names, backup_url="/backups"):
     world = World(seed=1, node_count=node_count)
     world.local_backups = {name: {} for name in unmounted_names}
     job_id = start_job(world, checkpoint=Checkpoint(backup_url=backup_url, backup_every=10))
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     status = world.get_status(job_id)
     assert (status.pending_backup_step, status.backup_error) == (None, None)
     assert status.missing_backup_count == 0
@@ -68,7 +68,7 @@ def test_a_url_is_written_once():
 def test_backups_are_written_but_pending_while_no_other_host_is_connected(is_drained):
     world = World(seed=1, node_count=2)
     job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     world.agents["node1"].kill()
     retire_absent_nodes(world)
     update_checkpoint(world, job_id, backup_url="/backups")
@@ -87,7 +87,7 @@ def test_backups_are_written_but_pending_while_no_other_host_is_connected(is_dra
 def test_a_host_that_can_neither_find_nor_write_a_backup_delays_no_later_one():
     world = World(seed=1, node_count=2)
     job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     world.local_backups, world.read_only_backup_nodes = {"node1": {}}, {"node1"}
     update_checkpoint(world, job_id, backup_url="/backups")
     world.queue.run_for(600)
@@ -120,7 +120,7 @@ def start_last_backup(node_count, unmounted_names):
     world = World(seed=1, node_count=node_count)
     world.local_backups = {name: {} for name in unmounted_names}
     job_id = start_job(world)
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     update_checkpoint(world, job_id, backup_url="/backups")
     return world, job_id
 
@@ -222,7 +222,7 @@ def test_a_step_stays_missing_if_its_backup_has_another_digest(url, monkeypatch)
     monkeypatch.setattr("soapstone.controller.records.digests.MAX_HISTORY_ROWS", 7)
     world = World(seed=1, node_count=3)
     job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     world.backups[f"{url}/{job_id}/step-20"] = "digest of a lost history"
     update_checkpoint(world, job_id, backup_url=None, backup_every=None)
     update_checkpoint(world, job_id, backup_url=url, backup_every=5)
@@ -234,7 +234,7 @@ def test_a_step_stays_missing_if_its_backup_has_another_digest(url, monkeypatch)
 def test_a_node_may_disconnect_while_its_digests_wait_for_the_history(caplog):
     world, url = World(seed=1, node_count=3), "s3://backups"
     job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     controller, requests = world.controllers[-1], []
     request_history, controller.request_history = controller.request_history, requests.append
     update_checkpoint(world, job_id, backup_url=None, backup_every=None)

@@ -121,7 +121,7 @@ class DeletionSchedule(ArchiveSchedule):
             node_commands.lift_quarantine(coordinator, name)
 
     def _heal_faults(self):
-        """The controller that has quarantined a node may be gone."""
+        """End all faults, and lift the quarantines on whichever controller is active."""
         super()._heal_faults()
         self.queue.run_for(15)
         coordinator = wait_for_service(self.world).coordinator

@@ -17,7 +17,7 @@ from soapstone.protocol.messages import StepWork, WorkerFailed
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import InitialState, InputFile
-from tests.support.simulation.actions import finish_job
+from tests.support.simulation.actions import wait_until_finished
 from tests.support.simulation.faulty_nodes import (
     build_child,
     quarantine_node,
@@ -38,7 +38,7 @@ def train_child(world, parent_id, step):
     load_job(world, parent_id)
     job_id = world.submit_job(build_child(step), f"child-{step}", Origin(parent_id, step))
     world.checker.miscomputed_job_ids.add(job_id)
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     return job_id
 
 
@@ -147,7 +147,7 @@ def test_an_init_from_of_a_wrong_step_fails_or_is_refused(world, monkeypatch, is
     good, wrong = (build_fine_tuning(world, parent_id, step) for step in (10, 20))
     good_id, wrong_id = world.submit_job(good, "good"), world.submit_job(wrong, "wrong")
     for job_id in (good_id, wrong_id):
-        finish_job(world, job_id)
+        wait_until_finished(world, job_id)
     if is_archived:
         archive_jobs(world, monkeypatch)
     start_verification(world, parent_id)

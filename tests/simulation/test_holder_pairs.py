@@ -144,7 +144,7 @@ def test_a_kept_step_moves_only_to_disks_with_room_for_three_more_steps(state_co
 
 
 def start_paused_job_in_one_rack(state_count):
-    """One of rack b's two nodes is lost, and the other has disk for `state_count` states."""
+    """Pause a job, kill one node of rack b, and limit the other to `state_count` states."""
     world = World(seed=1, node_count=0)
     capacity_bytes = int(state_count * STATE_BYTES)
     for index, rack in enumerate("aabb"):

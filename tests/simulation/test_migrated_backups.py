@@ -7,13 +7,13 @@ from soapstone.controller.commands import job_commands
 from soapstone.controller.upgrade.legacy_values import LegacyRecord, LegacyRegistry, convert_record
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.job import Checkpoint
-from tests.support.simulation.actions import drop_messages, fail_over, finish_job
+from tests.support.simulation.actions import drop_messages, fail_over, wait_until_finished
 from tests.support.simulation.jobs import hold_job, start_job, update_checkpoint
 from tests.support.simulation.stored_steps import list_backup_steps
 from tests.support.simulation.world import World
 
 
-def prepare_job(node_count=3, stop_job=finish_job, backup_every=5):
+def prepare_job(node_count=3, stop_job=wait_until_finished, backup_every=5):
     world = World(seed=1, node_count=node_count)
     settings = Checkpoint(backup_url="/backups", backup_every=backup_every)
     job_id = start_job(world, 11, checkpoint=settings)

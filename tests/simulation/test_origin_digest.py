@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
-from tests.support.simulation.actions import finish_job
+from tests.support.simulation.actions import wait_until_finished
 from tests.support.simulation.faulty_nodes import build_child, train_parent
 from tests.support.simulation.training import compute_reference_digest
 from tests.support.simulation.world import World
@@ -16,7 +16,7 @@ def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other
     first_id = train_parent(world, wrong_steps=())
     job = build_child(20, origin_digest=compute_reference_digest(1, 20))
     second_id = world.submit_job(job, "second", Origin(first_id, 20))
-    finish_job(world, second_id)
+    wait_until_finished(world, second_id)
     job, origin = build_child(23, origin_digest=job.origin_digest), Origin(second_id, 23)
     with pytest.raises(InputError, match="has other weights"):
         world.submit_job(replace(job, origin_digest="other"), "third", origin)

@@ -68,7 +68,7 @@ def commit_before_the_last_report(monkeypatch):
 
 
 def drop_fencing(monkeypatch):
-    """Stores accept every generation, and records are written without conditions."""
+    """Make stores accept every generation, and write records without conditions."""
     apply_now = MemoryStore.apply_now
 
     def apply_unconditionally(store, transaction):

@@ -14,7 +14,7 @@ from tests.support.simulation.world import World
 
 @pytest.fixture
 def planned_counts(monkeypatch):
-    """For each plan request, the catalog entries that it adds to the first node."""
+    """The catalog entries that each plan request adds to the first node."""
     counts, plan_job = [], training.plan_job
 
     def record_request(request, generator):

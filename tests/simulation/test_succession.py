@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.commands import job_commands, recomputation_commands
 from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.spec.job import Checkpoint
-from tests.support.simulation.actions import finish_job, kill_nodes
+from tests.support.simulation.actions import kill_nodes, wait_until_finished
 from tests.support.simulation.faulty_nodes import quarantine_node
 from tests.support.simulation.jobs import hold_job, start_job
 from tests.support.simulation.outcome import wait_for_service
@@ -46,7 +46,7 @@ def test_a_successor_continues_from_the_step_that_the_stores_have_confirmed(worl
     hold_job(world, job_id)
     step = get_record(world, job_id).step
     successor_id = accept_loss(world, snapshot)[job_id]
-    finish_job(world, successor_id)
+    wait_until_finished(world, successor_id)
     assert get_record(world, successor_id).start_step == get_record(world, job_id).step == step
     world.checker.check_history(successor_id)
 
@@ -114,7 +114,7 @@ def test_a_lost_step_is_suspect_until_the_successor_commits_its_digest(world):
     verdicts = world.coordinator.verdicts
     assert verdicts.judge_ancestors(ancestors).suspicion.is_lost
     world.run_command(job_commands.resume_job, successor_id)
-    finish_job(world, successor_id)
+    wait_until_finished(world, successor_id)
     other = [replace(ancestors[0], digest="0" * 32)]
     world.run_until(lambda: verdicts.update_ancestors([*ancestors, *other]))
     assert verdicts.judge_ancestors(ancestors) == (None, None)

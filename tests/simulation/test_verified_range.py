@@ -5,7 +5,7 @@ import pytest
 from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.protocol.api import VerifyRequest
 from soapstone.spec.errors import InputError
-from tests.support.simulation.actions import finish_job
+from tests.support.simulation.actions import wait_until_finished
 from tests.support.simulation.recomputation import run_verification
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
@@ -26,7 +26,7 @@ def test_steps_without_digests_are_confirmed_by_the_next_step_that_has_one(is_wr
     world.miscompute = lambda name, step: int(is_wrong and step == 7)
     job_id = world.submit_job(build_job(20))
     world.checker.miscomputed_job_ids.add(job_id)
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     world.miscompute = lambda name, step: 0
     remove_history_rows(world, range(5, 15))
     status = run_verification(world, job_id, 6, 10)
@@ -39,7 +39,7 @@ def test_steps_without_digests_are_confirmed_by_the_next_step_that_has_one(is_wr
 def test_a_wider_request_does_not_join_a_narrower_verification():
     world = World(seed=1, node_count=3)
     job_id = world.submit_job(build_job(20))
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     world.run_command(verify_job, job_id, VerifyRequest(None, 10))
     world.run_command(verify_job, job_id, VerifyRequest(2, 8))
     with pytest.raises(InputError, match="is verifying steps 1 to 10"):

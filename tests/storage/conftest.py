@@ -23,5 +23,5 @@ def open_store(tmp_path):
 
 @pytest.fixture
 def states():
-    """Chunks smaller than a block, not aligned to one, and larger than a buffer."""
+    """States of chunks that are smaller than a block, unaligned, and larger than a buffer."""
     return generate_states({0: 1, 1: 1000, 2: 400_001, 7: 33})

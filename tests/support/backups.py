@@ -16,7 +16,7 @@ def run_backup(store, request, is_cancelled=None):
 
 
 def run_backup_in_process(store, request, is_cancelled=None):
-    """A child process would have a memory file system of its own."""
+    """Write the backup without a child process, which would not share `memory://`."""
 
     def record_progress(byte_count):
         if is_cancelled is not None and is_cancelled.is_set():

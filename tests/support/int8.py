@@ -5,12 +5,12 @@ import itertools
 import numpy as np
 
 from soapstone.spec.precision import Precision
-from tests.support.products import model_fma, model_multiply, round_to_bfloat16
+from tests.support.products import emulate_fma, emulate_multiply, round_to_bfloat16
 
 SIGNS = np.array([(-1) ** (0x9E3779B97F4A7C15 >> index & 1) for index in range(64)], np.float32)
 
 
-def model_quantization(terms):
+def emulate_quantization(terms):
     """Return the integers and the scale of each column of one block of `terms`."""
     terms = round_to_bfloat16(terms).copy(order="C")
     rotated = terms[: len(terms) // 64 * 64]
@@ -23,18 +23,18 @@ def model_quantization(terms):
     return integers, magnitudes * np.float32(1 / 127)
 
 
-def model_leaf(left, right, block_length=512, add_terms=None):
+def emulate_leaf(left, right, block_length=512, add_terms=None):
     """Return `left @ right` over one leaf. `add_terms(total, terms)` runs after each block."""
     total = None
     for start in range(0, max(len(right), 1), block_length):
         terms = slice(start, min(start + block_length, len(right)))
-        left_integers, left_scales = model_quantization(left.T[terms])
-        right_integers, right_scales = model_quantization(right[terms])
+        left_integers, left_scales = emulate_quantization(left.T[terms])
+        right_integers, right_scales = emulate_quantization(right[terms])
         scaled = (left_integers.T @ right_integers + 0.0).astype(np.float32) * right_scales
         if total is None:
             total = scaled * left_scales[:, None]
         else:
-            total = model_fma(scaled, left_scales[:, None], total)
+            total = emulate_fma(scaled, left_scales[:, None], total)
         if add_terms:
             add_terms(total, terms)
     return total
@@ -46,7 +46,7 @@ def split_targets(left, targets):
     return np.where(is_target, 0, left), np.where(is_target, round_to_bfloat16(left), 0)
 
 
-def model_int8_product(left, right, tree, block_length=512, wide_rows=(), targets=None):
+def emulate_int8_product(left, right, tree, block_length=512, wide_rows=(), targets=None):
     rest, exact = split_targets(left, targets)
     stack = []
     for (start, stop), merge_count in zip(itertools.pairwise(tree[0]), tree[1], strict=True):
@@ -56,15 +56,17 @@ def model_int8_product(left, right, tree, block_length=512, wide_rows=(), target
                 index = start + terms.start + term
                 total[row] += exact[row, index] * round_to_bfloat16(right[index])
 
-        stack.append(model_leaf(rest[:, start:stop], right[start:stop], block_length, add_targets))
+        stack.append(
+            emulate_leaf(rest[:, start:stop], right[start:stop], block_length, add_targets)
+        )
         for _ in range(merge_count):
             stack.append(stack.pop() + stack.pop())
     if len(wide_rows):
-        stack[0][wide_rows] = model_multiply(left[wide_rows], right, *tree, Precision.BFLOAT16)
+        stack[0][wide_rows] = emulate_multiply(left[wide_rows], right, *tree, Precision.BFLOAT16)
     return stack[0]
 
 
-def model_bits(key, counters):
+def emulate_bits(key, counters):
     """Return `kernels.random.generate_bits`."""
     state = counters.astype(np.uint32) + np.uint32(key % 2**32)
     for high_key in (key % 2**64 >> 32, 0):
@@ -74,7 +76,7 @@ def model_bits(key, counters):
     return state
 
 
-def model_first_child_key(key):
+def emulate_first_child_key(key):
     """Return `kernels.random.derive_key(key, 0)`."""
     state = (key + 0x9E3779B97F4A7C15) % 2**64
     state = (state ^ (state >> 30)) * 0xBF58476D1CE4E5B9 % 2**64
@@ -82,35 +84,35 @@ def model_first_child_key(key):
     return state ^ (state >> 31)
 
 
-def model_rounding(values, key, rounding):
+def emulate_rounding(values, key, rounding):
     """Return the integers that one token block's `values` add to an accumulator."""
-    rows = model_bits(key, 2 * (rounding.first_row + np.arange(values.shape[0])))
-    columns = model_bits(key, 2 * (rounding.first_column + np.arange(values.shape[1])) + 1)
+    rows = emulate_bits(key, 2 * (rounding.first_row + np.arange(values.shape[0])))
+    columns = emulate_bits(key, 2 * (rounding.first_column + np.arange(values.shape[1])) + 1)
     dither = (((rows[:, None] ^ columns) >> 9) / 2**23 - 0.5).astype(np.float32)
     multipliers = rounding.multipliers[:, None] * np.float32(rounding.factor)
-    scaled = model_fma(values, multipliers, dither)
+    scaled = emulate_fma(values, multipliers, dither)
     return np.rint(scaled.clip(-rounding.limit, rounding.limit)).astype(np.int64)
 
 
-def model_token_rows(row_count, rows, indices, boundaries, rounding, factors=None):
+def emulate_token_rows(row_count, rows, indices, boundaries, rounding, factors=None):
     total = np.zeros((row_count, rows.shape[1]), np.int64)
     for block, (start, stop) in enumerate(itertools.pairwise(boundaries)):
         values = np.zeros(total.shape, np.float32)
         for token in range(start, stop):
             if 0 <= (index := indices[token]) < row_count:
                 factor = np.float32(1) if factors is None else factors[token, index]
-                values[index] = model_fma(round_to_bfloat16(rows[token]), factor, values[index])
-        key = model_first_child_key(int(rounding.block_keys[block]))
-        total += model_rounding(values, key, rounding)
+                values[index] = emulate_fma(round_to_bfloat16(rows[token]), factor, values[index])
+        key = emulate_first_child_key(int(rounding.block_keys[block]))
+        total += emulate_rounding(values, key, rounding)
     return total
 
 
-def model_int8_gradient(left, right, boundaries, rounding, block_length=512, targets=None):
+def emulate_int8_gradient(left, right, boundaries, rounding, block_length=512, targets=None):
     rest, exact = split_targets(left, targets)
     total = np.zeros((left.shape[1], right.shape[1]), np.int64)
     for block, (start, stop) in enumerate(itertools.pairwise(boundaries)):
-        values = model_leaf(rest[start:stop].T, right[start:stop], block_length)
-        total += model_rounding(values, int(rounding.block_keys[block]), rounding)
+        values = emulate_leaf(rest[start:stop].T, right[start:stop], block_length)
+        total += emulate_rounding(values, int(rounding.block_keys[block]), rounding)
     if targets is not None:
-        total += model_token_rows(len(total), right, targets, boundaries, rounding, exact)
+        total += emulate_token_rows(len(total), right, targets, boundaries, rounding, exact)
     return total

@@ -31,8 +31,8 @@ def flush_denormals(values):
     return np.where(abs(values) < 2.0**-126, np.copysign(np.float32(0), values), values)
 
 
-def model_fma(left, right, addend):
-    """A float64 sum that is rounded to odd rounds to the correct float32."""
+def emulate_fma(left, right, addend):
+    """Return the float32 FMA, computed as a float64 sum that is rounded to odd."""
     product, addend = left.astype(np.float64) * right, addend.astype(np.float64)
     total = product + addend
     addend_part = total - product
@@ -43,7 +43,7 @@ def model_fma(left, right, addend):
     return np.where(abs(rounded) < 2.0**-86, np.copysign(0, total), total).astype(np.float32)
 
 
-def model_chain(left, right, precision):
+def emulate_chain(left, right, precision):
     left, right = flush_denormals(left), flush_denormals(right)
     order = np.arange(len(right))
     if precision == Precision.BFLOAT16:
@@ -53,14 +53,14 @@ def model_chain(left, right, precision):
         order = np.arange(len(right)) ^ 1
     total = np.zeros((len(left), right.shape[1]), np.float32)
     for index in order:
-        total = model_fma(left[:, index, None], right[index], total)
+        total = emulate_fma(left[:, index, None], right[index], total)
     return total
 
 
-def model_multiply(left, right, boundaries, merge_counts, precision):
+def emulate_multiply(left, right, boundaries, merge_counts, precision):
     stack = []
     for (start, stop), count in zip(itertools.pairwise(boundaries), merge_counts, strict=True):
-        stack.append(model_chain(left[:, start:stop], right[start:stop], precision))
+        stack.append(emulate_chain(left[:, start:stop], right[start:stop], precision))
         for _ in range(count):
             stack.append(flush_denormals(stack.pop() + stack.pop()))
     return stack.pop()

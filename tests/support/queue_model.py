@@ -41,7 +41,7 @@ def run_model(model, seconds):
 
 
 def build_reservations(**node_counts):
-    """Each letter of a keyword is a user of that reservation."""
+    """Return a reservation for each keyword, whose letters are its users."""
     return {
         users: Reservation(users=tuple(users), node_count=node_count)
         for users, node_count in node_counts.items()

@@ -77,7 +77,7 @@ class Trace:
     histories: dict = field(default_factory=dict)
 
 
-def play_trace(directory: Path, options: TraceOptions) -> Trace:
+def replay_trace(directory: Path, options: TraceOptions) -> Trace:
     """Run the trace to its end, and check every promise of the queue but those about time."""
     trace = _draw_trace(resolve_job(write_job_file(directory / "data"), ()), options)
     cluster_path = directory / "cluster"
@@ -87,7 +87,7 @@ def play_trace(directory: Path, options: TraceOptions) -> Trace:
     )
     with BackgroundCommand(directory / "local.log", *arguments) as local:
         local.wait_until((cluster_path / "cluster.json").exists)
-        _Player(trace, read_json(cluster_path / "cluster.json")).play()
+        _TraceReplayer(trace, read_json(cluster_path / "cluster.json")).replay()
         local.process.terminate()
         local.process.wait()
     for submission in trace.heavy + trace.light:
@@ -110,7 +110,7 @@ def _draw_trace(template, options):
     return trace
 
 
-class _Player:
+class _TraceReplayer:
     def __init__(self, trace, description):
         self._trace, self._description = trace, description
         self._operator = Client(
@@ -125,7 +125,7 @@ class _Player:
         }
         self._seen_steps = {}
 
-    def play(self):
+    def replay(self):
         trace, options = self._trace, self._trace.options
         light, nodes = list(trace.light), self._description["nodes"]
         faults = [(self._kill_node, node) for node in nodes[: options.killed_node_count]]

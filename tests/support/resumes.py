@@ -41,7 +41,7 @@ class Corpus:
         tokens.tofile(self.directory / f"{file_name or name}.bin")
 
     def resolve_job(self, sources, *overrides, **options):
-        """`sources` has the files of each source, one letter each. `""` is `data.paths`."""
+        """Return the job of `sources`, which has one letter for each file. `""` is `data.paths`."""
         paths = {name: json.dumps([f"{n}.bin" for n in files]) for name, files in sources.items()}
         tables = ", ".join(f'{{name = "{name}", paths = {value}}}' for name, value in paths.items())
         overrides += (f"data.paths={paths.get('', [])}",)

@@ -59,7 +59,7 @@ class NodeSession:
         raise TimeoutError(f"no {message_type.__name__} from {self.name}")
 
     def _reports_stopped_peer(self, message):
-        """Workers are stopped one after another, so a later one may report an earlier one."""
+        """Return whether `message` reports the failure of a peer that the test has stopped."""
         is_peer_failure = isinstance(message, messages.WorkerFailed) and message.kind == "peer"
         return is_peer_failure and message.generation <= self.stopped_generation
 

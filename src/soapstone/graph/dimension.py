@@ -43,7 +43,7 @@ class Subtree:
 
     @cached_property
     def merge_counts(self) -> NDArray[np.int64]:
-        """For each leaf, how many additions follow it when the tree is evaluated on a stack."""
+        """The number of additions after each leaf, when the tree is evaluated on a stack."""
         depth = len(self.path)
         return np.array([count_merges(leaf.path[depth:]) for leaf in self.leaves], np.int64)
 

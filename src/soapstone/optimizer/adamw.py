@@ -52,7 +52,7 @@ def convert_gradients(
     target_tokens: int,
     exponent: int = 0,
 ) -> list[int]:
-    """For each (gradient, accumulator) of `chunks`, write the mean gradient and zero the latter.
+    """Write the mean gradient of each (gradient, accumulator), and zero the accumulator.
 
     The accumulators are scaled by 2 ** -`exponent`. Return each gradient's scaled sum of squares,
     which is a term of the `square_sum` of `build_metrics`. A third element of a chunk receives

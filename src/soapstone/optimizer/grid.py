@@ -34,7 +34,7 @@ _HEAD_RANGE = 128.0
 """A target adds a normalized activation to its row of the head, however rare the token is. From
 `_LARGE_BLOCK_COUNT` blocks on, that could saturate, so the limit stays above half of this range."""
 
-_MIN_ROOM = 256
+_MIN_LIMIT_RATIO = 256
 """A step is repeated on a coarser grid if the limit is below this multiple of its clipping."""
 
 _MAX_GRID_BITS = 96
@@ -50,7 +50,7 @@ def choose_grid_bits(job: Job, step: int, gradient_norm: float, grid_bits: int) 
         return 0
     excess = gradient_norm / max(job.optimizer.max_gradient_norm, 1.0)
     _, block_count = _estimate_step_size(job, step)
-    if excess <= math.ldexp(max(get_term_limit(block_count) / _MIN_ROOM, 2.0), grid_bits):
+    if excess <= math.ldexp(max(get_term_limit(block_count) / _MIN_LIMIT_RATIO, 2.0), grid_bits):
         return grid_bits
     return min(int(excess).bit_length() - 1, _MAX_GRID_BITS)
 

@@ -1,6 +1,6 @@
 """The control flow of one training step, which the reference and the engine share.
 
-Every decision depends only on the job and on exact totals, so all nodes of any plan make it alike.
+Every decision depends only on the job and on exact totals, so it is the same on all nodes of any plan.
 """
 
 import logging
@@ -96,9 +96,9 @@ def _compute_metrics(job: Job, backend: StepBackend, step: int, start_exponent: 
 
 
 def _get_resolution(job: Job, exponent: int, totals: StepTotals) -> float:
-    """Return `compute_resolution` of a step, as it would be at an exponent of at most 0.
+    """Return `compute_resolution` at an exponent of at most 0, or 1.0 if `gradient_version` is 1.
 
-    So a step that exponent 0 resolves has the bits of version 1, which takes any for sufficient.
+    A step that exponent 0 resolves therefore has the same bits in both gradient versions.
     """
     if job.gradient_version == 1:
         return 1.0
@@ -222,7 +222,11 @@ def _compute_without_overflow(
 def _add_validation_losses(
     validation: Dataset, backend: StepBackend, metrics: StepMetrics
 ) -> StepMetrics:
-    """If a loss is not finite, raise, or for a skipped step return `metrics` without any."""
+    """Return `metrics` with the validation losses.
+
+    A loss that is not finite raises GradientOverflowError, unless the step was skipped: then
+    `metrics` get no validation loss.
+    """
     loss_sums = []
     token_counts = []
     for part_index in range(len(validation.list_parts())):

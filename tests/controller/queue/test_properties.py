@@ -59,7 +59,7 @@ class Workload:
             self.model.advance_time(min(deadline, self.model.now + 5))
 
     def check_decision(self):
-        """No node has two jobs, quotas hold, and no job could use the nodes that are left."""
+        """Assert that no node has two jobs, quotas hold, and no job could use the idle nodes."""
         jobs, grants = self.model.jobs, self.model.grants
         for node_sets in ([job.nodes for job in jobs], [grants[job.job_id].nodes for job in jobs]):
             assert sum(map(len, node_sets)) == len(frozenset().union(*node_sets))

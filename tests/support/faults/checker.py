@@ -240,7 +240,7 @@ def _describe_request(request):
 
 
 def _check_rows_are_immutable(record):
-    """A row names its generation and time, so a step that was committed twice has two rows."""
+    """Yield a violation for each step with two different rows, as after a second commit."""
     versions = defaultdict(set)
     for job_id, row in record.rows:
         versions[job_id, row.metrics.step].add(msgspec.json.encode(row))
@@ -262,7 +262,7 @@ def _check_exports(record, reference):
 
 
 def _check_final_reads(record):
-    """Once the faults have ended, every job's last and kept steps and history are readable."""
+    """Yield a violation for each history or stored step that is unreadable after the faults."""
     if record.ended_at is None or not record.list_advances():
         yield Violation("record", "the record has no end or no committed step")
     histories = {
@@ -280,7 +280,7 @@ def _check_final_reads(record):
 
 
 def _check_steps_never_decrease(record):
-    """No reply shows a lower step than a reply that had arrived before its request was sent."""
+    """Yield a violation for each reply with a lower step than one that preceded its request."""
     advances = defaultdict(list)
     for item in record.list_advances():
         advances[item.job_id].append(item)
@@ -319,7 +319,7 @@ def _check_histories(record):
 
 
 def _check_samples(record, reference):
-    """`steps.jsonl` lists the reference's samples, each of which occurs once in its epoch."""
+    """Yield a violation unless the logged samples are the reference's, once in each epoch."""
     reports = {reply.job_id: reply for _, reply in record.list_replies(history.Samples)}
     for job_id, last_step in {item.job_id: item.step for item in record.list_advances()}.items():
         reported = reports[job_id].step_samples if job_id in reports else {}
@@ -362,7 +362,7 @@ def _check_states(record):
 
 
 def _check_cancellations(record):
-    """A change is durable before it is answered, so a job stays as its cancellation showed it."""
+    """Yield a violation for each status that differs from an earlier reply to `cancel`."""
     answers = {s.job_id: (item, s) for item, s in record.statuses if item.operation == "cancel"}
     for request, status in record.statuses:
         cancel, ended = answers.get(status.job_id, (request, status))
@@ -382,14 +382,14 @@ def _check_nodes_serve_one_job(record):
 
 
 def _check_quarantines(record):
-    """No injected fault makes a core miscompute repeatedly, so every node is healthy."""
+    """Yield a violation for each quarantine, since no injected fault miscomputes repeatedly."""
     quarantines = {name: item for _, s in record.statuses for name, item in s.quarantines.items()}
     for name, quarantine in quarantines.items():
         yield Violation("quarantine", f"{name} was quarantined: {quarantine.reason}")
 
 
 def _check_outages(record):
-    """During an outage the job pauses by itself, and from then on its step does not change."""
+    """Yield a violation for each outage in which no job paused, or a paused job advanced."""
     for fault in (fault for fault in record.faults if fault.is_outage):
         statuses = [
             (request, status)
@@ -414,7 +414,10 @@ def _check_progress(record, limit_seconds):
 
 
 def _check_errors(record):
-    """`FINAL_CLIENT` asks after the last fault, with the recovery limit as its timeout."""
+    """Yield a violation for each unexpected error, and for each failure of `FINAL_CLIENT`.
+
+    That client sends its requests after the last fault, with the recovery limit as its timeout.
+    """
     for request, reply in record.list_replies(history.Failure):
         message = f"{_describe_request(request)} raised {reply.error_type}: {reply.message}"
         if reply.error_type not in UNAVAILABILITY_ERRORS:

@@ -54,7 +54,7 @@ def _is_header(values):
 
 
 def _is_backward(values):
-    """Of the passes with accumulators, those of norms also write an activation gradient."""
+    """Return whether the pass has accumulators. A norm's also writes an activation gradient."""
     return values["accumulators"]
 
 

@@ -27,10 +27,10 @@ def commit_on_one_copy():
 
 
 def drop_fencing():
-    """Stores accept every generation, and a deposed controller writes job records unconditionally.
+    """Make stores accept every generation, and a deposed controller write job records.
 
-    It bypasses the log. Overwriting the log's position too would start a restore, which removes
-    the wrong row again, in a race with the clients that read it.
+    That write bypasses the log. Overwriting the log's position too would start a restore, which
+    removes the wrong row again, in a race with the clients that read it.
     """
 
     def apply_despite_deposition(original, service, transaction):
@@ -62,7 +62,7 @@ def repeat_samples():
 
 
 def delay_deposition():
-    """No bug: a controller notices late that its term has ended, which must be harmless."""
+    """Make a controller notice late that its term has ended, which must be harmless."""
 
     def finish_later(original, active, task):
         has_failed = not task.cancelled() and task.exception() is not None

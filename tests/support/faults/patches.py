@@ -120,7 +120,7 @@ def _get_path(descriptor):
 
 
 def install_disk_faults(node_directory: Path):
-    """A full disk cannot allocate, a failing one cannot sync, and a stuck one never returns."""
+    """Patch disk calls: a full disk cannot allocate, a failing one sync, or a stuck one return."""
     full, failing, stuck = (
         get_disk_fault_path(node_directory, kind) for kind in ("full", "failing", "stuck")
     )
@@ -142,7 +142,7 @@ def install_disk_faults(node_directory: Path):
         return original(path)._replace(free=0) if full.exists() else original(path)
 
     def write_replica(original, replica, *arguments):
-        """SQLite does not call `os`. On a full disk it gets only what the reserve frees."""
+        """Inject the faults into SQLite, which bypasses `os`. A full disk leaves its reserve."""
         nonlocal capacity_bytes
         while stuck.exists():
             time.sleep(10 * POLL_SECONDS)

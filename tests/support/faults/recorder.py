@@ -173,10 +173,10 @@ class Recorder:
         request = history.Request(name, operation, sent_at, history.get_time(), reply)
         self._writer.write_event(request)
         if isinstance(reply, history.Statuses):
-            self._note_statuses(reply.statuses)
+            self._record_statuses(reply.statuses)
         return reply
 
-    def _note_statuses(self, statuses):
+    def _record_statuses(self, statuses):
         with self._lock:
             for status in statuses:
                 if status.job_id in self._steps and status.step >= self._steps[status.job_id]:
@@ -212,7 +212,7 @@ class Recorder:
         self._record_request(name, "list", lambda: history.Statuses(client.list_jobs(), True))
 
     def _read_recent_history(self, name, client):
-        """Every row is read while it is new, so that a later change to it is noticed."""
+        """Read the newest rows of the last job, so that a later change to them is detected."""
         for job_id in self.job_ids[-1:]:
             after_step = max(0, self._history_steps.get(job_id, 0) - HISTORY_OVERLAP_STEPS)
             reply = self._read_history(name, client, job_id, after_step)

@@ -32,7 +32,7 @@ def check_recorded_run(recorder, limit_seconds=RECOVERY_LIMIT_SECONDS) -> list[c
 
 
 def _find_violations(recorder, limit_seconds, cluster=None):
-    """With the `cluster` of patched members, every fault must have been recorded."""
+    """Return the violations in the record. With `cluster`, check samples and availability too."""
     record = checker.Record(read_events(recorder.path))
     reference = checker.Reference(record.job).get_steps(record.highest_step)
     violations = checker.check_record(record, reference, limit_seconds)
@@ -180,7 +180,7 @@ class Scenario:
 
     @contextlib.contextmanager
     def cut_power(self, members):
-        """Like `kill_members`, and nodes lose the segments that they have not fsynced."""
+        """Kill `members`, and drop the segments that they have not fsynced."""
         with self.kill_members("power loss", members):
             for member in members:
                 disks.drop_unsynced_segments(member)

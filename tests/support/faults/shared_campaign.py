@@ -60,7 +60,10 @@ def build_relay_plan(job, node_count, exchange, nodes_per_host=2):
 
 
 def _build_recorders(directory, cluster, generator):
-    """The first job asks for half of the nodes, so a lost node often makes the jobs take turns."""
+    """Return a recorder for each random job.
+
+    The first job asks for half of the nodes, so a lost node often makes the jobs alternate.
+    """
     node_count, job_count = len(cluster.nodes), generator.randint(2, 3)
     precisions = generator.sample(("fp32", "bf16"), 2) * 2
     intervals = [*generator.sample((1, generator.choice((3, 8))), 2), generator.choice((1, 4))]
@@ -97,7 +100,7 @@ def _build_recorders(directory, cluster, generator):
 
 
 def check_backups(scenario, recorder, backup_directory):
-    """Every complete backup has the reference's state, and a finished job has one of its end."""
+    """Assert that every backup has the reference's state, and that the last step has one."""
     client, last_step = scenario.client, recorder.job.last_step
     scenario.wait_until(lambda: all(s.pending_backup_step is None for s in client.list_jobs()))
     reference = checker.Reference(recorder.job).get_steps(last_step)
@@ -155,7 +158,7 @@ class SharedCampaign(Campaign):
             yield
 
     def _inject_faults(self, draws):
-        """Requests are sent in order on a thread: the episode's other faults may block them."""
+        """Inject `draws`, and send requests in order on a thread, since other faults block them."""
         with ThreadPoolExecutor(1) as self._sender:
             self._requests = []
             super()._inject_faults(draws)

@@ -22,7 +22,7 @@ def drop_messages(agent, message_types):
     agent.receive = lambda session, item: isinstance(item, message_types) or receive(session, item)
 
 
-def finish_job(world, job_id):
+def wait_until_finished(world, job_id):
     """Wait until the job has finished, and its stores have heard of that."""
     world.wait_for_status(job_id, "finished", seconds=200)
     world.queue.run_for(5)

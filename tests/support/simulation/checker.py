@@ -27,8 +27,8 @@ class Checker:
         self._seen_steps = defaultdict(int)
         self._discard_disks = {}
 
-    def note_fsync(self, host, job_id, key, values):
-        """A gradient counts only on a host that has also fsynced the previous state."""
+    def record_fsync(self, host, job_id, key, values):
+        """Record durable chunks. A gradient counts only if `host` has the previous state too."""
         for chunk, value in values.items():
             is_snapshot = not isinstance(value, Gradient)
             if is_snapshot or host in self._fsynced_hosts[job_id, value.previous_key, chunk]:
@@ -45,19 +45,19 @@ class Checker:
             self._check_record(record, version.parent.records.get(job_id))
 
     def check_status(self, status, timeline=0):
-        """Calls are in real-time order, across all clients and controllers."""
+        """Require that no status shows a lower step than any client has seen before."""
         seen_step = self._seen_steps[timeline, status.job_id]
         require(status.step >= seen_step, f"P2: clients saw step {seen_step}, then {status.step}")
         self._seen_steps[timeline, status.job_id] = status.step
 
     def check_update(self, job_id, step):
-        """A worker is about to apply `step`, also one whose controller has changed."""
+        """Require that the previous step is released before a worker applies `step`."""
         records = filter(None, (item.records.get(job_id) for item in self.log.released.values()))
         is_released = any(item.is_deleted or item.step >= step - 1 for item in records)
         require(is_released, f"P1: a worker built on the unreleased step {step - 1}")
 
     def check_departure(self, agent):
-        """The controller has told the leaving `agent` to exit."""
+        """Require that `agent`, which the controller has told to exit, is in no running step."""
         coordinator = agent.session.controller.coordinator
         runs = [job.run for job in coordinator.jobs.values() if job.run is not None]
         is_used = any(agent.name in run.nodes for run in runs)
@@ -65,7 +65,7 @@ class Checker:
         require(is_blocked or not is_used, f"node {agent.name} was released during a step")
 
     def check_terms(self, step, generation, term_counts):
-        """A worker of `generation` applies the sum of the (micro-batch, generation) terms."""
+        """Require that the (micro-batch, generation) terms have each micro-batch once."""
         numbers = sorted(number for number, _ in term_counts.elements())
         require(numbers == list(range(MICRO_BATCH_COUNT)), f"P3: step {step} sums {numbers}")
         self.resumed_update_count += any(other != generation for _, other in term_counts)
@@ -82,7 +82,7 @@ class Checker:
 
     @contextmanager
     def check_deletion(self, job_id, key, disk):
-        """The body deletes a segment of `key` from `disk`."""
+        """Require that the body's deletion of `key` from `disk` affects no needed step."""
         needed = sorted(self.list_needed_keys(job_id))
         require(key not in needed, f"P1: a store deleted {key}, which the record needs")
         later = [other for other in needed if other > key]
@@ -91,7 +91,7 @@ class Checker:
         is_intact = chunks == [disk.list_valid_chunks(job_id, other) for other in later]
         require(is_intact, f"P1: a store deleted {key}, a link of one of {later}")
 
-    def note_discard(self, request):
+    def record_discard(self, request):
         self._discard_disks[request.job_id, request.holding] = {
             disk: disk.list_valid_chunks(request.job_id, request.holding.key)
             for disk in self._list_disks()
@@ -99,7 +99,7 @@ class Checker:
 
     @contextmanager
     def check_discard(self, request, disk):
-        """The body deletes the surplus chunks of `request` from `disk`.
+        """Require that the body's discard of `request` from `disk` deletes no last copy.
 
         Both remaining holders may have lost their disks since the request was sent.
         """
@@ -122,7 +122,7 @@ class Checker:
         require(any(item.is_deleted for item in records), f"P1: a store deleted the job {job_id}")
 
     def check_foreign_job(self, job_id, store_record):
-        """A store is about to remove the job of `store_record` as another one with the same id."""
+        """Require that a job that a store removes as foreign has no confirmed step."""
         require(not store_record.confirmed, f"P1: a store removed {job_id} as a foreign job")
 
     def check_allocation(self, coordinator):
@@ -159,7 +159,7 @@ class Checker:
         )
 
     def check_stored_values(self, job_id):
-        """All copies of each checkpoint must be equal, and have the digest of its row."""
+        """Require that all copies of each checkpoint are equal, with the digest of its row."""
         for stored in self.records[job_id].list_checkpoints():
             key = stored.checkpoint.key
             values = {

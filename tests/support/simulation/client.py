@@ -13,7 +13,7 @@ PIN_PREFIX = "user-"
 POLL_SECONDS = 0.3
 
 
-class JobFacts(NamedTuple):
+class JobAttributes(NamedTuple):
     """What only commands change, except that `stop` becomes "ended" if the job ends by itself."""
 
     name: str
@@ -22,19 +22,19 @@ class JobFacts(NamedTuple):
 
 
 class Command:
-    """`facts` describe the `subject` after this command and all earlier ones of its controller."""
+    """`attributes` describe the `subject` after this command and all earlier ones of its controller."""
 
-    def __init__(self, controller, subject, facts, order, is_confirmed=None):
+    def __init__(self, controller, subject, attributes, order, is_confirmed=None):
         self.controller = controller
         self.subject = subject
-        self.facts = facts
+        self.attributes = attributes
         self.order = order
         self.is_confirmed = is_confirmed
         self.is_acknowledged = False
 
 
 def describe_job(record):
-    """Return the `JobFacts` of `record`, "deleted" for a tombstone, or None without a record."""
+    """Return the `JobAttributes` of `record`, "deleted" for a tombstone, or None without a record."""
     if record is None or record.is_deleted:
         return record and "deleted"
     stopped = (record.recomputation and record.recomputation.previous) or record
@@ -43,7 +43,7 @@ def describe_job(record):
         stop = "cancelled" if stopped.reason == "cancelled by a user" else "ended"
     pins = [pin for pin in record.pins if pin.name.startswith(PIN_PREFIX)]
     descriptions = sorted((pin.name, pin.stored.step, pin.lifetime_seconds) for pin in pins)
-    return JobFacts(record.name, stop, tuple(descriptions))
+    return JobAttributes(record.name, stop, tuple(descriptions))
 
 
 def describe_registry(registry):
@@ -51,8 +51,8 @@ def describe_registry(registry):
     return tokens, registry.drained_nodes, set(registry.quarantines), set(registry.reservations)
 
 
-def matches_facts(expected, actual):
-    if isinstance(expected, JobFacts) and getattr(actual, "stop", None) == "ended":
+def matches_attributes(expected, actual):
+    if isinstance(expected, JobAttributes) and getattr(actual, "stop", None) == "ended":
         return expected._replace(stop="ended") == actual
     return expected == actual
 
@@ -89,8 +89,8 @@ class Client:
         def is_confirmed():
             return all(writer.is_confirmed(sequence) for writer, sequence in sequences.items())
 
-        facts = describe_job(controller.find_writer(job_id).desired)
-        result = self._add_command(controller, job_id, facts, is_confirmed)
+        attributes = describe_job(controller.find_writer(job_id).desired)
+        result = self._add_command(controller, job_id, attributes, is_confirmed)
         if origin is not None:
             self.resume_submissions[job_id] = result
         return result
@@ -121,7 +121,7 @@ class Client:
         """Check the job `job_id`, which must not be archived."""
         writer = controller.find_writer(job_id)
         record = writer and writer.confirmed
-        if not self._check_facts(controller, job_id, describe_job(record)) or record is None:
+        if not self._check_attributes(controller, job_id, describe_job(record)) or record is None:
             return
         key = controller.timeline, job_id
         if (known_step := self._wrong_steps.get(key)) is not None:
@@ -130,31 +130,33 @@ class Client:
         self._wrong_steps[key] = record.wrong_step
 
     def read_registry(self, controller):
-        self._check_facts(controller, REGISTRY, describe_registry(controller.stored_registry))
+        self._check_attributes(controller, REGISTRY, describe_registry(controller.stored_registry))
 
-    def _add_command(self, controller, subject, facts, is_confirmed):
+    def _add_command(self, controller, subject, attributes, is_confirmed):
         order = controller.epoch, next(self._world.sequence)
-        command = Command(controller, subject, facts, order, is_confirmed)
+        command = Command(controller, subject, attributes, order, is_confirmed)
         commands = self._commands[controller.timeline, subject]
         bisect.insort(commands, command, key=lambda item: item.order)
         self._pending.append(command)
         controller.advance_soon()
         return command
 
-    def _check_facts(self, controller, subject, facts):
+    def _check_attributes(self, controller, subject, attributes):
         """Return False if the controller would not answer."""
         self.collect_acknowledgements()
-        first = Command(controller, subject, facts, (0, 0))
+        first = Command(controller, subject, attributes, (0, 0))
         commands = self._commands.setdefault((controller.timeline, subject), [first])
         if not controller.is_current:
             return False
         with contextlib.suppress(StopIteration):
-            match = next(item for item in commands if matches_facts(item.facts, facts))
+            match = next(
+                item for item in commands if matches_attributes(item.attributes, attributes)
+            )
             later = commands[commands.index(match) + 1 :]
             commands[:] = [match, *(item for item in later if item.order[0] >= controller.epoch)]
             return True
-        expected = [item.facts for item in commands]
-        return require(False, f"undone: {subject} is {facts}, and none of {expected}")
+        expected = [item.attributes for item in commands]
+        return require(False, f"undone: {subject} is {attributes}, and none of {expected}")
 
     def _poll_controllers(self):
         for controller in self._world.list_serving_controllers():

@@ -116,7 +116,7 @@ class SimulatedController(Process):
 
     def send(self, names, message):
         if isinstance(message, messages.DiscardChunks):
-            self._world.checker.note_discard(message)
+            self._world.checker.record_discard(message)
         for name in names:
             if (session := self._sessions.get(name)) is not None:
                 agent = session.agent

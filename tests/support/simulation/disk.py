@@ -142,7 +142,7 @@ class Store:
 
     def fsync_segment(self, job_id, segment_id):
         values = self.disk.segments[job_id][segment_id] = self._cache.pop(segment_id)
-        self._world.checker.note_fsync(self._agent.node.host, job_id, segment_id.key, values)
+        self._world.checker.record_fsync(self._agent.node.host, job_id, segment_id.key, values)
 
     def find_unavailable(self, job_id, key, chunks):
         ledger = self._ledgers.get(job_id)

@@ -1,7 +1,7 @@
 """Simulated jobs for which a node computes wrong steps, and their child jobs."""
 
 from soapstone.spec.job import Checkpoint
-from tests.support.simulation.actions import finish_job
+from tests.support.simulation.actions import wait_until_finished
 from tests.support.simulation.training import build_job
 
 
@@ -24,6 +24,6 @@ def build_child(step, **overrides):
 
 def train_parent(world, wrong_steps=(14,)):
     job_id = start_job_on_faulty_node(world, min_step=30, wrong_steps=wrong_steps)
-    finish_job(world, job_id)
+    wait_until_finished(world, job_id)
     world.miscompute = lambda name, step: 0
     return job_id

@@ -431,7 +431,7 @@ class History:
         self.handle_attempt(*words, is_acknowledged=False, **options)
 
     def handle_refused(self, *nodes):
-        """No controller serves for a long time, and the last one asks for `nodes`."""
+        """Require that no controller serves for a long time, and that the last names `nodes`."""
         self.handle_wait(REFUSAL_SECONDS)
         require(not self.world.list_serving_controllers(), "a controller serves")
         status = self.world.controllers[-1].log.get_status()
@@ -447,7 +447,7 @@ class History:
         require(actual >= step, f"the job is at step {actual}, before step {step}")
 
     def handle_export_is(self, expected):
-        """The last export is `wrong`, `suspect`, either of them (`doubtful`), or `clean`."""
+        """Require that the last export is `wrong`, `suspect`, either (`doubtful`), or `clean`."""
         self.handle_wait(5)
         verdicts = wait_for_service(self.world).coordinator.verdicts
         self._wait_until(lambda: verdicts.update_ancestors(self._export), "verdict")
@@ -525,7 +525,7 @@ class History:
         )
 
     def _wait_for_answer(self, command):
-        """The next event follows the acknowledgement at once."""
+        """Run events until `command` is acknowledged or times out, and no further."""
         deadline = self.world.queue.now + self._answer_seconds
         while not command.is_acknowledged and self.world.queue.now < deadline:
             self.world.queue.run_next_event()

@@ -66,7 +66,7 @@ class LogChecker:
         return self.head
 
     def check_restore(self):
-        """The store has been replaced, so a write that ignores its position forks the history."""
+        """Read the head of the replaced store, so that a write which ignores it is detected."""
         state = read_head(self._world.store).state
         self.head = state and self._versions.get((state.log_id, state.position))
 
@@ -88,7 +88,7 @@ class LogChecker:
         return state.is_provisional and known is not None and known.state.log_id != state.log_id
 
     def check_replica_write(self, previous, status, is_set_aside):
-        """A replica has changed from the status `previous`. It must delete no known release."""
+        """Require that a replica's change from `previous` deletes no released transaction."""
         if previous.state and not (is_set_aside or previous.state.is_provisional):
             released = self._versions.get((previous.state.log_id, previous.state.released))
             version = self._versions[status.state.log_id, status.state.position]

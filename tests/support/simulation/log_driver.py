@@ -43,7 +43,7 @@ class LogDriver:
         greenlet(run_call).switch()
 
     def end_calls(self):
-        """The garbage collector would not free a suspended greenlet."""
+        """Terminate the suspended greenlets, which the garbage collector would not free."""
         while self._waiting_calls:
             call, _ = self._waiting_calls.popitem()
             call.parent = getcurrent()

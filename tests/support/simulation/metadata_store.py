@@ -36,7 +36,7 @@ class MemoryStore:
         self.entries = {k: v for k, v in self.entries.items() if k not in self.corrupt_keys}
 
     def apply(self, transaction):
-        """A transaction that times out is applied at once, later or never."""
+        """Apply `transaction`, or time out and apply it at once, later or never."""
         if self._queue is None or self._queue.random.random() >= self.timeout_rate:
             return self.apply_now(transaction)
         draw = self._queue.random.random()

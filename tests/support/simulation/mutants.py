@@ -12,7 +12,7 @@ from soapstone.storage import replica
 
 
 def remove_store_condition(monkeypatch):
-    """A transaction is not conditional on the position in the metadata store."""
+    """Make transactions unconditional on the position in the metadata store."""
     get_conditions = StoredLog.get_conditions
 
     def get_term_condition(stored):
@@ -22,7 +22,7 @@ def remove_store_condition(monkeypatch):
 
 
 def remove_gap_check(monkeypatch):
-    """A witness that has missed a transaction applies the next one."""
+    """Make a witness that has missed a transaction apply the next one."""
     is_contiguous = witness.is_contiguous
 
     def is_later(status, request):
@@ -34,7 +34,7 @@ def remove_gap_check(monkeypatch):
 
 
 def remove_second_copy(monkeypatch):
-    """One witness of the newest set suffices for a release."""
+    """Make one witness of the newest set suffice for a release."""
     may_release = quorum.may_release
 
     def has_one_copy(state, replica_ids):
@@ -46,7 +46,7 @@ def remove_second_copy(monkeypatch):
 
 
 def remove_fence(monkeypatch):
-    """A witness accepts epochs below the one that it has promised."""
+    """Make a witness accept epochs below the one that it has promised."""
 
     def ignore_promise(status, request):
         result = witness.decide_request(replace(status, promised_epoch=0), request)
@@ -56,13 +56,13 @@ def remove_fence(monkeypatch):
 
 
 def remove_witness_epochs(monkeypatch):
-    """A new epoch exceeds only that of the metadata store."""
+    """Make a new epoch exceed only that of the metadata store."""
     find_highest_epoch = takeover.find_highest_epoch
     monkeypatch.setattr(takeover, "find_highest_epoch", lambda s, _: find_highest_epoch(s, []))
 
 
 def remove_epoch_order(monkeypatch):
-    """Positions are ordered by their sequence alone."""
+    """Order positions by their sequence alone."""
 
     def get_order(state):
         return state.position.timeline, state.position.sequence
@@ -71,13 +71,13 @@ def remove_epoch_order(monkeypatch):
 
 
 def remove_store_candidate(monkeypatch):
-    """The highest replica wins a takeover, even if the metadata store is ahead of it."""
+    """Make the highest replica win a takeover, even if the metadata store is ahead of it."""
     monkeypatch.setattr(Takeover, "_get_store_position", lambda _: None)
     _ignore_own_copy(monkeypatch)
 
 
 def remove_write_back(monkeypatch):
-    """A new controller serves as soon as the metadata store has its first transaction."""
+    """Make a new controller serve as soon as the metadata store has its first transaction."""
     release_transactions = MetadataLog._release_transactions
 
     def release_first(log):
@@ -90,19 +90,19 @@ def remove_write_back(monkeypatch):
 
 
 def remove_witness_evidence(monkeypatch):
-    """A replica that is ahead of the metadata store is no evidence of a rollback."""
+    """Ignore a replica that is ahead of the metadata store as evidence of a rollback."""
     for module in (takeover, machine):
         monkeypatch.setattr(module, "is_ahead", lambda state, stored: stored is None)
     _ignore_own_copy(monkeypatch)
 
 
 def remove_restore_quorum(monkeypatch):
-    """After a rollback, the witnesses of an ordinary takeover suffice."""
+    """Make the witnesses of an ordinary takeover suffice after a rollback."""
     monkeypatch.setattr(quorum, "may_restore", lambda state, fenced_ids: True)
 
 
 def remove_replica_id(monkeypatch):
-    """An empty disk answers for the replica that it has replaced."""
+    """Let an empty disk vote for the replica that it has replaced."""
     has_quorum = Takeover._has_quorum
 
     def count_empty_disks(self, fenced_ids, retired_ids):
@@ -115,18 +115,18 @@ def remove_replica_id(monkeypatch):
 
 
 def remove_old_set_write(monkeypatch):
-    """Only the new witness set stores a change of the set."""
+    """Store a change of the witness set only on the new set."""
     _use_newest_set(monkeypatch, "may_release")
 
 
 def remove_old_set_read(monkeypatch):
-    """A takeover during a change of the set needs only the new set."""
+    """Make a takeover during a change of the witness set need only the new set."""
     _use_newest_set(monkeypatch, "may_take_over")
     _use_newest_set(monkeypatch, "may_restore")
 
 
 def remove_new_timeline(monkeypatch):
-    """An override continues the timeline, and its jobs."""
+    """Make an override continue the old timeline and its jobs."""
     begin_timeline = Takeover._begin_timeline
 
     def keep_timeline(self, state, fenced):
@@ -136,7 +136,7 @@ def remove_new_timeline(monkeypatch):
 
 
 def remove_lost_step_suspicion(monkeypatch):
-    """A step of an earlier timeline that the metadata lacks is not suspect."""
+    """Trust a step of an earlier timeline that the metadata lacks."""
     monkeypatch.setattr(LostSteps, "_is_lost", lambda self, ancestor: False)
 
 
@@ -150,7 +150,7 @@ def _use_newest_set(monkeypatch, name):
 
 
 def _ignore_own_copy(monkeypatch):
-    """A copy into the store marks a rollback too, which would bring the removed rule back."""
+    """Ignore the rollback mark of a copy into the store, which would hide the mutation."""
     record_evidence = Takeover._record_evidence
 
     def record_first_fault(self):

@@ -124,7 +124,7 @@ class RestoreSchedule(ProcessFaults):
     # Faults
 
     def inject_restore(self):
-        """The controllers' directories stay if only they can show what was released."""
+        """Restore a random snapshot. Keep the controllers' directories if only they show that."""
         if self.counts["restores"] >= MAX_RESTORE_COUNT or self.queue.now > self._deadline:
             return
         world, log = self.world, self.world.checker.log
@@ -302,7 +302,7 @@ class RestoreSchedule(ProcessFaults):
         return self._restored_after is self.world.checker.log.last_released
 
     def _may_retire(self):
-        """Fewer witnesses would let a takeover miss the evidence of an unmarked restore."""
+        """Return whether witnesses may be retired without hiding an unmarked restore."""
         return self._is_restore_marked or not self._is_restoring
 
     def _allow_damage(self):
@@ -387,7 +387,7 @@ class RestoreSchedule(ProcessFaults):
             controller.log.override()
 
     def _recover_service(self):
-        """With all hosts running, only the loss of two disks may need an override."""
+        """Run until a controller serves. Only the loss of two disks may need an override."""
         world = self.world
         for _ in range(int(TIMEOUT_SECONDS / OVERRIDE_SECONDS)):
             for _ in range(int(OVERRIDE_SECONDS)):
@@ -402,7 +402,7 @@ class RestoreSchedule(ProcessFaults):
             self._override()
 
     def _adopt_directories(self):
-        """An override without any metadata takes the cluster id of the first node that joins."""
+        """Remove the nodes' cluster files whose id an override without metadata has changed."""
         self.queue.run_for(3)
         cluster_id = wait_for_service(self.world).coordinator.membership.cluster_id
         for agent in self.world.agents.values():

@@ -32,7 +32,7 @@ class Int8Experts(Experts):
     weight_bytes = 1
 
     def list_preparations(self, shard: Shard) -> list[Preparation]:
-        """Return both layouts of each matrix: an expert's few rows cannot pay for quantizing it."""
+        """Return both layouts of each matrix, since an expert has too few rows to amortize them."""
         features = shard.features[0]
         region = Region(features.start, features.stop, 0, self.output.features.size)
         expert_count = features.size * self.expert_count // self.dimensions[0].size

@@ -157,7 +157,7 @@ class RmsNorm(_Norm):
         )
 
     def list_passes(self, shard: Shard) -> list[Pass]:
-        """For a part of the features, precede each pass by one that writes its partial row sums."""
+        """Return the passes. If the features are cut, a pass of partial row sums precedes each."""
         if not any(features.path for features in shard.features):
             return super().list_passes(shard)
         passes = super().list_passes(shard._replace(defers_sums=False))
