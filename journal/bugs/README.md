@@ -45,7 +45,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The checker accepted failed final reads, and joined separate timeouts](checker-misjudges-availability.md)
 - [The check of two lost hosts never saw a lost step](checker-skips-lost-steps.md)
 - [A `chmod` hid a replaced tokenizer](chmod-hides-replaced-tokenizer.md)
-- [A `chmod` hides a replaced tokenizer once the old project is deleted (open)](chmod-hides-replacement-of-deleted-project.md)
+- [A `chmod` hides a replaced tokenizer once the old project is deleted](chmod-hides-replacement-of-deleted-project.md)
 - [`Client` raised built-in errors for an invalid token or `ca_file`](client-raises-builtin-errors.md)
 - [A cloned controller could take over twice](clone-takes-over-twice.md)
 - [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
@@ -64,7 +64,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [One corrupt index kept every earlier step](corrupt-index-blocks-deletion.md)
 - [A corrupt metadata value was taken for an absent one](corrupt-value-read-as-absent.md)
 - [An export credential outlived its token by up to an hour](credential-outlives-token.md)
-- [Decisions alternate in a shared reservation on unequal nodes (open)](decisions-alternate-on-unequal-nodes.md)
+- [Decisions alternate in a shared reservation on unequal nodes](decisions-alternate-on-unequal-nodes.md)
 - [A delayed or repeated request undid a later one](delayed-requests.md)
 - [No update worked after the backup that a job resumed from was deleted](deleted-backup-blocks-update.md)
 - [The lost steps of a deleted job escaped a quarantine](deleted-branch-escapes-quarantine.md)
@@ -114,7 +114,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The export of a wide job ran out of file descriptors](export-exceeds-descriptor-limit.md)
 - [`return_dict` and `output_attentions` broke an export](export-keeps-breaking-call-options.md)
 - [An export had a tokenizer's settings but not its vocabulary](export-omits-vocabulary.md)
-- [An export in `JOB_ID/step-N` counts as a private backup (open)](export-path-counts-as-backup.md)
+- [An export in `JOB_ID/step-N` counts as a private backup](export-path-counts-as-backup.md)
 - [An export replaced the submitted pre-tokenizer](export-replaces-pre-tokenizer.md)
 - [An exported tokenizer did not load, or gave other ids in Transformers 4.57](exported-tokenizer-class.md)
 - [A job never used a returned node after its background planner had hung](failed-background-search-not-repeated.md)
@@ -179,7 +179,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The key of a `--new-epoch` job was accepted without that option](key-ignores-new-epoch.md)
 - [A killed export left neither the old model nor the new one](killed-export-destroys-earlier.md)
 - [A controller that had been away served restored metadata](lagging-controller-trusts-rollback.md)
-- [A large model's turns in a shared reservation cause a third user excess (open)](large-model-in-reservation-charges-third-user.md)
+- [A large model's turns in a shared reservation cause a third user excess](large-model-in-reservation-charges-third-user.md)
 - [A large specification disconnected every node](large-specification-disconnects-nodes.md)
 - [A late copy of a released step stayed on the disk](late-copy-of-released-step-stays.md)
 - [A `pin` that got only status 503 undid a later `unpin` after a restore](late-pin-undoes-unpin.md)
@@ -265,12 +265,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`train` gave up during a healthy step](pause-timeout-ends-healthy-step.md)
 - [After a failover, jobs showed as paused for lack of copies](paused-after-failover.md)
 - [A paused job cost another job its second rack](paused-job-costs-second-rack.md)
-- [A paused job's step stays in one rack (open)](paused-job-stays-in-one-rack.md)
+- [A paused job's step stays in one rack](paused-job-stays-in-one-rack.md)
 - [A past phase silently overrode a changed weight](phase-hides-changed-key.md)
 - [Many phases of many sources exceeded the planned memory](phases-exceed-planned-memory.md)
 - [A `--plan` that did not fit was silently changed](plan-file-rewritten.md)
 - [A higher priority ended its user's quantum, and another user got the large node](priority-gives-large-node-to-other-user.md)
-- [On equal nodes, a higher priority ends its user's quantum without starting (open)](priority-gives-quantum-to-other-user.md)
+- [On equal nodes, a higher priority ends its user's quantum without starting](priority-gives-quantum-to-other-user.md)
 - [A job that resumed from a private backup exported no tokenizer](private-backup-lost-tokenizer.md)
 - [A backup in a bucket that only the cluster may read could not be resumed](private-url-backup-refused.md)
 - [A quantum kept the large node from the same user's job of higher priority](quantum-keeps-large-node-from-priority.md)
@@ -325,12 +325,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A job of the first release exported whatever tokenizer was at its source path](replaced-tokenizer-exported.md)
 - [A plan with an idle replica won a near-tie](replica-without-micro-batch-wins-tie.md)
 - [A job that needed all large nodes waited for every later job](required-nodes-starve-wide-job.md)
-- [A chain of reservations lends a node that its users need (open)](reservation-chain-lends-needed-nodes.md)
+- [A chain of reservations lends a node that its users need](reservation-chain-lends-needed-nodes.md)
 - [A reservation did nothing for a job that was larger than it](reservation-ignored-for-larger-job.md)
 - [A reservation costs its own user turns](reservation-reduces-own-turns.md)
 - [A reservation let a small job block its user's large job for ever](reservation-starves-large-job.md)
 - [A job that exceeded its reservation starved a job that needed the large node](reservation-starves-large-model.md)
-- [A user is charged for nodes that a reservation's waiting job cannot use yet (open)](reservation-turns-charge-other-users.md)
+- [A user is charged for nodes that a reservation's waiting job cannot use yet](reservation-turns-charge-other-users.md)
 - [A small reserved job takes the large node, and another user's job starves](reserved-job-takes-large-node.md)
 - [Turns on the large nodes of a shared reservation ended before their quantum](reserved-large-nodes-ignore-quantum.md)
 - [`verify` removed a user's pin](reserved-pin-names.md)

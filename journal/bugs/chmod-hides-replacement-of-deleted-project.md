@@ -1,4 +1,4 @@
-# A `chmod` hides a replaced tokenizer once the old project is deleted (open)
+# A `chmod` hides a replaced tokenizer once the old project is deleted
 
 **Found by.** Code review. A model developer reproduced it.
 
@@ -17,3 +17,5 @@ Both exports keep the tokenizer, and warn that it may have changed.
 
 **Test.** `test_a_chmod_hides_no_replaced_tokenizer_if_the_old_project_is_deleted` in `tests/known_issues/test_models.py`, expected to fail.
 `test_a_replaced_and_deleted_corpus_excludes_no_tokenizer_although_it_is_ambiguous` in `tests/models/test_unrecorded_tokenizer.py` compares the two histories.
+
+**Later.** Such a job exports no tokenizer until its owner names one (`tests/models/test_unrecorded_tokenizer.py`).

@@ -1,4 +1,4 @@
-# Decisions alternate in a shared reservation on unequal nodes (open)
+# Decisions alternate in a shared reservation on unequal nodes
 
 **Found by.** A model developer, in generated workloads of modelled jobs.
 
@@ -13,3 +13,5 @@ starved a job, and in five a reservation's user newly waited for over 10% of the
 
 **Test.** `test_priorities_in_a_shared_reservation_on_unequal_nodes_cause_no_restart_loop` in `tests/known_issues/test_queue.py`, and
 `test_a_large_model_gets_turns_beside_a_shared_reservation` there, both expected to fail.
+
+**Later.** The queue's redesign has fixed it. Its test passes, and is in `tests/controller/queue/test_turns.py`.

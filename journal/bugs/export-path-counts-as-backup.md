@@ -1,4 +1,4 @@
-# An export in `JOB_ID/step-N` counts as a private backup (open)
+# An export in `JOB_ID/step-N` counts as a private backup
 
 - **Found by:** an independent model tester, clients: `export_path_counts_as_backup`.
 - **Symptom:** Another user's `init_from` or `--resume-from` of `exports/JOB_ID/step-2` is refused, and so is the owner's link to it.
@@ -11,3 +11,5 @@
 - **What a fix needs:** Each job stores the backups whose owner was checked, stored jobs are migrated, and every reader enforces that list.
   Refusing the path in `export` would break scripts that never share their exports.
 - **Test:** `tests/known_issues/test_export_path.py`, expected to fail.
+
+**Later.** `export` refuses that name (`tests/outputs/test_protection.py`).

@@ -1,4 +1,4 @@
-# A large model's turns in a shared reservation cause a third user excess (open)
+# A large model's turns in a shared reservation cause a third user excess
 
 **Found by.** A model developer, in enumerated workloads of modelled jobs.
 
@@ -10,3 +10,5 @@
 **Fix.** None was attempted, for lack of time.
 
 **Test.** `test_turns_of_a_large_model_that_exceeds_a_shared_reservation_cause_others_no_excess` in `tests/known_issues/test_queue.py`, expected to fail.
+
+**Later.** The queue's redesign has fixed it. Its test passes, and is in `tests/controller/queue/test_turns.py`.

@@ -1,4 +1,4 @@
-# A paused job's step stays in one rack (open)
+# A paused job's step stays in one rack
 
 **Found by.** Reading, and reproduced by the test.
 
@@ -10,3 +10,5 @@
 Whether every such job can resume was not established, so the change was not kept.
 
 **Test.** `test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state` in `tests/known_issues/test_storage.py`, expected to fail with that disk.
+
+**Later.** Fixed. Its test passes, and is in `tests/simulation/test_holder_pairs.py`.

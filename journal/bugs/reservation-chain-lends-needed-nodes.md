@@ -1,4 +1,4 @@
-# A chain of reservations lends a node that its users need (open)
+# A chain of reservations lends a node that its users need
 
 **Found by.** Code review. A model developer reproduced it on modelled jobs.
 
@@ -18,3 +18,5 @@ and all of 1,500 generated cases in which all jobs fit (11 of 500 fail without i
 | Also, no skipped job takes those nodes back | A job that needs a shared reservation's node and an unreserved one waits 1,446 s instead of 37 |
 
 **Test.** `test_a_chain_of_reservations_lends_no_node_that_its_users_need` in `tests/known_issues/test_queue.py`, expected to fail.
+
+**Later.** The queue's redesign has fixed it. Its test passes, and is in `tests/controller/queue/test_turns.py`.

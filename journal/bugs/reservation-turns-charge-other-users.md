@@ -1,4 +1,4 @@
-# A user is charged for nodes that a reservation's waiting job cannot use yet (open)
+# A user is charged for nodes that a reservation's waiting job cannot use yet
 
 **Found by.** An independent model tester, queue, on modelled jobs.
 
@@ -10,3 +10,5 @@
 with a shared reservation, one newly starved a job (a wait of 1,267 s instead of 323), and five newly had shares that differed by over 10% of the cluster.
 
 **Test.** `test_nodes_that_a_job_cannot_use_during_another_turn_in_its_reservation_cause_no_excess` in `tests/known_issues/test_queue.py`, expected to fail.
+
+**Later.** The queue's redesign has fixed it. Its test passes, and is in `tests/controller/queue/test_turns.py`.
