@@ -99,7 +99,8 @@ def report_attention(repeat_count: int, precision: Precision) -> None:
         passes = [*bind_passes(operator, lengths), partial(record_peak, peaks)]
         forward, deltas, gradients, _ = measure_seconds(passes, repeat_count)
         pair_count = sum(np.minimum(np.arange(n) + 1, window or n).sum() for n in lengths)
-        gflop, peak = 2e-9 * pair_count * query.features.size, statistics.median(peaks)
+        gflop = 2e-9 * pair_count * query.features.size
+        peak = statistics.median(peaks)
         rates = 2 * gflop / forward, 5 * gflop / (deltas + gradients)
         forward_text, backward_text = (f"{rate:5.0f} GFLOP/s ({rate / peak:.0%})" for rate in rates)
         print(f"{name:26} forward {forward_text}, backward {backward_text}, FMA peak {peak:.0f}")
@@ -121,7 +122,8 @@ def report_loss(repeat_count: int, tile_tokens: int | None) -> None:
         )
         row_count = tile_tokens or operator.tile_tokens or 0
         seconds = measure_seconds(bind_passes(operator, [row_count]), repeat_count)
-        row_seconds, logit_count = sum(seconds[1:-2]), row_count * vocabulary_size
+        row_seconds = sum(seconds[1:-2])
+        logit_count = row_count * vocabulary_size
         gflops = 6e-9 * logit_count * hidden_size / sum(seconds) / pool.get_thread_count()
         print(
             f"loss {row_count} x {vocabulary_size} x {hidden_size}: {1e3 * sum(seconds):.1f} ms, "

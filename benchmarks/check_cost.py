@@ -35,7 +35,8 @@ TIMERS_DIRECTORY = Path(__file__).resolve().parent / "worker_timers"
 
 def write_data_parallel_plan(job_path: Path, replica_count: int, tokens: int) -> Path:
     """Write a plan with resident weights and accumulators, and micro-batches of `tokens`."""
-    job, path = resolve_job(job_path, ()), job_path.with_name("plan.json")
+    job = resolve_job(job_path, ())
+    path = job_path.with_name("plan.json")
     splits = (Split(),) * len(build_graph(job).operators)
     stage = Stage(splits, tuple((node,) for node in range(replica_count)))
     cluster = divide_machine(None, max(2, replica_count)).estimate_cluster()

@@ -28,7 +28,8 @@ from soapstone.storage.store import ChunkStore
 from soapstone.storage.writer import StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 
-JOB_ID, SECRET = "benchmark", "secret"
+JOB_ID = "benchmark"
+SECRET = "secret"
 # Chunk count, elements in a chunk, steps. The last is a node's share of 1.1B parameters on 8.
 CASES = [(16, 2048, 300), (64, 1 << 16, 30), (512, 1 << 18, 5)]
 
@@ -64,8 +65,10 @@ def measure_case(pipes, holders, chunk_count, element_count, steps):
     memory = np.random.default_rng(0).random((chunk_count, 3, element_count), np.float32)
     states = {number: ChunkState(*arrays) for number, arrays in enumerate(memory)}
     writer = StateWriter(JOB_ID, states, holders, SECRET)
-    write_seconds, retain_seconds = [], []
-    store_start, owner_start = retain_step(pipes, steps[0] - 1), time.process_time()
+    write_seconds = []
+    retain_seconds = []
+    store_start = retain_step(pipes, steps[0] - 1)
+    owner_start = time.process_time()
     for step in steps:
         start = time.perf_counter()
         digest, _ = writer.write_state(StateKey(step, 1), {})
@@ -73,7 +76,8 @@ def measure_case(pipes, holders, chunk_count, element_count, steps):
         store_stop = retain_step(pipes, step)
         retain_seconds.append(time.perf_counter() - start - write_seconds[-1])
     written_gb = 2 * len(steps) * memory.nbytes / 1e9
-    owner_seconds, median = time.process_time() - owner_start, statistics.median(write_seconds)
+    owner_seconds = time.process_time() - owner_start
+    median = statistics.median(write_seconds)
     shards = (ChunkShard(((0, chunk_count),), tuple(holders)),)
     location = StateLocation(job_id=JOB_ID, key=StateKey(step, 1), shards=shards, stores=holders)
     start = time.perf_counter()
@@ -93,7 +97,9 @@ def measure_case(pipes, holders, chunk_count, element_count, steps):
 
 def main():
     with tempfile.TemporaryDirectory(dir=sys.argv[1]) as directory:
-        pipes, holders, first_step = [], {}, 1
+        pipes = []
+        holders = {}
+        first_step = 1
         for name in ("first", "second"):
             pipe, child_pipe = multiprocessing.Pipe()
             arguments = (Path(directory, name), child_pipe)

@@ -52,7 +52,9 @@ def measure_disk_bytes(output: Path) -> int:
 
 
 def measure_run(options: argparse.Namespace, train: BackgroundCommand, output: Path) -> dict:
-    first_step, last_step, peak_bytes = 2, options.steps - 2, 0
+    first_step = 2
+    last_step = options.steps - 2
+    peak_bytes = 0
     train.wait_for_step(output, first_step)
     cluster = read_json(output / "cluster.json")
     agents = [psutil.Process(node["pid"]) for node in cluster["nodes"]]
@@ -99,7 +101,8 @@ def time_recovery(train: BackgroundCommand, cluster: dict, workers) -> float:
 def main() -> None:
     options = parse_arguments()
     with tempfile.TemporaryDirectory(dir=options.directory) as name:
-        job, reference = write_job(options, Path(name)), Path(name, "reference")
+        job = write_job(options, Path(name))
+        reference = Path(name, "reference")
         run_soapstone("reference", job, "--output", reference)
         for interval in options.intervals * options.repeats:
             with (

@@ -169,7 +169,8 @@ class EmulatedAgent:
             for name in start.holders:
                 held = self.cluster.holdings[name, start.job_id]
                 held[StateKey(step, start.generation)].append(self.chunks)
-            metrics, holders = StepMetrics(step, 1.0, 1.0, 1.0, 1), tuple(start.holders)
+            metrics = StepMetrics(step, 1.0, 1.0, 1.0, 1)
+            holders = tuple(start.holders)
             self._reply(
                 start, messages.StepStored, metrics=metrics, partial_digest="0", holders=holders
             )
@@ -201,7 +202,8 @@ def run_logging_controller(options):
 def build_job(config_path):
     model = read_model(config_path)
     token_block, feature_block = get_default_blocks(model.config, SEQUENCE_LENGTH)
-    length, vocabulary_size = SEQUENCE_LENGTH, model.config["vocab_size"]
+    length = SEQUENCE_LENGTH
+    vocabulary_size = model.config["vocab_size"]
     return Job(
         name="scale",
         seed=1,
@@ -217,8 +219,10 @@ def build_job(config_path):
 
 def observe_job(client, job_id, process, is_done):
     """Poll the status until `is_done(status)`, and return the figures of that period."""
-    started_at, cpu_seconds = time.monotonic(), sum(process.cpu_times()[:2])
-    latencies, state_times = [], {}
+    started_at = time.monotonic()
+    cpu_seconds = sum(process.cpu_times()[:2])
+    latencies = []
+    state_times = {}
     while True:
         requested_at = time.monotonic()
         status = client.get_status(job_id)
@@ -253,7 +257,8 @@ def measure_controller(arguments, directory, processes):
     while not (directory / "address").exists():
         time.sleep(0.05)
     address = (directory / "address").read_text()
-    client, process = Client(address, SECRET), psutil.Process(processes[0].pid)
+    client = Client(address, SECRET)
+    process = psutil.Process(processes[0].pid)
     job_id = client.submit_job(build_job(arguments.config), strategy=arguments.strategy)
     is_fault_due = multiprocessing.Event()
     settings = [

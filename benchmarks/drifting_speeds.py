@@ -11,16 +11,19 @@ from random import Random
 
 from tests.support.policy_cluster import build_data_parallel
 
-SIMULATED_NODES, STEP_COUNT = 32, 150
+SIMULATED_NODES = 32
+STEP_COUNT = 150
 TRACES = {"steady": (0.02, 0.0), "jitter": (0.1, 0.0), "drift": (0.02, 0.04), "both": (0.1, 0.06)}
 """The deviation of a node's speed from step to step, and that of each step of its random walk."""
 
 
 def compare_policies(share: int, jitter: float, drift: float) -> list[float]:
     """Return the relative times of both policies with `share` micro-batches a node."""
-    cluster, random = build_data_parallel(SIMULATED_NODES), Random(0)
+    cluster = build_data_parallel(SIMULATED_NODES)
+    random = Random(0)
     levels = [0.0] * SIMULATED_NODES
-    totals, ideal = [0.0, 0.0], 0.0
+    totals = [0.0, 0.0]
+    ideal = 0.0
     for _ in range(STEP_COUNT):
         levels = [0.95 * level + random.gauss(0, drift) for level in levels]
         speeds = [exp(level + random.gauss(0, jitter)) for level in levels]

@@ -52,7 +52,9 @@ def parse_arguments() -> argparse.Namespace:
 
 def start_stores(stack, directory):
     """Return the pipes and the addresses of two store processes, which end with `stack`."""
-    context, pipes, holders = multiprocessing.get_context("spawn"), [], {}
+    context = multiprocessing.get_context("spawn")
+    pipes = []
+    holders = {}
     for name in ("first", "second"):
         pipe, child_pipe = context.Pipe()
         process = context.Process(target=serve_store, args=(directory / name, child_pipe))
@@ -76,14 +78,18 @@ def measure_run(options, interval, states, gradients, directory, stack):
     create_writer = partial(StateWriter, JOB_ID, states, holders, SECRET, replaying_holder="second")
     writer = ConcurrentWriter(create_writer, states, options.streams)
     stack.callback(writer.close)
-    samples, peak_bytes, store_seconds = [], 0, 0.0
+    samples = []
+    peak_bytes = 0
+    store_seconds = 0.0
     for step in range(1, interval + options.steps + 1):
         for number, state in states.items():
             apply_adamw(*state, gradients[number].values, COEFFICIENTS)
         logged = {number: gradients[number] for number in schedule.list_logged_chunks(step)}
-        start, owner_start = time.perf_counter(), time.process_time()
+        start = time.perf_counter()
+        owner_start = time.process_time()
         digest, _ = writer.write_state(StateKey(step, 1), logged, schedule.groups)
-        seconds, owner_seconds = time.perf_counter() - start, time.process_time() - owner_start
+        seconds = time.perf_counter() - start
+        owner_seconds = time.process_time() - owner_start
         sizes = {path.name: path.stat().st_size for path in directory.glob("first/**/*.segment")}
         peak_bytes = max(peak_bytes, sum(sizes.values()))
         store_start = store_seconds

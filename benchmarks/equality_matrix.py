@@ -39,7 +39,8 @@ def list_cases(families: list[str], precision: str) -> list[Case]:
 
 def run_case(case: Case, job_path: Path) -> bool:
     """Run one case, print its result, and return whether it equals the reference."""
-    output, start_time = job_path.parent / str(case), time.monotonic()
+    output = job_path.parent / str(case)
+    start_time = time.monotonic()
     try:
         check_case(case, job_path, output)
     except AssertionError as error:

@@ -61,10 +61,8 @@ def time_tokenize(directory: Path, arguments: argparse.Namespace) -> None:
 
 def time_weights(directory: Path, arguments: argparse.Namespace) -> None:
     """Export a model in each dtype, then import each export."""
-    model, dataset = (
-        read_model(arguments.path),
-        Dataset((), 512, "concatenate", None, 1, 1, 512, 512),
-    )
+    model = read_model(arguments.path)
+    dataset = Dataset((), 512, "concatenate", None, 1, 1, 512, 512)
     token_block, feature_block = get_default_blocks(model.config, 512)
     job = Job(
         name="files",
@@ -77,7 +75,8 @@ def time_weights(directory: Path, arguments: argparse.Namespace) -> None:
         feature_block=feature_block,
         arithmetic_version=1,
     )
-    graph, dtypes = build_graph(job), ("float32", "bfloat16")
+    graph = build_graph(job)
+    dtypes = ("float32", "bfloat16")
     sizes = [chunk.region.element_count for chunk in graph.chunks]
     values = np.random.default_rng(0).standard_normal(max(sizes), np.float32)
     for dtype in dtypes:

@@ -79,7 +79,8 @@ def start_node(options: argparse.Namespace, node_index: int) -> subprocess.Popen
     command = [sys.executable, "-m", "soapstone", "node", "--name", name, "--host", host]
     command += ["--directory", options.directory / name, "--address", options.address]
     command += ["--ca-file", options.ca_file] if options.ca_file else []
-    cpu_ids, node_count = sorted(os.sched_getaffinity(0)), options.nodes_per_machine
+    cpu_ids = sorted(os.sched_getaffinity(0))
+    node_count = options.nodes_per_machine
     own_cpu_ids = cpu_ids[node_index % node_count :: node_count] or cpu_ids
     pinning = ["taskset", "--cpu-list", ",".join(map(str, own_cpu_ids))]
     return subprocess.Popen([*pinning, *command, *options.node_arguments], process_group=0)
@@ -127,7 +128,8 @@ def build_report(options: argparse.Namespace, rows, faults: list[Fault], moved_b
     A change of plan can make later steps faster than the fault-free ones. So `steady_goodput`
     compares each interval with its own `steady_step_seconds`, the median outside recoveries.
     """
-    first, last = rows[WARM_UP_STEP_COUNT - 1], rows[options.fault_free_steps - 1]
+    first = rows[WARM_UP_STEP_COUNT - 1]
+    last = rows[options.fault_free_steps - 1]
     step_count = last.metrics.step - first.metrics.step
     step_seconds = (last.committed_at - first.committed_at) / step_count
     report = {"fault_free_step_seconds": round(step_seconds, 2), "step_count": len(rows)}
@@ -155,7 +157,8 @@ def build_report(options: argparse.Namespace, rows, faults: list[Fault], moved_b
 
 def run_faults(options: argparse.Namespace, nodes: dict[int, subprocess.Popen]) -> dict:
     """Inject the faults of `nodes`, and return the report once the last interval has a commit."""
-    client, faults = create_client(options.address, options.ca_file), draw_faults(options)
+    client = create_client(options.address, options.ca_file)
+    faults = draw_faults(options)
     job_id, start_time = wait_for_commit(client, options.fault_free_steps)
     moved_bytes = [client.get_status(job_id).moved_bytes]
     for index, (kind, seconds, node_index) in enumerate(faults):

@@ -45,7 +45,8 @@ class HandShape(NamedTuple):
 
 def list_splits(problem: Problem, shape: HandShape) -> list[Split]:
     """Return the split of each operator."""
-    tokens, width = shape.sample_count * problem.job.max_sample_tokens, shape.width
+    tokens = shape.sample_count * problem.job.max_sample_tokens
+    width = shape.width
     styles = LayoutBuilder(problem, is_baseline=True).get_styles(
         width if shape.split_name == "tensor" else 1, tokens
     )
@@ -65,7 +66,8 @@ def list_splits(problem: Problem, shape: HandShape) -> list[Split]:
 
 def build_hand_strategy(problem: Problem, shape: HandShape) -> Strategy | None:
     """Return the strategy of `shape`, or None if the cluster or the model is too small for it."""
-    speeds, operators = problem.node_speeds, problem.graph.operators
+    speeds = problem.node_speeds
+    operators = problem.graph.operators
     nodes = sorted(range(len(speeds)), key=speeds.__getitem__)[shape.idle_count :]
     nodes = nodes[len(nodes) % shape.width :]
     replicas = [tuple(nodes[i : i + shape.width]) for i in range(0, len(nodes), shape.width)]
@@ -87,7 +89,8 @@ def build_hand_strategy(problem: Problem, shape: HandShape) -> Strategy | None:
         return None
     rates = np.array([sum(speeds[nodes[0]] for nodes in group) for group in groups])
     needs = prefix[stop] * rates / rates.sum()
-    cuts, members = [stop], []
+    cuts = [stop]
+    members = []
     for lap in reversed(range(shape.lap_count)):
         for group in reversed(range(len(groups))):
             part = needs[group] / sum(shape.growth**-n for n in range(lap + 1))
@@ -124,7 +127,8 @@ def simulate_shape(problem: Problem, shape: HandShape) -> float:
 def iterate_neighbors(problem: Problem, shape: HandShape) -> Iterator[HandShape]:
     """Yield the shapes that differ in one parameter, or trade groups for width or laps."""
     width, _, groups, laps, samples, recomputation, *_ = shape
-    speeds, batch_size = problem.node_speeds, problem.job.global_batch_size
+    speeds = problem.node_speeds
+    batch_size = problem.job.global_batch_size
     slow_count = sum(speed < 0.7 * max(speeds) for speed in speeds)
     changes = [
         {"group_count": 2 * groups},

@@ -79,7 +79,8 @@ def read_steps(directory: Path) -> list[dict]:
 
 def measure_job(options: argparse.Namespace, directory: Path) -> dict:
     """Train, compare the digests with the reference's and return the figures."""
-    job, output = write_job(options, directory), directory / "train"
+    job = write_job(options, directory)
+    output = directory / "train"
     reference = options.reference_directory or directory / "reference"
     if not (reference / "steps.jsonl").exists():
         run_soapstone("reference", job, "--output", reference)

@@ -167,11 +167,13 @@ def measure_product(
 
     The product and the peak alternate, because the clock rate of a shared machine drifts.
     """
-    shares, peaks = [], []
+    shares = []
+    peaks = []
     deadline = time.perf_counter() + options.seconds
     while len(shares) < 3 or time.perf_counter() < deadline:
         peaks.append(measure_fma_peak(0.002, precision=options.precision))
-        call_count, start = 0, time.perf_counter()
+        call_count = 0
+        start = time.perf_counter()
         while (seconds := time.perf_counter() - start) < 0.005:
             product()
             call_count += 1
@@ -183,7 +185,9 @@ def report_model(
     model: str, row_count: int, memory: list[np.ndarray], options: argparse.Namespace
 ) -> None:
     """Print each product's share of the peak, and the share of a whole training step's products."""
-    total_flops, total_cost, peaks = 0, np.zeros(3), []
+    total_flops = 0
+    total_cost = np.zeros(3)
+    peaks = []
     for layer in MODELS[model]:
         flop_count = 2 * row_count * layer.input_features * layer.output_features
         products = create_products(layer, row_count, memory, options.precision)

@@ -46,7 +46,8 @@ class Observer:
     """Polls a job, and records its plans, its restarts and the latency of each request."""
 
     def __init__(self, client, job_id):
-        self.client, self.job_id = client, job_id
+        self.client = client
+        self.job_id = job_id
         self.status = client.get_status(job_id)
         self.restarts = [Restart(time.time(), self.status.step)]
         self.latencies = {"running": [], "restarting": []}
@@ -56,7 +57,8 @@ class Observer:
         self.failed_request_count = 0
 
     def poll_status(self):
-        previous, requested_at = self.status, time.monotonic()
+        previous = self.status
+        requested_at = time.monotonic()
         try:
             status = self.status = self.client.get_status(self.job_id)
             latency = time.monotonic() - requested_at
@@ -74,7 +76,8 @@ class Observer:
         has_restarted = status.generation != previous.generation and not status.is_final
         if has_restarted and status.step != self.restarts[-1].step:
             self.restarts.append(Restart(time.time(), status.step))
-        phase, restart = status.reason or status.state, self.restarts[-1]
+        phase = status.reason or status.state
+        restart = self.restarts[-1]
         restart.moved_bytes += status.moved_bytes - previous.moved_bytes
         if status.step == restart.step:
             restart.phases.setdefault(phase, round(time.time() - restart.detected_at, 2))
@@ -113,7 +116,8 @@ def compare_digests(rows, reference_path):
 
 def describe_restart(restart, rows, step_seconds):
     by_step = {row.metrics.step: row for row in rows}
-    before, after = by_step.get(restart.step), by_step.get(restart.step + 1)
+    before = by_step.get(restart.step)
+    after = by_step.get(restart.step + 1)
     figures = {"detected_at": round(restart.detected_at, 2), "phases": restart.phases}
     figures["moved_bytes"] = restart.moved_bytes
     if after is not None:
@@ -235,7 +239,8 @@ def parse_arguments():
 
 
 def main():
-    arguments, is_stopped = parse_arguments(), threading.Event()
+    arguments = parse_arguments()
+    is_stopped = threading.Event()
     client = create_client(arguments.address, arguments.ca_file)
     planning = build_planning(arguments.strategy, 0, arguments.plan)
     job = resolve_job(arguments.job, arguments.set)

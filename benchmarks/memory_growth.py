@@ -90,7 +90,8 @@ def main() -> None:
             data={"packing": "document", "eos_token_id": 0},
             training={"global_batch_size": 4},
         )
-        output, expected = directory / "output", directory / "reference"
+        output = directory / "output"
+        expected = directory / "reference"
         options = ("--nodes", arguments.nodes, "--cores-per-node", 1)
         with BackgroundCommand(
             directory / "train.log",

@@ -27,7 +27,8 @@ MAX_EXCESS = 0.10
 
 def draw_config(random: Random, family: str, length: int) -> dict:
     """Return the sizes of a model of 15 to 60 million parameters."""
-    head_count, vocabulary_size = random.choice([6, 8, 10]), random.choice([2000, 8192, 20000])
+    head_count = random.choice([6, 8, 10])
+    vocabulary_size = random.choice([2000, 8192, 20000])
     layer_count = random.randint(5, 8)
     if family == "gpt2":
         sizes = {"n_embd": 64 * head_count, "n_layer": layer_count, "n_head": head_count}

@@ -51,7 +51,8 @@ def build_small_machines(speeds: list[float], cores: int) -> Cluster:
 
 
 def report_plan(label: str, simulated: SimulatedPlan) -> None:
-    plan, stages = simulated.plan, simulated.plan.strategy.stages
+    plan = simulated.plan
+    stages = simulated.plan.strategy.stages
     useful = measure_time_fractions(*simulated[1:]).useful
     print(
         f"{label:36} planned in {plan.search_seconds:5.2f} s, "
@@ -75,7 +76,8 @@ def run_large() -> None:
 
 
 def run_mixed() -> None:
-    job, random = read_job(256, 512, "llama_1b.json"), Random(0)
+    job = read_job(256, 512, "llama_1b.json")
+    random = Random(0)
     for node_count, cores in [(37, 1), (23, 2)]:
         cluster = build_small_machines([random.uniform(50, 165) for _ in range(node_count)], cores)
         for name in ("search", "3d", "pipeline", "fsdp"):
@@ -104,12 +106,14 @@ def run_repair() -> None:
     ]:
         previous = find_plan(job, cluster)
         report_plan(f"{label}, {len(cluster.nodes)} nodes", previous)
-        plan, lost = previous.plan, Random(0).sample(cluster.nodes, lost_count)
+        plan = previous.plan
+        lost = Random(0).sample(cluster.nodes, lost_count)
         del previous
         survivors = replace(cluster, nodes=tuple(n for n in cluster.nodes if n not in lost))
         repaired = simulate_plan(job, survivors, plan_job(job, survivors, previous=plan))
         report_plan(f"{label}, repaired after losing {lost_count}", repaired)
-        sizes, lost_names = repaired.problem.chunk_sizes, {node.name for node in lost}
+        sizes = repaired.problem.chunk_sizes
+        lost_names = {node.name for node in lost}
         old, new = ([p.nodes[owner] for owner in p.list_owners()] for p in (plan, repaired.plan))
         moved = sum(size for size, a, b in zip(sizes, old, new, strict=True) if a != b)
         orphaned = sum(size for size, a in zip(sizes, old, strict=True) if a in lost_names)

@@ -33,7 +33,8 @@ from soapstone.reference import ReferenceTrainer
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
 
-POLL_SECONDS, TIMEOUT_STEPS = 0.2, 40
+POLL_SECONDS = 0.2
+TIMEOUT_STEPS = 40
 
 
 class Record(msgspec.Struct):
@@ -71,7 +72,8 @@ def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record |
         if time.monotonic() > deadline:
             client.cancel_job(job_id)
         time.sleep(POLL_SECONDS)
-    rows, traced = client.get_history(job_id), client.get_timeline(job_id)
+    rows = client.get_history(job_id)
+    traced = client.get_timeline(job_id)
     client.delete_job(job_id)
     if len(rows) < job.last_step or rows[0].generation != rows[-1].generation or traced is None:
         print(f"case {seed} ({strategy}) is {status.state}: {status.reason}", file=sys.stderr)
@@ -100,7 +102,8 @@ def read_records(path: Path) -> list[Record]:
 
 def compute_errors(record: Record) -> dict[str, float]:
     """Return the relative error of each prediction of `record`."""
-    errors, plan = {}, record.traced.plan
+    errors = {}
+    plan = record.traced.plan
     clusters = {
         "at join": record.profile,
         "after earlier jobs": record.traced.cluster,

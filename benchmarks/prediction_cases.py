@@ -15,8 +15,10 @@ from soapstone.spec.plan import Plan
 
 STRATEGIES = ("search", "data", "pipeline", "3d", "fsdp", "random", "tensor", "random")
 STEP_COUNT = 6
-TOKEN_COUNT, VOCABULARY_SIZE = 1_000_000, 8192
-MAX_BATCH_SIZE, MAX_DRAW_COUNT = 256, 6
+TOKEN_COUNT = 1_000_000
+VOCABULARY_SIZE = 8192
+MAX_BATCH_SIZE = 256
+MAX_DRAW_COUNT = 6
 
 MODELS = [
     # Hidden size, layers, key-value heads, vocabulary, tied embeddings, sequence length.
@@ -64,8 +66,10 @@ def draw_case(
 
     The batch shrinks until the step is that short. The last draw is returned whatever its step.
     """
-    random, strategy = Random(seed), STRATEGIES[seed % len(STRATEGIES)]
-    model, batch_size = random.randrange(len(MODELS)), MAX_BATCH_SIZE
+    random = Random(seed)
+    strategy = STRATEGIES[seed % len(STRATEGIES)]
+    model = random.randrange(len(MODELS))
+    batch_size = MAX_BATCH_SIZE
     if strategy in ("data", "fsdp"):
         model = random.choice(SMALL_MODELS)
     gflops = sum(node.cores * node.gflops_per_core for node in cluster.nodes)

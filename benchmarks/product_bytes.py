@@ -56,11 +56,13 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=64)
     parser.add_argument("--precision", type=Precision, choices=list(Precision), default="int8")
     options = parser.parse_args()
-    rows, layers = options.rows, MODELS[options.model][:-1]
+    rows = options.rows
+    layers = MODELS[options.model][:-1]
     blocks = np.array([*range(0, rows, BLOCK_LENGTH), rows])
     totals: Counter = Counter()
     for layer in layers:
-        inputs, outputs = layer.input_features, layer.output_features
+        inputs = layer.input_features
+        outputs = layer.output_features
         trees = build_tree(inputs, layer.input_leaf), build_tree(outputs, layer.output_leaf)
         orders = [products.schedule_tree(*tree, options.precision) for tree in trees]
         orders.append(products.schedule_blocks(blocks, options.precision))

@@ -71,7 +71,9 @@ def describe_commit(result, node):
 def describe_reshard(before, after, node):
     """Count the state that changes its owner. Disks are assumed to read as fast as they write."""
     old, new = ([r.plan.nodes[owner] for owner in r.assembly.owners] for r in (before, after))
-    survivors, lost_bytes, received = set(after.plan.nodes), 0, Counter()
+    survivors = set(after.plan.nodes)
+    lost_bytes = 0
+    received = Counter()
     for size, old_owner, new_owner in zip(before.problem.chunk_sizes, old, new, strict=True):
         lost_bytes += STATE_BYTES_PER_ELEMENT * size * (old_owner not in survivors)
         received[new_owner] += STATE_BYTES_PER_ELEMENT * size * (old_owner != new_owner)
@@ -103,7 +105,8 @@ def main():
     parser.add_argument("--lost-nodes", type=int, default=10)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
-    job, cluster = resolve_job(arguments.job, arguments.set), read_cluster(arguments.cluster)
+    job = resolve_job(arguments.job, arguments.set)
+    cluster = read_cluster(arguments.cluster)
     before, figures = time_planner(job, cluster)
     print("plan", json.dumps(figures), flush=True)
     print("commit", json.dumps(describe_commit(before, cluster.nodes[0])))

@@ -38,7 +38,8 @@ class FirstComeFirstServed:
         self, demands: Sequence[Demand], names: Sequence[str], registry: Registry, now: float
     ) -> dict[str, Grant]:
         held = frozenset().union(*(demand.held_nodes for demand in demands))
-        free, grants = [name for name in names if name not in held], {}
+        free = [name for name in names if name not in held]
+        grants = {}
         for demand in demands:
             nodes = demand.held_nodes
             if not nodes:
@@ -104,7 +105,8 @@ def draw_job(generator: random.Random, job_id: str, user: str) -> tuple[Modelled
 
 def draw_trace(seed: int, seconds: float) -> list[tuple[float, ModelledJob]]:
     """Return (arrival time, job) in order. Heavy users submit in bursts."""
-    generator, trace = random.Random(seed), []
+    generator = random.Random(seed)
+    trace = []
     loads = [([user], load) for user, load in zip(HEAVY_USERS, HEAVY_LOADS, strict=True)]
     for users, load in [*loads, (LIGHT_USERS, LIGHT_LOAD)]:
         now = 0.0
@@ -176,10 +178,14 @@ class Totals:
 
 def replay_trace(policy: str, seed: int, seconds: float) -> str:
     """Return one row of the table."""
-    trace, totals, scheduler = draw_trace(seed, seconds), Totals(), POLICIES[policy]()
+    trace = draw_trace(seed, seconds)
+    totals = Totals()
+    scheduler = POLICIES[policy]()
     model = QueueModel(scheduler, Registry(), [f"node{i:03}" for i in range(CLUSTER_SIZE)], 0.0)
     scheduler.model = model
-    arrivals, limits, finished_count = trace[::-1], {}, 0
+    arrivals = trace[::-1]
+    limits = {}
+    finished_count = 0
     while model.now < seconds:
         while arrivals and arrivals[-1][0] <= model.now:
             job = arrivals.pop()[1]
@@ -188,7 +194,8 @@ def replay_trace(policy: str, seed: int, seconds: float) -> str:
                 limits[job.job_id] = 10 + max((run.step_seconds for run in runs), default=0)
             model.jobs.append(job)
         model.start_jobs()
-        start, jobs = model.now, list(map(copy, model.jobs))
+        start = model.now
+        jobs = list(map(copy, model.jobs))
         next_arrival = arrivals[-1][0] if arrivals else seconds
         finished_count += len(model.advance_time(min(next_arrival, start + DECISION_SECONDS)))
         totals.add_interval(jobs, start, model.now)

@@ -24,7 +24,8 @@ def write_job(arguments: argparse.Namespace, directory: Path) -> Path:
     """Write the job file, after tokenizing the text or writing the config."""
     tokens = arguments.path.absolute()
     if arguments.init_from:
-        model, tokens = {"init_from": arguments.init_from}, directory / "tokens.bin"
+        model = {"init_from": arguments.init_from}
+        tokens = directory / "tokens.bin"
         run_command(
             "tokenize", arguments.path, "--tokenizer", arguments.init_from, "--output", tokens
         )
@@ -72,7 +73,8 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, torch.no_grad():
         job_path = write_job(arguments, Path(name))
-        output, reference = Path(name, "output"), Path(name, "reference")
+        output = Path(name, "output")
+        reference = Path(name, "reference")
         run_command("train", job_path, "--output", output, "--nodes", 3)
         run_command("reference", job_path, "--output", reference)
         check_equals_reference(output, reference)

@@ -53,7 +53,9 @@ class RecoveryTimer:
     """Runs one job on a local cluster, and starts killed members again with the real commands."""
 
     def __init__(self, options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack):
-        self._options, self._directory, self._stack = options, directory, stack
+        self._options = options
+        self._directory = directory
+        self._stack = stack
         self._node_arguments = (
             *("--cores-per-node", options.cores_per_node),
             *("--memory-per-node", options.memory_per_node),
@@ -103,7 +105,8 @@ class RecoveryTimer:
         for name in names:
             kill_member({"pid": self._pids[name]})
         wait_until(lambda: self.client.get_status(self.job_id).state == "paused", 60)
-        status, started_at = self.client.get_status(self.job_id), time.monotonic()
+        status = self.client.get_status(self.job_id)
+        started_at = time.monotonic()
         for name in names:
             self._start_node(name)
         return self._time_recovery(status, started_at)

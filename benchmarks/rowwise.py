@@ -57,7 +57,8 @@ class BufferSet:
 def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callable[..., object]]]:
     """Return each kernel's bytes per element, and a function of (buffer set, *its matrices)."""
     root = build_dimension("hidden", column_count, 256).root
-    tree, merge_counts = (root.boundaries, root.merge_counts), np.array([0, 1, 1])
+    tree = (root.boundaries, root.merge_counts)
+    merge_counts = np.array([0, 1, 1])
     blocks = np.append(np.arange(0, row_count, TOKEN_BLOCK), row_count)
     vector = np.ones((column_count, 1), np.float32)
     indices = np.random.default_rng(0).permutation(row_count)
@@ -144,7 +145,8 @@ def measure_rates(
     row_count: int, column_count: int, buffer_set_count: int, round_count: int, only: str
 ) -> dict[str, list[float]]:
     """Return each kernel's GB/s in each round. Kernels alternate, so that drift affects all."""
-    shape, generator = (row_count, column_count), np.random.default_rng(0)
+    shape = (row_count, column_count)
+    generator = np.random.default_rng(0)
     values = generator.standard_normal((5, *shape), np.float32)
     values[2] = np.abs(values[2])  # AdamW's second moment.
     magnitudes = 2.0 ** generator.uniform(20, 24, (row_count, 1))

@@ -49,9 +49,12 @@ def build_servers(*groups: tuple[int, dict], uplink_gbit_s: float = 250.0) -> Cl
 
 def list_server_cases() -> dict[str, tuple[Job, Cluster, list[tuple[int, int, int, int]]]]:
     """Return jobs and clusters, with hand plans as (width, head degree, groups, stages)."""
-    main, plain, fast = read_job(2048, 2048), (480, {}), {"gflops_per_core": 125.0}
+    main = read_job(2048, 2048)
+    plain = (480, {})
+    fast = {"gflops_per_core": 125.0}
     small = {"cores": 16, "memory_bytes": 64 * 10**9, "gflops_per_core": 40.0, "network_gbit_s": 10}
-    medium, limited = read_job(512, 8192), Resources(max_nodes=240)
+    medium = read_job(512, 8192)
+    limited = Resources(max_nodes=240)
     long = read_job(128, 32768, "llama_7b.json")
     sparse = resolve_job(EXAMPLES / "qwen3_30b_a3b/job.toml", reads_data=False)
     servers = build_servers(plain)
@@ -83,7 +86,8 @@ def list_server_cases() -> dict[str, tuple[Job, Cluster, list[tuple[int, int, in
 def build_hand_strategy(job: Job, node_count: int, shape: tuple[int, int, int, int]) -> Strategy:
     """Return whole layers in looped stages, with attention cut by heads and all else by tokens."""
     width, head_degree, group_count, stage_count = shape
-    ranks, replica_count = tuple(range(width)), node_count // width // group_count
+    ranks = tuple(range(width))
+    replica_count = node_count // width // group_count
     core = Split(width // head_degree, (head_degree,), ranks)
     operators = build_graph(job).operators
     splits = [core if op.name.endswith(".core") else Split(width, (), ranks) for op in operators]
@@ -137,7 +141,8 @@ def draw_problem(random: Random, node_count: int, layer_count: int) -> tuple[Job
 
 
 def add_resources(random: Random, cluster: Cluster) -> tuple[str, Cluster]:
-    kind, nodes = random.choice(["nodes", "weak nodes", "memory", "bandwidth"]), cluster.nodes
+    kind = random.choice(["nodes", "weak nodes", "memory", "bandwidth"])
+    nodes = cluster.nodes
     if kind == "memory":
         nodes = tuple(replace(node, memory_bytes=2 * node.memory_bytes) for node in nodes)
     elif kind == "bandwidth":
@@ -173,7 +178,8 @@ def run_pairs(options: argparse.Namespace) -> None:
 
 def iterate_strategies(problem: Problem):
     """Yield one stage of each width and style, and all pipelines with one stage a node."""
-    count, nodes = len(problem.graph.operators), range(len(problem.hardware))
+    count = len(problem.graph.operators)
+    nodes = range(len(problem.hardware))
     builder = LayoutBuilder(problem)
     for tokens, size in product(list_token_budgets(problem.job), range(1, len(nodes) + 1)):
         for members in combinations(nodes, size):
@@ -198,7 +204,8 @@ def iterate_strategies(problem: Problem):
 def run_optimum(options: argparse.Namespace) -> None:
     for seed in range(*options.seeds or (0, 20)):
         job, cluster = draw_problem(Random(seed), 2 + (seed % 4 == 3), 1)
-        problem, steps = Problem(job, cluster), []
+        problem = Problem(job, cluster)
+        steps = []
         for strategy in dict.fromkeys(iterate_strategies(problem)):
             with suppress(InputError):
                 steps.append(

@@ -96,7 +96,8 @@ def build_machines(core_counts: list[int], deviation: float = 0.0) -> Cluster:
 
 def list_clusters() -> dict[str, Cluster]:
     """Return the cluster of each case, by the name of its job, to which a word may be added."""
-    servers, machines = build_servers, build_machines
+    servers = build_servers
+    machines = build_machines
     return {
         "1b-fp32-48x512": machines([2] * 24, 0.15),
         "1b-int8-96x1024": machines([1, 2, 4, 8] * 6),
@@ -173,12 +174,15 @@ def main() -> None:
     clusters = list_clusters()
     ratios = []
     for name in options.cases or clusters:
-        job, cluster, start = build_job(name), clusters[name], BEST_HAND_SHAPES[name]
+        job = build_job(name)
+        cluster = clusters[name]
+        start = BEST_HAND_SHAPES[name]
         plan = search_nodes(job, cluster).plan
         with pause_collector():
             problem = Problem(job, cluster)
             shape, seconds, count = find_hand_plan(problem, start, options.descent_seconds)
-        stages, predicted = plan.strategy.stages, plan.predicted
+        stages = plan.strategy.stages
+        predicted = plan.predicted
         ratios.append(predicted.step_seconds / seconds)
         print(
             f"{name:28} {ratios[-1]:.3f}: bound {predicted.lower_bound_seconds:.4g} s, searched "

@@ -28,7 +28,8 @@ THREADS_PER_SIZE_FACTOR = 4
 """A node with k times these threads tries k times those sizes, as the planner would."""
 
 STEP_TOKENS = 4096
-SPARSE_STEP_TOKENS, SPARSE_SLOT_COUNT = 65536, 8
+SPARSE_STEP_TOKENS = 65536
+SPARSE_SLOT_COUNT = 8
 """Experts need long steps to repay their weights' quantization, and slots to gather gradients."""
 
 MAX_STEP_COUNT = 400

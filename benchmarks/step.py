@@ -68,7 +68,8 @@ class Profile:
     def _record_instruction(self, instruction: Any, batch_count: int, seconds: float) -> None:
         kind = type(instruction).__name__
         if isinstance(instruction, Compute):
-            operator, work = self._graph.operators[instruction.operator], instruction.work
+            operator = self._graph.operators[instruction.operator]
+            work = instruction.work
             kind = f"{type(operator).__name__} {work.phase.name.lower()} {work.cost.kind}"
             self.flops[kind] += batch_count * work.cost.flops * (work.cost.kind != "rowwise")
             self.works[kind] += [rates.get_pass_work(work)] * batch_count
@@ -82,7 +83,8 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
         config["num_hidden_layers"] = options.layers
     if options.vocabulary_size:
         config["vocab_size"] = options.vocabulary_size
-    vocabulary_size, length = config["vocab_size"], options.sequence_length
+    vocabulary_size = config["vocab_size"]
+    length = options.sequence_length
     (np.random.default_rng(0).zipf(1.1, 10**6) % vocabulary_size).astype("u4").tofile(token_path)
     token_block, feature_block = get_default_blocks(config, length)
     return Job(
@@ -103,7 +105,8 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
 
 def create_engine(job: Job, options: argparse.Namespace) -> Engine:
     """Return a started engine that runs all of `job` on one node."""
-    graph, count = build_graph(job), options.micro_batches
+    graph = build_graph(job)
+    count = options.micro_batches
     splits = (Split(),) * len(graph.operators)
     stage = Stage(splits, ((0,),), defer_weight_gradients=options.slots > 1)
     plan = Plan(

@@ -77,7 +77,8 @@ def run_mode(client: Client, job: Job, mode: str, options: argparse.Namespace) -
         lost_cores = loop_seconds / (time.monotonic() - start_time)
         speeds = [item.speed.cpu for item in client.list_nodes() if item.speed]
     wait_for_step(client, job_id, job.last_step)
-    rows, plan = client.get_history(job_id), client.get_plan(job_id)
+    rows = client.get_history(job_id)
+    plan = client.get_plan(job_id)
     while not client.get_status(job_id).is_final:
         time.sleep(POLL_SECONDS)
     client.delete_job(job_id)

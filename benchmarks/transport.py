@@ -23,7 +23,8 @@ class Handler:
     """Receives payloads into successive parts of `memory`, and answers the header b"flush"."""
 
     def __init__(self):
-        self.memory, self.offset = memoryview(np.ones(MEMORY_BYTES, np.uint8)), 0
+        self.memory = memoryview(np.ones(MEMORY_BYTES, np.uint8))
+        self.offset = 0
         self.replies = queue.SimpleQueue()
 
     def get_buffers(self, peer, header, payload_bytes):
@@ -55,7 +56,9 @@ def flush_messages(handler):
 
 def measure_messages(handler, payload_bytes, message_count):
     """Return wall, sender CPU and receiver CPU seconds."""
-    peer_start, cpu_start, start = flush_messages(handler), time.process_time(), time.perf_counter()
+    peer_start = flush_messages(handler)
+    cpu_start = time.process_time()
+    start = time.perf_counter()
     for index in range(message_count):
         offset = index * payload_bytes % MEMORY_BYTES
         payload = [handler.memory[offset : offset + payload_bytes]] if payload_bytes else []
@@ -66,7 +69,8 @@ def measure_messages(handler, payload_bytes, message_count):
 
 def measure_plain_socket():
     """Return the GB/s of blocking sendall and recv_into, which is the limit for one connection."""
-    listener, memory = open_listener("127.0.0.1"), memoryview(np.ones(MEMORY_BYTES, np.uint8))
+    listener = open_listener("127.0.0.1")
+    memory = memoryview(np.ones(MEMORY_BYTES, np.uint8))
     pass_count = BULK_BYTES // MEMORY_BYTES
 
     def send_bytes():

@@ -180,10 +180,8 @@ def test_a_gradient_far_above_its_moment_saturates_with_its_sign(tmp_path):
     assert not trainer.compute_gradients(1, StepScale()).has_overflow
     for chunk in trainer.graph.chunks:
         if chunk.parameter.is_quantized and chunk.parameter.name.startswith("layers"):
-            actual, is_resolved = (
-                trainer.gradients[chunk.number],
-                np.abs(expected[chunk.number]) > 1e-5,
-            )
+            actual = trainer.gradients[chunk.number]
+            is_resolved = np.abs(expected[chunk.number]) > 1e-5
             assert np.abs(actual).max() < 1e-5
             assert np.array_equal(
                 np.sign(actual[is_resolved]), np.sign(expected[chunk.number][is_resolved])

@@ -47,17 +47,20 @@ def read_process_seconds(agent: psutil.Process) -> dict[tuple[str, int], float]:
 
 def sample_machine(trace: TraceWriter, agent: psutil.Process, has_ended: threading.Event) -> None:
     """Record the core-seconds since the last sample: in `total`, by state and by process."""
-    previous_time, previous_totals = time.monotonic(), read_cpu_totals()
+    previous_time = time.monotonic()
+    previous_totals = read_cpu_totals()
     process_seconds: dict[tuple[str, int], float] = {}
     while not has_ended.wait(SAMPLE_SECONDS):
-        now, totals = time.monotonic(), read_cpu_totals()
+        now = time.monotonic()
+        totals = read_cpu_totals()
         values = totals - previous_totals
         values["total"] = (now - previous_time) * len(os.sched_getaffinity(0))
         for key, seconds in read_process_seconds(agent).items():
             values[key[0]] += seconds - process_seconds.get(key, 0.0)
             process_seconds[key] = seconds
         trace.record_event("machine", values=dict(+values))
-        previous_time, previous_totals = now, totals
+        previous_time = now
+        previous_totals = totals
 
 
 def stop_node(node: subprocess.Popen, trace: TraceWriter) -> None:

@@ -107,7 +107,8 @@ class WorkerTracer:
 
         @observe_calls(GenerationLink, "send_report")
         def record_report(_, __, link, message_type, **fields):
-            step, values = 0, {}
+            step = 0
+            values = {}
             if message_type is messages.WorkerListening:
                 self._generation = link.start.generation
             elif message_type is messages.WorkerLoaded:

@@ -26,7 +26,8 @@ class Checkpointer:
     """The interface of the training loop. This base class saves nothing."""
 
     def __init__(self, trainer: Trainer) -> None:
-        self.trainer, self.directory = trainer, trainer.options.checkpoint_directory
+        self.trainer = trainer
+        self.directory = trainer.options.checkpoint_directory
         self.pending_saves: list[Future[Any]] = []
 
     def load_step(self) -> int:
@@ -91,7 +92,8 @@ def get_memory(address: int, byte_count: int) -> memoryview:
 
 def write_tensors(path: Path, tensors: dict[str, Tensor], step: int) -> None:
     """Overwrite `path` with the pages of `tensors`, then replace its index file, both durably."""
-    offsets, file_offset = {}, 0
+    offsets = {}
+    file_offset = 0
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT, 0o600)
     for name, tensor in tensors.items():
         padding = tensor.data_ptr() % mmap.PAGESIZE
@@ -123,7 +125,8 @@ class DirectCheckpointer(Checkpointer):
         super().__init__(trainer)
         self.directory.mkdir(parents=True, exist_ok=True)
         self.pool = ThreadPoolExecutor(trainer.options.copies)
-        options, optimizer = trainer.options, trainer.get_local_optimizer()
+        options = trainer.options
+        optimizer = trainer.get_local_optimizer()
         optimized = set(optimizer.param_groups[0]["params"])
         shard_index = trainer.replica_index if options.sharded else 0
         # ddp replicas hold the same state, so each saves a share. Other layouts partition it.

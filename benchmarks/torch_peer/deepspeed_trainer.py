@@ -15,7 +15,8 @@ class DeepSpeedTrainer:
     """The methods of `Trainer` that the training loop calls."""
 
     def __init__(self, options: Namespace, config: Any) -> None:
-        self.options, self.stage = options, Stage(config, 0, options)
+        self.options = options
+        self.stage = Stage(config, 0, options)
         settings = {
             "train_micro_batch_size_per_gpu": options.micro_batch,
             "gradient_accumulation_steps": options.micro_batch_count,

@@ -71,11 +71,13 @@ def create_trainer(options: Namespace, config: Any) -> Any:
 
 def run_steps(trainer: Trainer, vocabulary_size: int) -> list[float]:
     """Train on random tokens up to `--steps` and return each step's duration in seconds."""
-    options, durations = trainer.options, []
+    options = trainer.options
+    durations = []
     checkpointer = CHECKPOINTERS[options.checkpoint](trainer)
     shape = (options.global_batch, options.sequence_length + 1)
     for step in range(checkpointer.load_step() + 1, options.steps + 1):
-        start_time, generator = time.time(), torch.Generator().manual_seed(step)
+        start_time = time.time()
+        generator = torch.Generator().manual_seed(step)
         trainer.compute_gradients(torch.randint(vocabulary_size, shape, generator=generator))
         norm = trainer.clip_gradients()
         gradient_time = time.time()

@@ -91,9 +91,11 @@ class Trainer:
 
     def compute_gradients(self, tokens: Tensor) -> None:
         """Compute the mean gradient of the global batch `tokens`."""
-        options, model = self.options, self.model
+        options = self.options
+        model = self.model
         tokens = tokens.chunk(options.replica_count)[self.replica_index]
-        inputs, targets = tokens[:, :-1].contiguous(), tokens[:, 1:].contiguous()
+        inputs = tokens[:, :-1].contiguous()
+        targets = tokens[:, 1:].contiguous()
         if options.stages > 1:
             arguments = [] if self.stage_index else [inputs]
             self.schedule.step(*arguments, targets=targets, target=targets, return_outputs=False)
@@ -111,7 +113,8 @@ class Trainer:
 
     def clip_gradients(self) -> float:
         """Sum the gradients of a tied embedding, clip to norm 1 and return the norm before."""
-        stage, duplicate = self.stage, None
+        stage = self.stage
+        duplicate = None
         if self.tied_group is not None:
             tied_module: Any = stage.embedding or stage.head
             dist.all_reduce(get_local_tensor(tied_module.weight.grad), group=self.tied_group)

@@ -47,7 +47,8 @@ def test_an_update_needs_no_backup_that_the_job_already_names(tmp_path):
         active = controller.controller.active
         active.backup_reader.describe_backup = describe_backup
         ada = Client(controller.address, controller.client.add_user("ada"))
-        account_id, is_deleted = active.coordinator.queue.registry.account_ids["ada"], False
+        account_id = active.coordinator.queue.registry.account_ids["ada"]
+        is_deleted = False
         job_id = ada.submit_job(build_specification(1, "old").job)
         is_deleted = True
         assert ada.update_job(job_id, build_specification(1, "new")).name == "new"

@@ -22,7 +22,8 @@ def test_queued_reads_time_out_only_while_none_completes(is_hung, monkeypatch):
         return b"{}"
 
     async def read_concurrently():
-        reader, elapsed_seconds = BackupReader(()), 0
+        reader = BackupReader(())
+        elapsed_seconds = 0
         monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: elapsed_seconds)
         reads = (reader.read_blocks("url", ["block"], "user") for _ in range(READ_COUNT))
         results = asyncio.gather(*reads, return_exceptions=True)

@@ -8,7 +8,8 @@ from tests.support.jobs import build_tiny_job, compute_reference_digests
 
 
 def test_due_steps_are_backed_up_and_a_failed_backup_is_reported(tmp_path):
-    directory, backups = tmp_path / "cluster", tmp_path / "backups"
+    directory = tmp_path / "cluster"
+    backups = tmp_path / "backups"
     job = build_tiny_job(tmp_path, last_step=5, checkpoint=Checkpoint(None, None, str(backups), 3))
     arguments = ("local", "--nodes", 2, "--cores-per-node", 1, "--directory", directory)
     with BackgroundCommand(tmp_path / "log", *arguments) as command:

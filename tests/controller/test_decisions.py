@@ -48,7 +48,8 @@ def test_nodes_that_a_plan_leaves_idle_go_to_the_next_job():
 
 
 def list_kept_steps(job, disk_limit_step):
-    pins, interval = (), checkpoint_steps.get_kept_interval(job)
+    pins = ()
+    interval = checkpoint_steps.get_kept_interval(job)
     for step in range(interval, job.last_step, interval):
         stored = SimpleNamespace(step=step)
         pins = retention.keep_checkpoint(job, pins, stored, has_disk=step <= disk_limit_step)
@@ -140,7 +141,8 @@ def test_an_exclusion_doubles_when_the_node_fails_again():
 @pytest.mark.parametrize("departure_time", [1, 7, 60])
 def test_repairs_wait_for_the_first_node_that_leaves(departure_time):
     clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now, get_unix_time=float)
-    membership, node = Membership(clock, Timeouts(repair_seconds=5)), build_node("a")
+    membership = Membership(clock, Timeouts(repair_seconds=5))
+    node = build_node("a")
     membership.add_member(Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1)))
     clock.now = departure_time
     membership.remove_member("a")

@@ -40,7 +40,8 @@ def test_concatenated_samples_must_have_the_sequence_length(tmp_path):
 
 def test_a_block_is_exactly_one_whole_stream():
     content = bytes(BLOCK_BYTES)
-    block_id, stream = hash_block(content), zlib.compress(content)
+    block_id = hash_block(content)
+    stream = zlib.compress(content)
     assert decompress_block(block_id, stream) == content
     for invalid_stream in (zlib.compress(content + b"1"), stream + b"1", stream[:-1]):
         assert decompress_block(block_id, invalid_stream) is None

@@ -82,7 +82,8 @@ def test_a_job_is_refused_if_it_fits_only_below_min_nodes(strategy):
 
 @pytest.mark.parametrize("interval", [1, 2, 16])
 def test_the_repair_of_a_given_plan_has_no_longer_log_than_was_admitted(interval):
-    job, cluster = describe_job(256, 3), describe_cluster(3, network_gbit_s=0.001)
+    job = describe_job(256, 3)
+    cluster = describe_cluster(3, network_gbit_s=0.001)
     remaining = cluster.select_nodes(cluster.nodes[:2])
     searched = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
     given = replace(searched, snapshot_interval=interval)
@@ -93,7 +94,8 @@ def test_the_repair_of_a_given_plan_has_no_longer_log_than_was_admitted(interval
 
 
 def test_a_given_plan_is_replaced_only_once_it_has_run():
-    job, cluster = describe_job(256, 3), describe_cluster(3)
+    job = describe_job(256, 3)
+    cluster = describe_cluster(3)
     given = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
     specification = Specification(job, Planning(plan=given))
     remaining = cluster.select_nodes(cluster.nodes[:2])
@@ -106,7 +108,8 @@ def test_a_given_plan_is_replaced_only_once_it_has_run():
 def test_a_given_plan_is_not_replaced_because_it_is_offered_small_nodes(
     monkeypatch,
 ):
-    job, cluster = describe_job(256, 3), describe_cluster(3)
+    job = describe_job(256, 3)
+    cluster = describe_cluster(3)
     given = choose_plan(Specification(job, Planning("fsdp")), cluster, None)
     monkeypatch.setattr(planner_process, "adapt_plan", Mock(side_effect=InputError("does not fit")))
     with pytest.raises(InputError, match="does not fit"):

@@ -84,7 +84,8 @@ def test_processes_that_ended_while_idle_fail_no_request(job):
 
 def test_concurrent_requests_each_start_a_process(job):
     async def request_plans():
-        pool, request = PlannerPool(COMMAND, 2), build_request(job, "ab", Planning("data"))
+        pool = PlannerPool(COMMAND, 2)
+        request = build_request(job, "ab", Planning("data"))
         results = await asyncio.gather(pool.plan(request), pool.plan(request))
         await pool.close()
         return results

@@ -28,7 +28,8 @@ def test_a_standby_takes_over_with_the_specifications_that_it_has_followed(tmp_p
         etcd=EtcdOptions(endpoints=()),
     )
     store = RecordingStore(tmp_path / "db")
-    active, metadata = Metadata(store), Metadata(store)
+    active = Metadata(store)
+    metadata = Metadata(store)
     standby = Controller("standby", options, metadata, None)
     upgrade_store(store)
     term = active.begin_term(active.read_leadership(), "active")

@@ -10,7 +10,8 @@ from soapstone.protocol.registry import Account, Registry
 
 
 def test_a_revocation_is_applied_once_every_connected_node_has_answered():
-    received, members = {}, {"a": None, "b": None}
+    received = {}
+    members = {"a": None, "b": None}
     coordinator = SimpleNamespace(
         queue=SimpleNamespace(registry=Registry(accounts={"ada": Account("0" * 64)})),
         membership=SimpleNamespace(members=members),

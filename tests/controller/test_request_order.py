@@ -115,7 +115,8 @@ def test_an_abandoned_request_does_not_apply_after_a_later_one(controller, netwo
     network.should_lose_request = lambda: len(network.attempts) > lost_index
     with pytest.raises(ClusterUnavailableError):
         Client(controller.address, TOKEN, timeout_seconds=0).resume_job(job_id)
-    delayed, network.should_lose_request = list(network.attempts), lambda: False
+    delayed = list(network.attempts)
+    network.should_lose_request = lambda: False
     client.cancel_job(job_id)  # It changes nothing but the request count.
     network.deliver_again(controller, delayed)
     assert client.get_status(job_id).state == "cancelled"
@@ -153,7 +154,8 @@ def test_an_attempt_whose_id_was_evicted_does_not_apply_again(controller, networ
 
 
 def test_an_update_with_a_lost_response_applies_once(controller, network):
-    client, other = controller.client, Client(controller.address, TOKEN)
+    client = controller.client
+    other = Client(controller.address, TOKEN)
     job_id = client.submit_job(build_job())
     stale = client.get_specification(job_id)
     network.lose_next_response(lambda: rename_job(other, job_id, "second"))
@@ -242,7 +244,8 @@ def add_backups(job):
 
 
 def test_a_stale_update_conflicts_also_if_it_equals_the_current_specification(controller):
-    client, other = controller.client, Client(controller.address, TOKEN)
+    client = controller.client
+    other = Client(controller.address, TOKEN)
     job_id = client.submit_job(build_job())
     stale = client.get_specification(job_id)
     rename_job(other, job_id, "new")
@@ -252,7 +255,8 @@ def test_a_stale_update_conflicts_also_if_it_equals_the_current_specification(co
 
 @pytest.mark.parametrize("has_earlier_request", [False, True])
 def test_a_delayed_attempt_does_not_apply_after_a_restore(tmp_path, network, has_earlier_request):
-    original_path, restored_path = tmp_path / "original", tmp_path / "restored"
+    original_path = tmp_path / "original"
+    restored_path = tmp_path / "restored"
     original_path.mkdir()
     with ThreadedController(original_path) as controller:
         job_id = controller.client.submit_job(build_job())

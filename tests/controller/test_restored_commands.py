@@ -232,7 +232,8 @@ def test_blocks_that_an_accepted_loss_has_dropped_are_uploaded_again(tmp_path, i
         ThreadedController(tmp_path / "original") as original,
         ThreadedController(tmp_path / "restored") as restored,
     ):
-        client, call = restored.client, restored.client._call_api
+        client = restored.client
+        call = restored.client._call_api
         job_id = client.submit_job(previous)
         job = build_job_with_tokenizer(tmp_path, b"block")
 

@@ -30,7 +30,8 @@ def http_server(tmp_path):
 
     application = web.Application(middlewares=[inject_faults])
     application.router.add_static("/", tmp_path, show_index=True)
-    loop, runner = asyncio.new_event_loop(), web.AppRunner(application)
+    loop = asyncio.new_event_loop()
+    runner = web.AppRunner(application)
     loop.run_until_complete(runner.setup())
     loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0).start())
     thread = threading.Thread(target=loop.run_forever)

@@ -174,7 +174,8 @@ def test_an_id_outside_the_vocabulary_is_refused_at_the_latest_when_read(
 
 
 def test_reads_beyond_32_bit_offsets_in_a_sparse_corpus(tmp_path):
-    file_tokens, marker = 2**32 + 64, np.arange(70_000, 70_009, dtype=np.uint32)
+    file_tokens = 2**32 + 64
+    marker = np.arange(70_000, 70_009, dtype=np.uint32)
     for number in range(3):
         with (tmp_path / f"{number}.bin").open("wb") as file:
             file.truncate(4 * file_tokens)
@@ -209,9 +210,12 @@ def mutate_bytes(content, generator):
     ],
 )
 def test_fuzzed_metadata_is_refused_or_gives_real_tokens(tmp_path, write, name, mutated_name):
-    documents, generator = DOCUMENTS[:10], random.Random(0)
-    path, mutated = write(tmp_path / name, documents), tmp_path / mutated_name
-    content, refusal_count = mutated.read_bytes(), 0
+    documents = DOCUMENTS[:10]
+    generator = random.Random(0)
+    path = write(tmp_path / name, documents)
+    mutated = tmp_path / mutated_name
+    content = mutated.read_bytes()
+    refusal_count = 0
     for _ in range(600):
         mutated.write_bytes(mutate_bytes(content, generator))
         try:

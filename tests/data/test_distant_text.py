@@ -107,7 +107,8 @@ def test_the_matches_between_barriers_depend_on_no_other_text():
 
     checked_count = 0
     for _ in range(1000):
-        pattern, window = build_random_pattern(generator, 4), draw_text(12)
+        pattern = build_random_pattern(generator, 4)
+        window = draw_text(12)
         barriers = RegexBarriers(pattern).list_barriers(window)
         for start, stop in pairwise(barriers):
             checked_count += 1

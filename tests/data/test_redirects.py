@@ -28,7 +28,8 @@ def server(tmp_path):
 
 def add_redirects(server, location):
     """Redirect /root/first to `location` in two hops. Return the list of the requested paths."""
-    paths, locations = [], {"/root/first": "second", "/root/second": location}
+    paths = []
+    locations = {"/root/first": "second", "/root/second": location}
 
     def answer_request(request):
         paths.append(request.path)

@@ -74,7 +74,8 @@ def test_detects_a_change_between_the_probes_of_an_unhashed_file(tmp_path, serve
 
 def test_imports_weights(tmp_path, server):
     job = build_tiny_job(tmp_path, "gpt2", config={"n_layer": 1})
-    graph, generator = build_graph(job), np.random.default_rng(0)
+    graph = build_graph(job)
+    generator = np.random.default_rng(0)
     expected = {c.number: generator.random(c.region.element_count, "f4") for c in graph.chunks}
     write_model(job, graph, lambda c: expected[c.number], tmp_path / "m", max_shard_bytes=70_000)
     server.upload()
@@ -110,7 +111,8 @@ def test_a_failing_server_is_unavailable_until_it_recovers(tmp_path, http_server
 
 def test_an_unavailable_index_is_not_taken_for_an_absent_one(tmp_path, http_server):
     write_megatron(tmp_path / "a.bin", DOCUMENTS)
-    url, http_server.failure_suffix = f"{http_server.url}/a.bin", ".idx"
+    url = f"{http_server.url}/a.bin"
+    http_server.failure_suffix = ".idx"
     http_server.failure_status = 503
     with pytest.raises(InputError, match=r"a\.idx.*503"):
         freeze_paths(url, dtype="uint16")

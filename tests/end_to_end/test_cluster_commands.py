@@ -137,8 +137,10 @@ def check_etcd_needs_a_certificate(member, ca_file):
 
 
 def test_three_controllers_on_etcd(tmp_path):
-    job_path, directory = write_job_file(tmp_path, steps=150), tmp_path / "cluster"
-    reference, output = run_reference(job_path), tmp_path / "output"
+    job_path = write_job_file(tmp_path, steps=150)
+    directory = tmp_path / "cluster"
+    reference = run_reference(job_path)
+    output = tmp_path / "output"
     with start_local(directory, "--controllers", 3) as session:
         description = read_json(directory / "cluster.json")
         arguments = ("submit", job_path, "--wait", "--output", output)
@@ -165,7 +167,8 @@ def test_separately_started_members_with_tls(tmp_path):
     certificate, key = write_certificate(tmp_path)
     job_path = write_job_file(tmp_path)
     (tmp_path / "secret").write_text("s" * 32 + "\n")
-    secret, environment = ("--secret-file", tmp_path / "secret"), {"SOAPSTONE_TOKEN": "t" * 32}
+    secret = ("--secret-file", tmp_path / "secret")
+    environment = {"SOAPSTONE_TOKEN": "t" * 32}
     with contextlib.ExitStack() as stack:
 
         def start_member(name, *arguments):

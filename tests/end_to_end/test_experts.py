@@ -19,7 +19,8 @@ from tests.support.experts import write_collapsed_model
 def test_a_resumed_run_equals_the_reference(tmp_path):
     job_path = write_job_file(tmp_path, "qwen3_moe", steps=6, optimizer={"schedule": "constant"})
     expected = read_steps(run_reference(job_path))
-    first, second = tmp_path / "first", tmp_path / "second"
+    first = tmp_path / "first"
+    second = tmp_path / "second"
     run_command("train", job_path, "--output", first, "--nodes", 2, "--set", "steps=3")
     run_command("export", first, "--output", tmp_path / "backup", "--full-state")
     options = ("--nodes", 3, "--strategy", "tensor", "--set", "steps=6")

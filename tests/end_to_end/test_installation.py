@@ -64,7 +64,8 @@ def create_repository(source) -> str:
 
 @pytest.mark.parametrize("create_requirement", [build_wheel, create_repository])
 def test_installation_runs_the_example_without_pytorch(tmp_path, monkeypatch, create_requirement):
-    source, environment = tmp_path / "project/source", tmp_path / "environment"
+    source = tmp_path / "project/source"
+    environment = tmp_path / "environment"
     shutil.copytree(ROOT / "src", source / "src", ignore=shutil.ignore_patterns("*.egg-info"))
     for name in ("pyproject.toml", "README.md", "LICENSE", ".gitignore"):
         shutil.copy(ROOT / name, source)
@@ -73,7 +74,8 @@ def test_installation_runs_the_example_without_pytorch(tmp_path, monkeypatch, cr
     venv.create(environment, symlinks=True)
     # The runtime dependencies include setuptools, which builds the clone of a git URL.
     link_dependencies(Path(sysconfig.get_path("purelib", vars={"base": environment})))
-    python, command = environment / "bin/python", [environment / "bin/soapstone"]
+    python = environment / "bin/python"
+    command = [environment / "bin/soapstone"]
     requirement = create_requirement(source)
     subprocess.run([*PIP, "--python", python, "install", *OFFLINE, requirement], check=True)
     shutil.rmtree(source.parent)

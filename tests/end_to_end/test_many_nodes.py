@@ -23,7 +23,9 @@ from tests.support.commit_gate import block_commit, get_metadata_path
 
 pytestmark = pytest.mark.exclusive
 
-LOCAL_NODE_COUNT, LOST_NODE_COUNT, LAST_STEP = 200, 10, 6
+LOCAL_NODE_COUNT = 200
+LOST_NODE_COUNT = 10
+LAST_STEP = 6
 
 
 def choose_lost_nodes(output):

@@ -60,7 +60,8 @@ def test_a_chain_through_a_directory_and_a_backup_trains_each_sample_once(tmp_pa
 
 def test_an_extended_file_needs_a_new_epoch(tmp_path):
     job_path = write_corpus(tmp_path)
-    first, second = tmp_path / "1", tmp_path / "2"
+    first = tmp_path / "1"
+    second = tmp_path / "2"
     run_command("train", job_path, "--output", first, *NODE_OPTIONS)
     with (tmp_path / "b.bin").open("ab") as file:
         file.write((tmp_path / "c.bin").read_bytes())

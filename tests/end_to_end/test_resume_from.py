@@ -33,7 +33,8 @@ def job_path(tmp_path_factory):
 
 
 def test_extension_of_a_train_directory(job_path, tmp_path):
-    first, output = job_path.parent / "first", tmp_path / "output"
+    first = job_path.parent / "first"
+    output = tmp_path / "output"
     train = ("train", job_path, "--resume-from", first, *NODE_OPTIONS)
     for _ in range(2):
         run_command(*train, "--output", output, "--nodes", 3)
@@ -43,13 +44,15 @@ def test_extension_of_a_train_directory(job_path, tmp_path):
 
 
 def test_backup_with_a_changed_optimizer(job_path, tmp_path):
-    backup, output = tmp_path / "backup", tmp_path / "output"
+    backup = tmp_path / "backup"
+    output = tmp_path / "output"
     run_command(
         "export", job_path.parent / "first", "--step", 4, "--full-state", "--output", backup
     )
     train = ("train", job_path, "--resume-from", backup, "--set", "steps=9", *NODE_OPTIONS)
     run_command(*train, "--output", output, "--set", "optimizer.learning_rate=1e-4")
-    row, expected = read_steps(output)[0], read_steps(job_path.parent / "reference")[4]
+    row = read_steps(output)[0]
+    expected = read_steps(job_path.parent / "reference")[4]
     assert [row[key] for key in ("step", "loss", "samples")] == [
         5,
         expected["loss"],
@@ -79,7 +82,8 @@ def test_last_step_is_backed_up_before_train_exits(job_path, tmp_path):
 
 
 def test_precision_changes_to_int8_and_back(job_path, tmp_path):
-    source, losses = job_path.parent / "first", []
+    source = job_path.parent / "first"
+    losses = []
     for precision, last_step in (("int8", 8), ("bf16", 9)):
         options = ("--resume-from", source, "--set", f"training.precision={precision}")
         options += ("--set", f"steps={last_step}")

@@ -59,7 +59,8 @@ def test_missing_wrong_and_revoked_tokens_are_refused(cluster):
 
 
 def test_a_user_changes_only_its_own_jobs(cluster):
-    bob, job_id = cluster.bob, cluster.job_id
+    bob = cluster.bob
+    job_id = cluster.job_id
     child = replace(cluster.job, start_step=4, start_position=32, last_step=8)
     for call in (
         bob.pause_job,
@@ -125,7 +126,8 @@ def test_operators_routes_refuse_users(cluster):
 
 
 def test_paths_outside_the_data_roots_are_refused(cluster):
-    directory, job = cluster.directory, cluster.job
+    directory = cluster.directory
+    job = cluster.job
     outside = resolve_job(write_job_file(directory / "outside"), ())
     (directory / "data/link").symlink_to(directory / "outside")
     for name in ("outside", "data/link", "data/../outside"):
@@ -140,16 +142,15 @@ def test_paths_outside_the_data_roots_are_refused(cluster):
 
 
 def test_nodes_refuse_links_that_appear_after_submission(cluster):
-    directory, alice = cluster.directory, cluster.alice
+    directory = cluster.directory
+    alice = cluster.alice
     job = resolve_job(write_job_file(directory / "data/later"), ())
     checkpoint = Checkpoint(backup_url=f"{directory}/data/backups")
     (directory / "private").mkdir()
     names = ["node0", "node1", "node2"]
     cluster.operator.set_draining(names, True)
-    reader, writer = (
-        alice.submit_job(job),
-        alice.submit_job(replace(cluster.job, checkpoint=checkpoint)),
-    )
+    reader = alice.submit_job(job)
+    writer = alice.submit_job(replace(cluster.job, checkpoint=checkpoint))
     (directory / "data/later").rename(directory / "moved")
     (directory / "data/later").symlink_to(directory / "moved")
     (directory / "data/backups").symlink_to(directory / "private")
@@ -163,7 +164,8 @@ def test_nodes_refuse_links_that_appear_after_submission(cluster):
 
 @pytest.mark.parametrize("change", ["token", "removal", "role"])
 def test_an_export_credential_ends_with_its_token_or_role(cluster, change):
-    operator, name = cluster.operator, f"admin-{change}"
+    operator = cluster.operator
+    name = f"admin-{change}"
     client = Client(cluster.address, operator.add_user(name, Limits(is_operator=True)), 120)
     pinned, other = (c.pin_step(cluster.job_id, name) for c in (client, cluster.alice))
 
@@ -187,7 +189,9 @@ def test_an_export_credential_only_reads_one_job_until_it_expires(cluster):
     pinned = cluster.alice.pin_step(cluster.job_id, "pin")
     secret = (cluster.directory / "cluster/state/secret").read_text()
     assert secret.encode() not in msgspec.json.encode(pinned)
-    valid, key, shard = pinned.credential, pinned.location.key, pinned.location.shards[0]
+    valid = pinned.credential
+    key = pinned.location.key
+    shard = pinned.location.shards[0]
     address = pinned.location.stores[shard.holders[0]]
 
     def send_to_store(credential, request):
@@ -224,7 +228,8 @@ def test_jobs_that_can_never_run_and_large_requests_are_refused(cluster):
     ]:
         with pytest.raises(InputError, match=message):
             Client(cluster.address, limited, 120).submit_job(replace(job, **changes))
-    url, body = parse_address(cluster.address), b" " * (api.MAX_SMALL_REQUEST_BYTES + 1)
+    url = parse_address(cluster.address)
+    body = b" " * (api.MAX_SMALL_REQUEST_BYTES + 1)
     path = f"/jobs/{cluster.job_id}/pins/pin"
     assert send_request(url, "PUT", path, None, 60, body, cluster.token)[0] == 413
 

@@ -59,7 +59,8 @@ def test_a_slow_node_gets_fewer_micro_batches_without_a_restart(tmp_path):
     with BackgroundCommand(tmp_path / "log", "train", job_path, *arguments) as command:
         command.wait_for_step(output, 1)
         cluster = read_json(output / "cluster.json")
-        client, node = Client(cluster["address"], cluster["token"]), cluster["nodes"][1]
+        client = Client(cluster["address"], cluster["token"])
+        node = cluster["nodes"][1]
         (status,) = client.list_jobs()
 
         def has_moved_work():

@@ -63,7 +63,8 @@ def test_a_repeated_submission_keeps_its_origin(tmp_path, monkeypatch):
 
 def test_a_resume_that_an_earlier_release_has_resolved_can_be_repeated(tmp_path):
     """That release needed no option to replace a file."""
-    job_path, backup_path = tmp_path / "data/job.toml", tmp_path / "data/backup"
+    job_path = tmp_path / "data/job.toml"
+    backup_path = tmp_path / "data/backup"
     with start_cluster(tmp_path) as cluster:
         client = cluster.operator
         source_id = client.submit_job(cluster.job)

@@ -84,7 +84,8 @@ def check_results(job_path, output):
 def test_files_and_processes(job_path, output):
     with start_train(job_path, output, 3) as (train, allow_commits):
         train.wait_for_step(output, 1)
-        cluster, processes = read_json(output / "cluster.json"), train.list_descendants()
+        cluster = read_json(output / "cluster.json")
+        processes = train.list_descendants()
         assert stat.S_IMODE((output / "cluster.json").stat().st_mode) == 0o600
         assert [node["name"] for node in cluster["nodes"]] == ["node0", "node1", "node2"]
         leaders = {member["pid"] for member in cluster["controllers"] + cluster["nodes"]}
@@ -101,7 +102,8 @@ def test_files_and_processes(job_path, output):
     check_results(job_path, output)
     assert not (output / "cluster.json").exists()
     assert f"step {LAST_STEP}/{LAST_STEP}  loss" in train.read_log()
-    plan, summary = read_json(output / "plan.json"), read_json(output / "summary.json")
+    plan = read_json(output / "plan.json")
+    summary = read_json(output / "summary.json")
     assert plan["predicted"].keys() >= {"step_seconds", "peak_memory_bytes", "job_seconds"}
     assert 1 <= plan["node_count"] == read_steps(output)[-1]["node_count"] <= 3
     assert summary.pop("recovery_count") == 0
@@ -198,7 +200,8 @@ def test_job_that_failed_before_its_first_step_is_replaced(tmp_path, output):
 
 
 def test_plan_file_is_used(tmp_path, output):
-    job_path, plan_path = write_job_file(tmp_path), tmp_path / "pipeline.json"
+    job_path = write_job_file(tmp_path)
+    plan_path = tmp_path / "pipeline.json"
     run_command("plan", job_path, "--nodes", 3, "--strategy", "pipeline", "--output", plan_path)
     assert "needs 3 nodes" in get_refusal(*list_arguments(job_path, output, 2, "--plan", plan_path))
     run_command(*list_arguments(job_path, output, 3, "--plan", plan_path))

@@ -34,7 +34,8 @@ def reserve_ports(stack, count):
 @pytest.mark.parametrize("wiped_names", [(), ("etcd0", "node1", "controller2")])
 def test_everything_is_killed_and_started_again(tmp_path, wiped_names, snapshot_interval):
     """etcd2 is killed early, so after the wipe of etcd0 only etcd1 has the last commits."""
-    directory, checkpoint = tmp_path / "cluster", Checkpoint(snapshot_every=snapshot_interval)
+    directory = tmp_path / "cluster"
+    checkpoint = Checkpoint(snapshot_every=snapshot_interval)
     job = build_tiny_job(tmp_path, last_step=ENDLESS_STEP_COUNT, checkpoint=checkpoint)
     with contextlib.ExitStack() as stack:
         port = wait_until(lambda: reserve_ports(stack, 3))
@@ -49,7 +50,8 @@ def test_everything_is_killed_and_started_again(tmp_path, wiped_names, snapshot_
             return local, read_json(directory / "cluster.json")
 
         local, description = start_local()
-        address, token = description["address"], description["token"]
+        address = description["address"]
+        token = description["token"]
         recorder = Recorder(tmp_path / "record.jsonl", address, token, job, strategy="data")
         assert stack.enter_context(recorder).wait_for_commits(5, RECOVERY_LIMIT_SECONDS)
         with recorder.record_fault("kill etcd", "etcd2"):

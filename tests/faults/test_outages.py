@@ -181,7 +181,8 @@ def test_export_survives_a_fault_while_it_reads(create_scenario, role):
 
 def test_paused_job_is_repaired_while_another_node_keeps_crashing(create_scenario):
     scenario = create_scenario()
-    cluster, status = scenario.cluster, scenario.pause_job()
+    cluster = scenario.cluster
+    status = scenario.pause_job()
     lost, holder = (cluster.get_member(copy.node_name) for copy in scenario.find_copies(status))
     crashing, spare = (node for node in cluster.nodes if node not in (lost, holder))
 

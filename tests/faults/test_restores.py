@@ -105,7 +105,8 @@ def test_a_new_cluster_with_the_same_secret_leaves_the_earlier_one_whole(launche
     with Cluster(launcher, tmp_path / "cluster", 4) as cluster:
         client = cluster.client
         (controller,) = cluster.controllers
-        old_nodes, new_nodes = cluster.nodes[:2], cluster.nodes[2:]
+        old_nodes = cluster.nodes[:2]
+        new_nodes = cluster.nodes[2:]
 
         def restart_with_empty_metadata(nodes):
             for member in cluster.members:
@@ -192,7 +193,8 @@ def test_witnesses_move_until_every_host_is_replaced(launcher, tmp_path):
     with Cluster(launcher, tmp_path / "cluster", 6) as cluster:
         client = cluster.client
         (controller,) = cluster.controllers
-        old_nodes, new_nodes = cluster.nodes[:3], cluster.nodes[3:]
+        old_nodes = cluster.nodes[:3]
+        new_nodes = cluster.nodes[3:]
         wait_until(lambda: len(client.list_nodes()) == 6)
         cluster.wait_for_witnesses(count=5)
         run_operator_command(cluster, "drain", "--wait", *(node.name for node in new_nodes))

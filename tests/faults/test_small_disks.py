@@ -36,7 +36,8 @@ def test_copies_leave_space_for_the_next_step(
     disk_bytes = bytes_per_parameter * build_graph(job).parameter_count // OWNER_COUNT
     mutations = (functools.partial(limit_disks, disk_bytes),)
     with Cluster(launcher, tmp_path / "cluster", OWNER_COUNT, mutations=mutations) as cluster:
-        job_id, lost = cluster.client.submit_job(job, strategy="fsdp"), cluster.nodes[1]
+        job_id = cluster.client.submit_job(job, strategy="fsdp")
+        lost = cluster.nodes[1]
         get_status = functools.partial(cluster.client.get_status, job_id)
         wait_until(lambda: get_status().step > snapshot_interval)
         lost.kill()

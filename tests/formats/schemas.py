@@ -75,7 +75,8 @@ def list_structs(root: str) -> list[type]:
 
 def describe_structs(struct_types) -> dict[str, list[str]]:
     """Return one line for each field of `struct_types` and of the structs that they contain."""
-    schemas, names = {}, {}
+    schemas = {}
+    names = {}
 
     def describe_type(info) -> str:
         if isinstance(info, tuple):
@@ -122,7 +123,8 @@ def describe_format(format_name: str) -> dict[str, list[str]]:
 def record_schemas():
     """Write the schema of each format's current version, unless that version is released."""
     for format_name in ROOTS:
-        path, schema = get_schema_path(format_name), describe_format(format_name)
+        path = get_schema_path(format_name)
+        schema = describe_format(format_name)
         is_released = get_version(format_name) <= RELEASED_VERSIONS[format_name]
         if is_released and path.exists() and json.loads(path.read_text()) != schema:
             raise SystemExit(f"{format_name}: the schema has changed; raise the format's version")

@@ -50,7 +50,8 @@ def test_every_named_strategy_gives_the_reference_digests(job, strategy):
 
 
 def test_every_cut_of_the_operator_gives_the_reference_digests(job):
-    expected, counts = run_reference(job), Counter()
+    expected = run_reference(job)
+    counts = Counter()
     for seed in range(RANDOM_PLAN_COUNT):
         plan = plan_job(job, build_cluster(4), "random", seed)
         assert run_engines(job, plan) == expected, f"seed {seed}"
@@ -78,6 +79,7 @@ def test_its_gradient_equals_a_finite_difference_of_the_loss(job):
         return trainer.run_step(1)[0].loss, trainer.gradients[chunk.number].copy()
 
     _, gradient = run_first_step(0.0)
-    norm, distance = np.linalg.norm(gradient), 0.01
+    norm = np.linalg.norm(gradient)
+    distance = 0.01
     higher, lower = (run_first_step(sign * distance * gradient / norm)[0] for sign in (1, -1))
     assert (higher - lower) / (2 * distance) == pytest.approx(norm, rel=0.01)

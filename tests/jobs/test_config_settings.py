@@ -19,7 +19,8 @@ from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import FAMILY_CONFIGS, build_tiny_job, compute_reference_digests
 
-SLIDING, FULL = "sliding_attention", "full_attention"
+SLIDING = "sliding_attention"
+FULL = "full_attention"
 
 
 def resolve_config(directory, config, overrides=(), **options):

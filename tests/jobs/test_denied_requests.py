@@ -123,7 +123,8 @@ def test_a_checkpoint_that_is_deleted_before_its_tokenizer_is_read_is_refused(ba
 
 
 def test_a_resume_may_drop_its_tokenizer_after_its_checkpoint_is_deleted(base):
-    path, overrides = write_job_file(base.parent), ["model.config=", f"model.init_from={base}"]
+    path = write_job_file(base.parent)
+    overrides = ["model.config=", f"model.init_from={base}"]
     job = resolve_job(path, [*overrides, f"model.tokenizer={base}"])
     shutil.rmtree(base)
     with pytest.warns(InputWarning, match=r"stored state|changes from .* to none"):

@@ -120,7 +120,8 @@ def test_changed_planning_options_of_an_earlier_read_undo_no_update(tmp_path):
 
 def test_a_current_job_does_not_validate_stale_planning_options(tmp_path):
     with ThreadedController(tmp_path) as controller:
-        client, other = controller.client, Client(controller.address, TOKEN)
+        client = controller.client
+        other = Client(controller.address, TOKEN)
         job_id = client.submit_job(build_tiny_job(tmp_path))
         stale = client.get_specification(job_id)
         other.modify_job(job_id, lambda old: rename_job(old, "first"))
@@ -133,7 +134,8 @@ def test_a_current_job_does_not_validate_stale_planning_options(tmp_path):
 
 def test_a_thread_can_undo_its_planning_options_after_another_callers_rename(tmp_path):
     with ThreadedController(tmp_path) as controller:
-        client, other = controller.client, Client(controller.address, TOKEN)
+        client = controller.client
+        other = Client(controller.address, TOKEN)
         job_id = client.submit_job(build_tiny_job(tmp_path))
         planning = client.get_specification(job_id).planning
         client.modify_job(job_id, lambda old: replace(old, planning=Planning(search_seed=7)))

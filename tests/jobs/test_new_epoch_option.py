@@ -24,7 +24,8 @@ pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarn
 def test_only_a_job_that_started_a_new_epoch_resumes_with_the_option(
     tmp_path, old_sources, new_sources
 ):
-    corpus, directory = Corpus(tmp_path), OutputDirectory(tmp_path / "run")
+    corpus = Corpus(tmp_path)
+    directory = OutputDirectory(tmp_path / "run")
     origin = corpus.resolve_job(old_sources), 5
     options = OriginOptions("job-0123456789ab", None, None, None, starts_new_epoch=True)
     options.record_origin(directory)

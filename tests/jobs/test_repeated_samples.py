@@ -209,10 +209,8 @@ def test_merged_sources_of_two_packings_start_a_new_epoch(corpus, packing, weigh
     if is_removed:
         origin = corpus.resolve_job({"x": "a"}, *settings, origin=(origin, 2))
     arguments = {"": "ab"}, "data.eos_token_id=3", f"data.packing={packing}", "epochs=1"
-    job, new_job = (
-        corpus.resolve_job(*arguments, origin=(origin, 4)),
-        corpus.resolve_job(*arguments),
-    )
+    job = corpus.resolve_job(*arguments, origin=(origin, 4))
+    new_job = corpus.resolve_job(*arguments)
     expected = sorted((1, token) for _, token in read_targets(new_job, new_job.last_step))
     assert sorted(read_targets(job, job.last_step)) == expected
 

@@ -45,7 +45,8 @@ def test_length(job_path, override, last_step, last_positions):
 
 def test_defaults_are_pinned_by_the_previous_resolution(job_path):
     unset = ["training.token_block=", "training.feature_block="]
-    job, pinned = resolve_job(job_path, unset), resolve_job(job_path, unset, resolve_job(job_path))
+    job = resolve_job(job_path, unset)
+    pinned = resolve_job(job_path, unset, resolve_job(job_path))
     assert (job.token_block, job.feature_block) == (32, 32)
     assert (pinned.token_block, pinned.feature_block) == (8, 16)
 

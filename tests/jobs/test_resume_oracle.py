@@ -50,7 +50,8 @@ def generate_source(generator, files):
 
 def mutate_recipe(generator, recipe):
     """Return `recipe` after one to three random changes."""
-    sources, sequence_length = dict(recipe.sources), recipe.sequence_length
+    sources = dict(recipe.sources)
+    sequence_length = recipe.sequence_length
     for _ in range(generator.randint(1, 3)):
         name = generator.choice(list(sources))
         target_name = generator.choice(SOURCE_NAMES.replace(name, ""))
@@ -114,12 +115,14 @@ def list_orders(group):
 
 def read_targets(job, step_count, groups=None):
     """Return the targets by (source name, epoch, file name); with `groups`, only their epochs."""
-    schedule, reader = SampleSchedule(job), JobReader(job, Mode.TRAINING)
+    schedule = SampleSchedule(job)
+    reader = JobReader(job, Mode.TRAINING)
     steps = schedule.get_steps(range(job.start_step + 1, job.start_step + step_count + 1))
     samples = list(itertools.chain(*steps))
     targets = defaultdict(set)
     for sample, label in zip(samples, schedule.list_labels(samples), strict=True):
-        epoch, name = label[0], "".join(label[2:])
+        epoch = label[0]
+        name = "".join(label[2:])
         if groups is None or epoch == groups[name].epoch:
             for token in restore_ids(reader.read_samples([sample])[0][2])[1:]:
                 tokens = targets[name, epoch, FILE_NAMES[token // FILE_TOKEN_COUNT]]
@@ -140,7 +143,10 @@ class Oracle:
     """
 
     def __init__(self, job_path, recipe):
-        self.job_path, self.step, self.trained, self.packings = job_path, 0, {}, {}
+        self.job_path = job_path
+        self.step = 0
+        self.trained = {}
+        self.packings = {}
         self.train_job(resolve_recipe(job_path, recipe), recipe, {})
 
     def train_job(self, job, recipe, trained):
@@ -169,7 +175,8 @@ class Oracle:
         ends_all_epochs = starts_new_epoch or recipe.sequence_length != self.recipe.sequence_length
 
         def has_repeat(old_pair, pair):
-            (old_name, _), (name, file) = old_pair, pair
+            (old_name, _) = old_pair
+            (name, file) = pair
             old_names = [n for n in self.groups if n in (name, old_name) or n not in groups]
             is_repacked = {self.packings[n] for n in old_names} != {recipe.sources[name].packing}
             epoch = groups[name].epoch
@@ -178,7 +185,8 @@ class Oracle:
                 return False
             return not self.trained[old_pair].isdisjoint(remaining[name, epoch, file])
 
-        old_pairs, pairs = self.trained.keys(), list_pairs(recipe)
+        old_pairs = self.trained.keys()
+        pairs = list_pairs(recipe)
         repeats = [[has_repeat(pair, pair)] for pair in pairs & old_pairs]
         for file in FILE_NAMES:
             lost = [pair for pair in old_pairs - pairs if pair[1] == file]

@@ -13,7 +13,8 @@ SHAPE = (3, 37)
 
 @pytest.mark.parametrize("index", range(2))
 def test_output_may_replace_an_input(index):
-    inputs, expected = generate_matrix(0, (2, *SHAPE)), np.empty(SHAPE, np.float32)
+    inputs = generate_matrix(0, (2, *SHAPE))
+    expected = np.empty(SHAPE, np.float32)
     apply_activation("silu", expected, inputs)
     apply_activation("silu", inputs[index], inputs)
     assert np.array_equal(inputs[index], expected)
@@ -21,7 +22,8 @@ def test_output_may_replace_an_input(index):
 
 @pytest.mark.parametrize("indices", list(itertools.permutations(range(3), 2)))
 def test_gradients_may_replace_operands(indices):
-    operands, expected = generate_matrix(0, (3, *SHAPE)), np.empty((2, *SHAPE), np.float32)
+    operands = generate_matrix(0, (3, *SHAPE))
+    expected = np.empty((2, *SHAPE), np.float32)
     compute_activation_gradients("silu", expected, operands[0], operands[1:])
     outputs = [operands[index] for index in indices]
     compute_activation_gradients("silu", outputs, operands[0], operands[1:])

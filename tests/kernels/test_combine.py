@@ -44,7 +44,8 @@ def test_deepest_tree_fits_the_stack():
 
 
 def test_maximum_propagates_nan_from_either_side():
-    left, right = np.float32([[np.nan, 1, -np.inf]]), np.float32([[1, np.nan, -np.inf]])
+    left = np.float32([[np.nan, 1, -np.inf]])
+    right = np.float32([[1, np.nan, -np.inf]])
     combine_tree(left, [left, right], np.array([0, 1]), "max")
     np.testing.assert_array_equal(left, [[np.nan, np.nan, -np.inf]])
 
@@ -57,6 +58,7 @@ def test_malformed_tree_is_refused(merge_counts):
 
 
 def test_different_shapes_are_refused():
-    output, source = np.zeros((2, 3), np.float32), np.zeros((2, 2), np.float32)
+    output = np.zeros((2, 3), np.float32)
+    source = np.zeros((2, 2), np.float32)
     with pytest.raises(ValueError, match=r"\(2, 3\) and \(2, 2\)"):
         combine_tree(output, [source] * 3, np.array([0, 1, 1]), "sum")

@@ -14,7 +14,8 @@ def vectorize_function(function):
     @njit
     def apply_in_place(values):
         for index in range(0, len(values), 16):
-            address, count = get_address(values) + 4 * index, len(values) - index
+            address = get_address(values) + 4 * index
+            count = len(values) - index
             store_masked(address, function(load_masked(np.float32, address, count)), count)
         return values
 
@@ -27,7 +28,8 @@ def sample_range(low, high):
     return values[(low <= values) & (values <= high)].astype(np.float32)
 
 
-INF, NAN = math.inf, math.nan
+INF = math.inf
+NAN = math.nan
 VECTOR_CASES = {
     "exp": (np.exp, -87, 88, {0: 1, -88: 0, -INF: 0, 89: INF, 1e30: INF, INF: INF}),
     "exp2": (np.exp2, -125, 127, {0: 1, 10: 1024, -127: 0, -1e30: 0, -INF: 0}),
@@ -39,7 +41,8 @@ VECTOR_CASES = {
 @pytest.mark.parametrize("name", VECTOR_CASES)
 def test_vector_function_is_within_two_ulp_and_handles_special_values(name):
     reference, low, high, special_values = VECTOR_CASES[name]
-    function, values = vectorize_function(getattr(elementary, name)), sample_range(low, high)
+    function = vectorize_function(getattr(elementary, name))
+    values = sample_range(low, high)
     expected = reference(values.astype(np.float64))
     errors = np.abs(function(values) - expected) / np.spacing(np.abs(expected).astype(np.float32))
     assert errors.max() < 2
@@ -51,7 +54,8 @@ def test_vector_function_is_within_two_ulp_and_handles_special_values(name):
     [("exp", -700, 700), ("log", 1e-30, 1e30), ("sin", -1e6, 1e6), ("cos", -1e6, 1e6)],
 )
 def test_scalar_function_is_within_two_ulp(name, low, high):
-    function, reference = getattr(elementary, f"compute_{name}"), getattr(math, name)
+    function = getattr(elementary, f"compute_{name}")
+    reference = getattr(math, name)
     for value in sample_range(low, high)[::7].tolist():
         assert abs(function(value) - reference(value)) <= 2 * math.ulp(reference(value))
 

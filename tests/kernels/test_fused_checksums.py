@@ -27,11 +27,9 @@ def draw_matrix(row_count, column_count):
 
 @pytest.mark.parametrize("shape", [(1, 1), (101, 67), (200, 1100)])
 def test_product_sums_its_output(shape):
-    output, left, right = (
-        draw_matrix(*shape),
-        draw_matrix(shape[0], 700),
-        draw_matrix(700, shape[1]),
-    )
+    output = draw_matrix(*shape)
+    left = draw_matrix(shape[0], 700)
+    right = draw_matrix(700, shape[1])
     tree = np.array([0, 350, 700]), np.array([0, 1])
     call = partial(multiply, output, left, right, *tree, transpose_right=False)
     assert run_with_checksums(call, [output, left]) == [compute_view_checksum(output), None]
@@ -44,7 +42,8 @@ def test_int8_products_sum_their_activations(is_narrow):
     tree = np.array([0, 200, 333]), np.array([0, 1])
     options = {"transpose_right": True, "wide_rows": np.array([0, 600])}
     rounding = GradientRounding(np.ones(131, np.float32), 1, np.arange(2), 0, 0, 2**20, 2.0**60)
-    sums, blocks = np.zeros((131, 333), np.int32), np.array([0, 600, 701])
+    sums = np.zeros((131, 333), np.int32)
+    blocks = np.array([0, 600, 701])
     for call in (
         partial(multiply_int8, output, source, weights, *tree, **options),
         partial(accumulate_int8, sums, output, source, blocks, rounding, targets=np.arange(701)),
@@ -55,8 +54,10 @@ def test_int8_products_sum_their_activations(is_narrow):
 
 @pytest.mark.skipif(not HAS_BFLOAT16_PAIRS, reason="only then is the left operand packed once")
 def test_a_wide_bfloat16_gradient_sums_its_left_operand():
-    left, right = draw_matrix(1100, 101), draw_matrix(1100, 2048)
-    sums, blocks = np.zeros((101, 2048), np.int64), np.array([0, 512, 1024, 1100])
+    left = draw_matrix(1100, 101)
+    right = draw_matrix(1100, 2048)
+    sums = np.zeros((101, 2048), np.int64)
+    blocks = np.array([0, 512, 1024, 1100])
     call = partial(
         accumulate_product, sums, left, right, blocks, 2.0**60, precision=Precision.BFLOAT16
     )
@@ -91,7 +92,8 @@ def test_attention_sums_the_operands_that_have_only_its_own_rows(rows):
 
 
 def test_overwritten_input_is_summed_before_the_write():
-    left, right = draw_matrix(300, 50), draw_matrix(300, 50)
+    left = draw_matrix(300, 50)
+    right = draw_matrix(300, 50)
     expected = compute_view_checksum(left)
     sums = np.zeros(STRIPE_COUNT, np.int64)
     offers = {id(left): [Offer(sums.ctypes.data, 8, -1, True)]}
@@ -114,7 +116,8 @@ def test_only_the_last_kernel_that_accesses_an_operand_sums_it():
 
 
 def test_claim_lapses_before_a_python_launch():
-    source, target = draw_matrix(3, 5), draw_matrix(3, 5)
+    source = draw_matrix(3, 5)
+    target = draw_matrix(3, 5)
 
     def call_kernels():
         copy_matrix(source, target)

@@ -45,7 +45,8 @@ def create_rounding(row_count, block_count, **fields):
 def compute_gradient(left, right, boundaries, rounding, **options):
     """Return what `accumulate_int8` adds and its mask, after checking the checksum."""
     padded = np.full((left.shape[1] + 1, right.shape[1] + 1), 77, np.int32)
-    accumulator, checksum = padded[:-1, :-1], np.zeros(1, np.int64)
+    accumulator = padded[:-1, :-1]
+    checksum = np.zeros(1, np.int64)
     with track_accumulators([(accumulator, checksum)]):
         mask = accumulate_int8(accumulator, left, right, boundaries, rounding, **options)
     padded -= 77
@@ -67,7 +68,8 @@ def compute_gradient(left, right, boundaries, rounding, **options):
     ],
 )
 def test_products_equal_the_model(row_count, column_count, length, leaf_length, block_length):
-    left, right = create_matrix(1, row_count, length), create_matrix(2, length, column_count)
+    left = create_matrix(1, row_count, length)
+    right = create_matrix(2, length, column_count)
     tree = build_tree(length, leaf_length)
     expected = emulate_int8_product(left, right, tree, block_length)
     for operands in ((left, right), (narrow_matrix(left), narrow_matrix(right))):
@@ -83,7 +85,8 @@ def test_products_equal_the_model(row_count, column_count, length, leaf_length, 
 
 @pytest.mark.parametrize("is_narrow", [False, True])
 def test_wide_rows_and_targets_equal_the_model(is_narrow):
-    left, right = create_matrix(1, 53, 701), create_matrix(2, 701, 131)
+    left = create_matrix(1, 53, 701)
+    right = create_matrix(2, 701, 131)
     operands = (narrow_matrix(left), narrow_matrix(right)) if is_narrow else (left, right)
     tree = build_tree(701, 400)
     targets = np.random.default_rng(4).integers(-50, 750, 53)
@@ -99,7 +102,8 @@ def test_the_largest_integers_do_not_saturate():
 
 
 def test_products_are_close_to_float64_despite_an_outlier():
-    left, right = create_matrix(1, 200, 3000), create_matrix(2, 3000, 300)
+    left = create_matrix(1, 200, 3000)
+    right = create_matrix(2, 3000, 300)
     left[:, 5] *= 50
     expected = left.astype(np.float64) @ right
     actual = compute_product(left, right, build_tree(3000, 512), True)
@@ -107,8 +111,10 @@ def test_products_are_close_to_float64_despite_an_outlier():
 
 
 def test_slices_tree_cuts_and_thread_counts_give_equal_bits():
-    left, right = create_matrix(1, 333, 6002), create_matrix(2, 6002, 611)
-    tree, half_tree = build_tree(6002, 400), build_tree(3001, 400)
+    left = create_matrix(1, 333, 6002)
+    right = create_matrix(2, 6002, 611)
+    tree = build_tree(6002, 400)
+    half_tree = build_tree(3001, 400)
     expected = compute_product(left, right, tree)
     part = compute_product(left[101:150], right[:, 7:99], tree)
     assert_equal_bits(part, expected[101:150, 7:99])
@@ -122,7 +128,8 @@ def test_slices_tree_cuts_and_thread_counts_give_equal_bits():
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])
 def test_a_value_that_is_not_finite_reaches_only_its_row_or_column(value):
-    left, right = create_matrix(1, 9, 200), create_matrix(2, 200, 20)
+    left = create_matrix(1, 9, 200)
+    right = create_matrix(2, 200, 20)
     left[3, 10] = right[199, 17] = value
     expected = (np.arange(9)[:, None] == 3) | (np.arange(20) == 17)
     for transpose_right in (False, True):
@@ -133,7 +140,8 @@ def test_a_value_that_is_not_finite_reaches_only_its_row_or_column(value):
 
 
 def test_the_right_operand_can_be_quantized_beforehand():
-    left, right = create_matrix(1, 20, 700), create_matrix(2, 700, 90)
+    left = create_matrix(1, 20, 700)
+    right = create_matrix(2, 700, 90)
     tree = build_tree(700, 400)
     operand = Quantized(
         np.empty(get_quantized_bytes(90, tree[0]), np.uint8), Side.RIGHT, 90, tree[0]
@@ -147,14 +155,17 @@ def test_the_right_operand_can_be_quantized_beforehand():
 
 def test_one_token_documents_stay_within_the_workspace_bounds(monkeypatch):
     monkeypatch.setattr(workspace._state, "memory", np.empty(0, np.uint8))
-    left, right = create_matrix(1, 300, 70), create_matrix(2, 70, 90)
-    tree, rows = build_tree(70, 70), np.arange(1, 300)
+    left = create_matrix(1, 300, 70)
+    right = create_matrix(2, 70, 90)
+    tree = build_tree(70, 70)
+    rows = np.arange(1, 300)
     actual = compute_product(left, right, tree, wide_rows=rows)
     assert_equal_bits(actual, emulate_int8_product(left, right, tree, wide_rows=rows))
     assert len(workspace.reserve_workspace(0)) <= layout.get_product_workspace_bytes(
         (300, 90), tree[0]
     )
-    boundaries, rounding = np.arange(301), create_rounding(70, 300)
+    boundaries = np.arange(301)
+    rounding = create_rounding(70, 300)
     targets = np.arange(300) % 80
     expected = emulate_int8_gradient(left, actual, boundaries, rounding, targets=targets)
     sums, _ = compute_gradient(left, actual, boundaries, rounding, targets=targets)
@@ -191,7 +202,8 @@ def test_gradients_equal_the_model(shape, block_lengths, block_length, thread_co
 
 def test_token_rows_equal_the_model():
     pool.start_threads(3)
-    rows, boundaries = create_matrix(1, 90, 8300), np.array([0, 50, 90])
+    rows = create_matrix(1, 90, 8300)
+    boundaries = np.array([0, 50, 90])
     indices = np.random.default_rng(2).integers(-2, 23, 90)
     rounding = create_rounding(21, 2, limit=20)
     accumulator = np.zeros((21, 8300), np.int32)
@@ -217,8 +229,10 @@ def test_the_dither_keeps_the_mean_of_values_far_below_one_step():
     ("value", "headroom", "term"), [(0.375, 4, 3), (-3.0, 1, -20), (5.0, 0, 20), (np.nan, 0, 0)]
 )
 def test_terms_saturate_and_the_mask_gives_the_headroom(value, headroom, term, position):
-    left, right = np.zeros((3, 13), np.float32), np.zeros((3, 130), np.float32)
-    left[1, position[0]], right[1, position[1]] = value, 1
+    left = np.zeros((3, 13), np.float32)
+    right = np.zeros((3, 130), np.float32)
+    left[1, position[0]] = value
+    right[1, position[1]] = 1
     fields = {"limit": 20, "block_limit": 4.0 * 2**FIXED_POINT_BITS}
     rounding = create_rounding(13, 2, multipliers=np.full(13, 16, np.float32), **fields)
     sums, mask = compute_gradient(left, right, np.array([0, 2, 3]), rounding)

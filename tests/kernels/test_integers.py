@@ -36,7 +36,8 @@ def pack_matrix(matrix):
 @pytest.mark.parametrize("padding", [0, 3])
 @pytest.mark.parametrize("shape", SHAPES)
 def test_add_integers(shape, padding):
-    first, second = generate_integers(shape, 62), generate_integers(shape, 62, seed=1)
+    first = generate_integers(shape, 62)
+    second = generate_integers(shape, 62, seed=1)
     accumulator, margin = embed_matrix(first, padding)
     add_integers(accumulator, second)
     assert np.array_equal(accumulator, first + second)
@@ -75,7 +76,8 @@ def test_zero_blocks_are_nearly_free():
     values = np.zeros((1000, 128), np.int64)
     assert len(pack_matrix(values)) == -(-2000 // 192)
     values[[0, 96, 97, 500, 999]] = generate_integers((5, 128), 24)
-    packed, target = pack_matrix(values.copy()), np.zeros_like(values)
+    packed = pack_matrix(values.copy())
+    target = np.zeros_like(values)
     assert len(packed) <= 10 * (1 + 8 * 24) + 13
     add_packed_integers(target, packed)
     assert np.array_equal(target, values)

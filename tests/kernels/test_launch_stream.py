@@ -34,7 +34,9 @@ def start_shift(stream, target, source, limit):
 
 
 def test_each_launch_and_callback_sees_the_earlier_launches_complete():
-    stream, rows, sums = LaunchStream(), np.zeros((2001, 64), np.int64), []
+    stream = LaunchStream()
+    rows = np.zeros((2001, 64), np.int64)
+    sums = []
     for index in range(1, len(rows)):
         start_shift(stream, rows[index], rows[index - 1], 10**6)
         if index % 7:
@@ -46,7 +48,9 @@ def test_each_launch_and_callback_sees_the_earlier_launches_complete():
 
 
 def test_a_result_reaches_its_own_stream_whichever_call_joins_the_job():
-    first, second, rows = LaunchStream(), LaunchStream(), np.zeros((4, 64), np.int64)
+    first = LaunchStream()
+    second = LaunchStream()
+    rows = np.zeros((4, 64), np.int64)
     start_shift(first, rows[1], rows[0], 1)
     start_shift(second, rows[2], rows[0], 2)
     start_shift(first, rows[1], rows[0], 2)
@@ -55,19 +59,22 @@ def test_a_result_reaches_its_own_stream_whichever_call_joins_the_job():
 
 
 def test_an_exception_in_a_started_job_is_raised():
-    stream, rows = LaunchStream(), np.zeros((2, 64), np.int64)
+    stream = LaunchStream()
+    rows = np.zeros((2, 64), np.int64)
     with pytest.raises(RuntimeError, match="shift_values raised an exception"):
         start_shift(stream, rows[1], rows[0], 0)
         stream.finish_launches()
 
 
 def test_threads_that_yield_their_cores_in_mid_job_lose_no_work_and_no_overflow():
-    random, tree = np.random.default_rng(0), (np.array([0, 512, 1024]), np.array([0, 1]))
+    random = np.random.default_rng(0)
+    tree = (np.array([0, 512, 1024]), np.array([0, 1]))
     weights = random.standard_normal((1024, 1024), np.float32) / 32
     first = random.standard_normal((300, 1024), np.float32)
 
     def run_chain():
-        stream, values = LaunchStream(), np.full((13, *first.shape), np.nan, np.float32)
+        stream = LaunchStream()
+        values = np.full((13, *first.shape), np.nan, np.float32)
         values[0], sums, flags = first, np.zeros((1024, 1024), np.int64), []
         for index in range(12):
             spiked = first.copy()

@@ -54,7 +54,8 @@ def compute_product(left, right, tree, transpose_right=False, precision=Precisio
     ],
 )
 def test_multiply_equals_the_model(row_count, column_count, length, leaf_length, precision):
-    left, right = create_matrix(1, row_count, length), create_matrix(2, length, column_count)
+    left = create_matrix(1, row_count, length)
+    right = create_matrix(2, length, column_count)
     tree = build_tree(length, leaf_length)
     expected = emulate_multiply(left, right, *tree, precision)
     for transpose_right in (False, True):
@@ -64,7 +65,8 @@ def test_multiply_equals_the_model(row_count, column_count, length, leaf_length,
 @pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 @pytest.mark.parametrize(("left_scale", "right_scale"), [(2.0**-63, 2.0**-63), (2.0**-126, 2**20)])
 def test_denormals_and_signed_zeros_equal_the_model(left_scale, right_scale, precision):
-    left, right = create_matrix(1, 300, 9) * left_scale, create_matrix(2, 9, 300) * right_scale
+    left = create_matrix(1, 300, 9) * left_scale
+    right = create_matrix(2, 9, 300) * right_scale
     tree = build_tree(9, 5)
     expected = emulate_multiply(left, right, *tree, precision)
     assert_equal_bits(compute_product(left, right, tree, precision=precision), expected)
@@ -73,7 +75,8 @@ def test_denormals_and_signed_zeros_equal_the_model(left_scale, right_scale, pre
 @pytest.mark.parametrize(("column_count", "length"), [(1, 1), (65, 37), (291, 1409)])
 @pytest.mark.parametrize("transpose_right", [False, True])
 def test_a_right_operand_in_bfloat16_gives_equal_bits(column_count, length, transpose_right):
-    left, right = create_matrix(1, 7, length), create_matrix(2, length, column_count)
+    left = create_matrix(1, 7, length)
+    right = create_matrix(2, length, column_count)
     tree = build_tree(length, 300)
     expected = compute_product(left, right, tree, precision=Precision.BFLOAT16)
     narrow = encode_bfloat16(right.base)[1:-1, 1:-2]
@@ -85,7 +88,8 @@ def test_a_right_operand_in_bfloat16_gives_equal_bits(column_count, length, tran
     ("precision", "tolerance"), [(Precision.FLOAT32, 1e-6), (Precision.BFLOAT16, 4e-3)]
 )
 def test_multiply_is_close_to_float64(precision, tolerance):
-    left, right = create_matrix(1, 1200, 3000), create_matrix(2, 3000, 700)
+    left = create_matrix(1, 1200, 3000)
+    right = create_matrix(2, 3000, 700)
     expected = left.astype(np.float64) @ right
     actual = compute_product(left, right, build_tree(3000, 512), True, precision)
     assert np.linalg.norm(actual - expected) < tolerance * np.linalg.norm(expected)
@@ -93,8 +97,10 @@ def test_multiply_is_close_to_float64(precision, tolerance):
 
 @pytest.mark.parametrize("precision", FLOAT_PRECISIONS)
 def test_slices_tree_cuts_and_thread_counts_give_equal_bits(precision):
-    left, right = create_matrix(1, 333, 2002), create_matrix(2, 2002, 611)
-    tree, half_tree = build_tree(2002, 300), build_tree(1001, 300)
+    left = create_matrix(1, 333, 2002)
+    right = create_matrix(2, 2002, 611)
+    tree = build_tree(2002, 300)
+    half_tree = build_tree(1001, 300)
     expected = compute_product(left, right, tree, precision=precision)
     part = compute_product(left[101:150], right[:, 7:99], tree, precision=precision)
     assert_equal_bits(part, expected[101:150, 7:99])
@@ -139,7 +145,8 @@ def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count,
 def test_a_wide_gradient_has_the_bits_of_its_parts_and_fits_its_workspace(block_lengths):
     pool.start_threads(3)
     boundaries = np.cumsum([0, *block_lengths])
-    left, right = create_matrix(1, boundaries[-1], 101), create_matrix(2, boundaries[-1], 2050)
+    left = create_matrix(1, boundaries[-1], 101)
+    right = create_matrix(2, boundaries[-1], 2050)
     whole, parts = np.zeros((2, 101, 2050), np.int64)
     accumulate = partial(accumulate_product, precision=Precision.BFLOAT16)
     memory = np.empty(get_packed_left_bytes(whole.shape, len(left)), np.uint8)
@@ -152,7 +159,8 @@ def test_a_wide_gradient_has_the_bits_of_its_parts_and_fits_its_workspace(block_
 
 
 def test_accumulate_product_is_close_to_float64():
-    left, right = create_matrix(1, 1100, 1300), create_matrix(2, 1100, 600)
+    left = create_matrix(1, 1100, 1300)
+    right = create_matrix(2, 1100, 600)
     accumulator = np.zeros((1300, 600), np.int64)
     accumulate_product(accumulator, left, right, np.array([0, 512, 1024, 1100]), LIMIT)
     expected = left.T.astype(np.float64) @ right
@@ -166,8 +174,10 @@ def test_accumulate_product_is_close_to_float64():
     [(0.25, 4), (1.5, 2), (-2.0, 1), (3.0, 1), (4.0, 0), (-4.0, 0), (np.inf, 0), (np.nan, 0)],
 )
 def test_the_mask_gives_the_headroom_of_the_largest_value(value, headroom, position, precision):
-    left, right = np.zeros((3, 13), np.float32), np.zeros((3, 130), np.float32)
-    left[1, position[0]], right[1, position[1]] = value, 1
+    left = np.zeros((3, 13), np.float32)
+    right = np.zeros((3, 130), np.float32)
+    left[1, position[0]] = value
+    right[1, position[1]] = 1
     accumulator = np.zeros((13, 130), np.int64)
     boundaries = np.array([0, 2, 3])
     result = accumulate_product(

@@ -16,12 +16,15 @@ from tests.support.products import FLOAT_PRECISIONS
 
 @pytest.mark.parametrize("seed", range(4))
 def test_segments_cover_the_output_once_and_fit_in_scratch_memory(seed):
-    generator, part_counts = np.random.default_rng(seed), set()
+    generator = np.random.default_rng(seed)
+    part_counts = set()
     for _ in range(150):
         row_count, column_count = (2 ** generator.uniform(0, 11.5, 2)).astype(int).tolist()
-        words, depth = 16 * int(generator.integers(1, 41)), int(generator.choice([0, 1, 3, 9, 64]))
+        words = 16 * int(generator.integers(1, 41))
+        depth = int(generator.choice([0, 1, 3, 9, 64]))
         thread_count = int(generator.integers(1, 70))
-        group_count, accumulate = int(generator.integers(1, 9)), bool(generator.integers(2))
+        group_count = int(generator.integers(1, 9))
+        accumulate = bool(generator.integers(2))
         segments, queues, part_count = matmul_partition.build_partition(
             (row_count, column_count, 4096), (group_count, words, depth), thread_count, accumulate
         )
@@ -48,7 +51,8 @@ def test_segments_cover_the_output_once_and_fit_in_scratch_memory(seed):
 @pytest.mark.parametrize("shape", [(6, 64), (13, 70)])
 def test_threads_that_add_to_the_same_tiles_lose_no_token_block(shape):
     left, right = (np.ones((2**16, count), np.float32) for count in shape)
-    accumulator, boundaries = np.zeros(shape, np.int64), np.arange(0, 2**16 + 1, 16)
+    accumulator = np.zeros(shape, np.int64)
+    boundaries = np.arange(0, 2**16 + 1, 16)
     try:
         pool.start_threads(8)
         for _ in range(50):
@@ -63,11 +67,13 @@ def test_more_threads_than_cores_give_the_same_bits_every_time(precision):
     generator = np.random.default_rng(0)
     left = generator.standard_normal((700, 2800), np.float32)
     right = generator.standard_normal((2800, 200), np.float32)
-    boundaries, merge_counts = np.arange(0, 2801, 350), np.array([0, 1, 0, 2, 0, 1, 0, 3])
+    boundaries = np.arange(0, 2801, 350)
+    merge_counts = np.array([0, 1, 0, 2, 0, 1, 0, 3])
     transposed = left.T.copy()
 
     def compute_products():
-        output, sums = np.empty((700, 200), np.float32), np.zeros((700, 200), np.int64)
+        output = np.empty((700, 200), np.float32)
+        sums = np.zeros((700, 200), np.int64)
         tree = boundaries, merge_counts
         multiply(output, left, right, *tree, transpose_right=False, precision=precision)
         accumulate_product(sums, transposed, right, boundaries, 2.0**60, precision=precision)
@@ -99,7 +105,8 @@ def create_guarded_ones(shape):
 def test_packing_reads_nothing_beyond_the_operands(shape, precision):
     row_count, length, column_count = shape
     tree = np.array([0, length]), np.array([0])
-    left, right = create_guarded_ones(shape[:2]), create_guarded_ones(shape[1:])
+    left = create_guarded_ones(shape[:2])
+    right = create_guarded_ones(shape[1:])
     transposed_left = create_guarded_ones((length, row_count))
     transposed_right = create_guarded_ones((column_count, length))
     outputs = np.zeros((2, row_count, column_count), np.float32)

@@ -17,7 +17,8 @@ def draw_matrix(shape):
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_narrowing_rounds_to_nearest_even_and_keeps_the_neighbors(shape):
-    values, padded = draw_matrix(shape), np.full((shape[0], shape[1] + 3), 7, np.uint16)
+    values = draw_matrix(shape)
+    padded = np.full((shape[0], shape[1] + 3), 7, np.uint16)
     convert_matrix(padded[:, :-3], values)
     assert np.array_equal(padded[:, :-3], values.astype(ml_dtypes.bfloat16).view(np.uint16))
     assert (padded[:, -3:] == 7).all()
@@ -25,7 +26,8 @@ def test_narrowing_rounds_to_nearest_even_and_keeps_the_neighbors(shape):
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_matrix_widens_from_its_own_upper_half(shape):
-    values, target = draw_matrix(shape), np.zeros(shape, np.float32)
+    values = draw_matrix(shape)
+    target = np.zeros(shape, np.float32)
     convert_matrix(get_upper_half(target), values, is_serial=True)
     convert_matrix(target, get_upper_half(target), is_serial=True)
     assert np.array_equal(target, values.astype(ml_dtypes.bfloat16).astype(np.float32))

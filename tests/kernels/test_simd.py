@@ -68,7 +68,8 @@ def test_float_operations_equal_numpy():
 @kernel
 def compute_integers(item: int, scratch: int, output: Int64Matrix, source: Float32Array):
     values = simd.load(np.float32, simd.get_address(source))
-    signed, unsigned = simd.bitcast(np.int32, values), simd.bitcast(np.uint32, values)
+    signed = simd.bitcast(np.int32, values)
+    unsigned = simd.bitcast(np.uint32, values)
     results = (
         simd.convert(np.int64, values),
         simd.convert(np.int64, simd.convert(np.int32, values)),
@@ -99,7 +100,8 @@ def test_integer_operations_equal_numpy():
 
 @kernel
 def transpose_matrix(item: int, scratch: int, output: Float32Matrix, source: Float32Matrix):
-    target, (row_count, column_count) = simd.get_address(output), source.shape
+    target = simd.get_address(output)
+    (row_count, column_count) = source.shape
     address = simd.get_address(source)
     simd.transpose_tile(target, 64, address, source.strides[0], row_count, column_count)
 

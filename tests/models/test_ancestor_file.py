@@ -24,7 +24,8 @@ def read_zeros(chunk, part="weights"):
 
 
 def test_an_export_names_its_steps_until_it_is_replaced(tmp_path):
-    job, directory = build_tiny_job(tmp_path), tmp_path / "model"
+    job = build_tiny_job(tmp_path)
+    directory = tmp_path / "model"
     client = Mock(**{"get_job.return_value": job})
     client.pin_step.return_value = Mock(ancestors=ANCESTORS, warning=None)
     pinned = PinnedStep(client, "job-2")
@@ -37,7 +38,8 @@ def test_an_export_names_its_steps_until_it_is_replaced(tmp_path):
 
 
 def test_a_backup_names_its_steps(tmp_path):
-    job, directory = build_tiny_job(tmp_path), tmp_path / "backup"
+    job = build_tiny_job(tmp_path)
+    directory = tmp_path / "backup"
     manifest = Manifest(9, "0", job, ancestors=ANCESTORS)
     write_backup(manifest, build_graph(job), read_zeros, directory)
     assert read_model(init_from=str(directory)).ancestors == ANCESTORS

@@ -66,7 +66,8 @@ def test_export_rounds_to_nearest_even(tmp_path, dtype):
     job = build_tiny_job(tmp_path)
     export_job(job, tmp_path / "exact")
     export_job(job, tmp_path / "rounded", dtype=dtype)
-    rounded, exact = load_model(tmp_path / "rounded"), load_model(tmp_path / "exact")
+    rounded = load_model(tmp_path / "rounded")
+    exact = load_model(tmp_path / "exact")
     assert rounded.dtype == getattr(torch, dtype)
     assert_same_weights(rounded, exact, rounded.dtype)
 
@@ -102,7 +103,8 @@ def test_random_weights_are_distributed_as_in_transformers(tmp_path, family):
     assert actual.get_input_embeddings().weight[70].any() == (family in ("gpt2", "gpt_neox"))
 
 
-NORM, EMBEDDING = "model.norm.weight", "model.embed_tokens.weight"
+NORM = "model.norm.weight"
+EMBEDDING = "model.embed_tokens.weight"
 
 
 @pytest.fixture
@@ -159,8 +161,10 @@ def test_refuses_missing_and_truncated_weights(checkpoint):
 
 
 def test_a_mutated_header_is_refused_or_loads(checkpoint):
-    path, generator = checkpoint / "model.safetensors", random.Random(0)
-    content, refusal_count = path.read_bytes(), 0
+    path = checkpoint / "model.safetensors"
+    generator = random.Random(0)
+    content = path.read_bytes()
+    refusal_count = 0
     for _ in range(300):
         mutated = bytearray(content)
         offset = generator.randrange(8 + int.from_bytes(content[:8], "little"))
@@ -181,7 +185,8 @@ def test_detects_weights_that_changed_after_submission(checkpoint):
 
 
 def test_export_replaces_only_the_previous_model(tmp_path):
-    job, directory = build_tiny_job(tmp_path), tmp_path / "model"
+    job = build_tiny_job(tmp_path)
+    directory = tmp_path / "model"
     export_job(job, directory, max_shard_bytes=100_000)
     (directory / "notes.txt").write_text("kept")
     export_job(job, directory)
@@ -287,7 +292,8 @@ def test_export_has_a_tokenizer_that_init_from_inherits(tmp_path, family):
     export_job(job, tmp_path / "first")
     export_job(import_job(tmp_path / "first", family), tmp_path / "second")
 
-    tokenizer, text = transformers.AutoTokenizer.from_pretrained(tmp_path / "second"), "Né à 東京\n"
+    tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "second")
+    text = "Né à 東京\n"
     assert tokenizer.encode(text) == list(text.encode())
     assert tokenizer.decode(list(text.encode())) == text
     assert tokenizer.eos_token_id == 0

@@ -59,7 +59,8 @@ def test_a_deposed_writer_does_not_damage_its_successors_backup(
 ):
     """The successor completes the backup just before the first writer calls `late_function`."""
     request = replace(backup_request, url=protocol + backup_request.url)
-    original, is_cancelled = getattr(module, late_function), threading.Event()
+    original = getattr(module, late_function)
+    is_cancelled = threading.Event()
 
     def run_successor_first(*arguments):
         monkeypatch.setattr(module, late_function, original)
@@ -101,7 +102,8 @@ def test_a_staging_directory_of_the_first_release_is_removed(store, backup_reque
 
 
 def test_a_backup_reports_the_checked_steps_without_one(store, backup_request):
-    service, replies = BackupService(store.store, stores.SECRET), queue.Queue()
+    service = BackupService(store.store, stores.SECRET)
+    replies = queue.Queue()
     service.start_backup(replace(backup_request, checked_steps=(1, 2, 3)), replies.put)
     answer = replies.get()
     assert (answer.error, answer.absent_steps) == (None, (1, 2))
@@ -115,7 +117,8 @@ def test_a_check_of_backups_writes_none(store, backup_request, tmp_path):
 
 
 def request_answer(store, request):
-    service, replies = BackupService(store.store, stores.SECRET), queue.Queue()
+    service = BackupService(store.store, stores.SECRET)
+    replies = queue.Queue()
     service.start_backup(request, replies.put)
     answer = replies.get()
     assert answer.error is None

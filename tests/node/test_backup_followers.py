@@ -77,7 +77,8 @@ def store_state(nodes, tmp_path, family="llama", link_count=1):
 
 def delay_leader(monkeypatch, condition):
     """Return the leader's parts. It writes none until `condition(queue)` holds."""
-    take_part, write_part = backup_leader.PartQueue.take_part, PartWriter.write_part
+    take_part = backup_leader.PartQueue.take_part
+    write_part = PartWriter.write_part
     indices = []
 
     def take_late(queue, name):
@@ -134,7 +135,8 @@ def test_followers_upload_their_parts_before_the_manifest(nodes, tmp_path, monke
 def test_the_part_of_a_killed_follower_is_written_by_another_node(nodes, tmp_path, monkeypatch):
     request = store_state(nodes, tmp_path)
     request = replace(request, followers=request.followers[:1])
-    follow_backup, is_killed = nodes[1].server.follow_backup, threading.Event()
+    follow_backup = nodes[1].server.follow_backup
+    is_killed = threading.Event()
 
     def kill_in_second_part(leader):
         def send_report(report):
@@ -234,7 +236,8 @@ def test_an_owner_opens_only_the_files_of_its_chunks(nodes, tmp_path, monkeypatc
     backup = read_backup(request.url)
     job = replace(decompress_value(request.job, Job), initial_state=backup.state)
     graph = build_graph(job)
-    urls, list_file_tensors = [], weights.list_file_tensors
+    urls = []
+    list_file_tensors = weights.list_file_tensors
     monkeypatch.setattr(
         weights, "list_file_tensors", lambda file: urls.append(file.url) or list_file_tensors(file)
     )

@@ -48,10 +48,12 @@ def test_a_link_that_is_swapped_in_after_a_check_redirects_no_write(
     swap_index,
 ):
     """The user wins every race: each check passes, and the link is in place between the checks."""
-    backups, outside = root / "new/backups", root.parent / "outside"
+    backups = root / "new/backups"
+    outside = root.parent / "outside"
     backups.mkdir(parents=True)
     check_indices = iter(range(10**6))
-    staged_paths, outside_files = [], []
+    staged_paths = []
+    outside_files = []
 
     def pass_check(url):
         if next(check_indices) == swap_index:

@@ -52,10 +52,12 @@ def test_a_start_on_a_nearly_full_disk_keeps_the_capacity(
         directory="", controllers=(), secret="", disk_bytes=500, disk_fraction=0.5
     )
     with closing(ChunkStore(tmp_path, "a", 60, pytest.fail)) as store:
-        store.disk.free_bytes, store.disk.total_bytes = 1000, 2000
+        store.disk.free_bytes = 1000
+        store.disk.total_bytes = 2000
         DiskCapacity(store, options)
         wait_until((tmp_path / "capacity.json").exists)
-        store.disk.free_bytes, store.disk.total_bytes = free_bytes, total_bytes
+        store.disk.free_bytes = free_bytes
+        store.disk.total_bytes = total_bytes
         options = replace(options, disk_bytes=free_bytes // 2)
         assert DiskCapacity(store, options).measure_bytes() == expected_bytes
 

@@ -34,7 +34,8 @@ def test_a_start_is_not_given_to_a_standby_that_is_being_reaped():
             supervisor.start_worker(build_start(1), SETTINGS, print)
             supervisor.start_standby(StopWorker(job_id="job", generation=1), SETTINGS)
 
-    zygote, task_group = StubZygote(), asyncio.TaskGroup()
+    zygote = StubZygote()
+    task_group = asyncio.TaskGroup()
     supervisor = Supervisor(zygote, MemoryMeter([]), task_group)
     asyncio.run(restart_job())
     assert zygote.fork_count == 2

@@ -88,7 +88,8 @@ def test_a_rerun_with_another_name_extends_the_authority(tmp_path):
         return subprocess.run(command, input=content, capture_output=True).returncode == 0
 
     run_init(tmp_path / "site")
-    old_path, new_path = tmp_path / "old.crt", tmp_path / "site/ca.crt"
+    old_path = tmp_path / "old.crt"
+    new_path = tmp_path / "site/ca.crt"
     old_path.write_bytes(new_path.read_bytes())
     run_init(tmp_path / "site", "--dns-name", "added.example")
     host = next(tmp_path.glob("site/controller-*/host.crt")).read_bytes()

@@ -23,7 +23,8 @@ def test_first_job_lost_disks_and_a_wiped_etcd_member(servers, tmp_path):
         for role in ("etcd", "controller", "node"):
             servers.start_service(address, role)
     wait_until(lambda: servers.wait_for_problems(set())["nodes"] == "3 connected, on 3 hosts")
-    job_path, output = write_job_file(tmp_path / "job", steps=120), tmp_path / "output"
+    job_path = write_job_file(tmp_path / "job", steps=120)
+    output = tmp_path / "output"
     submit = ("submit", job_path, "--strategy", "data", "--wait", "--output", output)
     job_id = run_command(*submit, environment=servers.environment).stdout.strip()
     reference = run_reference(job_path)

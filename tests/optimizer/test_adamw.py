@@ -25,7 +25,8 @@ from tests.support.rowwise import generate_matrix
 from tests.support.sharding import use_threads
 
 TARGET_TOKENS = 300
-ROWS, COLUMNS = build_dimension("rows", 131, 64), build_dimension("columns", 75, 64)
+ROWS = build_dimension("rows", 131, 64)
+COLUMNS = build_dimension("columns", 75, 64)
 PARAMETERS = [Parameter("matrix", ROWS, COLUMNS, 0.0, 1.0), Parameter("vector", ROWS, None, 1.0, 0)]
 CHUNKS = [Chunk(number, item, item.region) for number, item in enumerate(PARAMETERS)]
 
@@ -53,7 +54,8 @@ def apply_step(job, step, states, accumulators):
 @pytest.mark.parametrize(("scale", "target_tokens"), [(2.0, 2**40), (2.0**30, 77), (2.0**62, 1)])
 def test_convert_gradient(size, scale, target_tokens):
     integers = generate_accumulator(size, size + 1, scale)
-    accumulator, gradient = integers.copy(), np.full(size + 1, 9.0, np.float32)
+    accumulator = integers.copy()
+    gradient = np.full(size + 1, 9.0, np.float32)
     (square_sum,) = convert_gradients([(gradient[:size], accumulator[:size])], target_tokens)
     expected = integers[:size] / 2.0**FIXED_POINT_BITS / target_tokens
     np.testing.assert_allclose(gradient[:size], expected, rtol=6e-8)
@@ -81,7 +83,8 @@ def test_metrics_are_means_over_target_tokens(tmp_path):
 )
 def test_steps_match_pytorch(tmp_path, overrides):
     settings = Optimizer(learning_rate=0.01, **overrides)
-    job, states = build_tiny_job(tmp_path, last_step=20, optimizer=settings), build_states()
+    job = build_tiny_job(tmp_path, last_step=20, optimizer=settings)
+    states = build_states()
     tensors = [torch.tensor(state.weights, dtype=torch.float64) for state in states]
     groups = [
         {"params": tensors[:1], "weight_decay": settings.weight_decay},
@@ -107,7 +110,8 @@ def test_steps_match_pytorch(tmp_path, overrides):
 
 def test_zero_gradient_only_decays_matrices(tmp_path):
     settings = Optimizer(learning_rate=0.5, weight_decay=1.0, epsilon=1e-60)
-    states, initial = build_states(), build_states()
+    states = build_states()
+    initial = build_states()
     accumulators = [np.zeros(len(state.weights), np.int64) for state in states]
     apply_step(build_tiny_job(tmp_path, optimizer=settings), 1, states, accumulators)
     assert np.array_equal(states[0].weights, initial[0].weights / 2)
@@ -115,7 +119,8 @@ def test_zero_gradient_only_decays_matrices(tmp_path):
 
 
 def test_bits_do_not_depend_on_the_thread_count(tmp_path):
-    job, results = build_tiny_job(tmp_path), set()
+    job = build_tiny_job(tmp_path)
+    results = set()
     for thread_count in (5, 2, 1):
         states = build_states()
         accumulators = [generate_accumulator(0, len(state.weights), 2.0**40) for state in states]

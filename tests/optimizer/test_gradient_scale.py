@@ -54,7 +54,8 @@ def corrupt_values(failpoint, value, count=1):
 
 def misread_embedding_gradient(monkeypatch, value):
     """Let the first unscaled pass read `value` for one element, which stays intact in memory."""
-    remaining, copies = threading.Semaphore(), []
+    remaining = threading.Semaphore()
+    copies = []
     accumulate_rows = embedding.accumulate_rows
 
     def handle_pass(context, values):
@@ -74,7 +75,8 @@ def misread_embedding_gradient(monkeypatch, value):
 
 def sample_other_passes(monkeypatch, attempt_count):
     """Recompute all passes but the embedding's, whatever the time. Return the list of slices."""
-    check_type, sampled_slices = recomputation.RecomputationCheck, []
+    check_type = recomputation.RecomputationCheck
+    sampled_slices = []
     choose_slices = check_type._choose_slices
 
     def choose_other_slices(check, call, operator, count):

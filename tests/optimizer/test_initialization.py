@@ -12,7 +12,8 @@ from soapstone.graph.tensor import Parameter, Region
 from soapstone.optimizer.initialization import initialize_weights
 from tests.support.sharding import use_threads
 
-ROW_COUNT, COLUMN_COUNT = 1000, 1001
+ROW_COUNT = 1000
+COLUMN_COUNT = 1001
 
 
 def build_weights(name="weight", seed=1, mean=0.0, deviation=1.0, rows=range(ROW_COUNT)):

@@ -22,7 +22,8 @@ def test_existing_backups_are_not_named_as_missing(is_deleted, monkeypatch):
     update_checkpoint(world, job_id, backup_url="/backups", backup_every=5)
     world.run_until(lambda: world.get_status(job_id).missing_backup_count > 1)
     monkeypatch.setattr(JobFollower, "_record_plan", Mock())
-    client, display = Mock(get_status=world.get_status, get_history=lambda *_: []), Mock()
+    client = Mock(get_status=world.get_status, get_history=lambda *_: [])
+    display = Mock()
     follower = JobFollower(client, job_id, world.coordinator.jobs[job_id].job, None, display)
     for _ in range(3):
         follower.poll()

@@ -228,7 +228,8 @@ def test_reference_never_has_files_of_two_runs(monkeypatch):
     """Each state before a move is one that a kill would leave."""
     assert invoke_command(f"{REFERENCE}1") is None
     write_json(Path("run/summary.json"), Summary(1.0, 1.0, 1, 0))
-    old_files, copies = read_relative_tree(Path("run")), []
+    old_files = read_relative_tree(Path("run"))
+    copies = []
 
     def copy_before_calls(owner, name):
         function = getattr(owner, name)
@@ -252,7 +253,8 @@ def test_reference_never_has_files_of_two_runs(monkeypatch):
 
 def test_a_pin_is_renewed_while_nothing_is_read(monkeypatch):
     monkeypatch.setattr(export, "RENEWAL_SECONDS", 0.01)
-    client, renewals = MagicMock(), threading.Semaphore(0)
+    client = MagicMock()
+    renewals = threading.Semaphore(0)
     client.pin_step.return_value.warning = None
     with export.PinnedStep(client, "job-1"):
         client.pin_step.side_effect = lambda *_: renewals.release() or client.pin_step.return_value
@@ -271,7 +273,8 @@ def test_the_pause_timeout_ends_no_running_attempt(tmp_path):
 
 @pytest.mark.parametrize("later_values", [{"nodes": ()}, {"generation": 2}])
 def test_the_pause_timeout_applies_once_that_attempt_has_ended(later_values):
-    timer, computing = PauseTimer(0, 120), build_status(step=0, nodes=("node0",))
+    timer = PauseTimer(0, 120)
+    computing = build_status(step=0, nodes=("node0",))
     later = replace(computing, **later_values)
     assert not timer.has_expired(1000, computing)
     assert not timer.has_expired(1001, later)

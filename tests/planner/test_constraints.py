@@ -19,7 +19,8 @@ def describe_constrained_job(constraints):
 
 
 def test_constraints_hold_through_repairs():
-    job, plan = describe_constrained_job(CONSTRAINTS), None
+    job = describe_constrained_job(CONSTRAINTS)
+    plan = None
     operators = build_graph(job).operators
     for node_count in (7, 5, 2, 6):
         plan = plan_job(job, describe_cluster(node_count), previous=plan)
@@ -50,7 +51,8 @@ def test_impossible_constraints_are_refused(constraints, message):
 
 
 def test_a_named_strategy_or_a_given_plan_must_comply():
-    job, cluster = describe_constrained_job(PlanConstraints(stages=2)), describe_cluster(2)
+    job = describe_constrained_job(PlanConstraints(stages=2))
+    cluster = describe_cluster(2)
     assert len(plan_job(job, cluster, "pipeline").strategy.stages) == 2
     given = plan_job(replace(job, plan=PlanConstraints()), cluster, "data")
     with pytest.raises(InputError, match=r"plan\.stages = 2: the plan has 1 stages"):

@@ -57,14 +57,16 @@ def test_the_log_leaves_space_for_the_first_step_after_the_loss_of_a_node():
 
 
 def test_an_interval_that_the_job_sets_must_fit_the_disks():
-    job, cluster = describe_job(), describe_cluster(2, disk_bytes=TINY_DISK_BYTES)
+    job = describe_job()
+    cluster = describe_cluster(2, disk_bytes=TINY_DISK_BYTES)
     check_fit(job, cluster)
     with pytest.raises(InputError, match="of disk"):
         check_fit(replace(job, checkpoint=Checkpoint(snapshot_every=8)), cluster)
 
 
 def test_a_plan_keeps_its_interval_unless_the_job_sets_one():
-    job, cluster = describe_job(), describe_cluster(2)
+    job = describe_job()
+    cluster = describe_cluster(2)
     plan = replace(plan_job(job, cluster, "data"), snapshot_interval=6)
     assert adapt_plan(job, cluster, plan).snapshot_interval == 6
     forced_job = replace(job, checkpoint=Checkpoint(snapshot_every=1))

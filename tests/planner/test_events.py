@@ -21,10 +21,12 @@ def test_each_slowed_load_is_the_fastest_on_a_saturated_resource(seed):
         Load({r: generator.random() for r in generator.sample(range(12), 3)}, generator.random())
         for _ in range(generator.randint(2, 40))
     ]
-    speeds, shares = solve_max_min(loads, 12), np.zeros((len(loads), 12))
+    speeds = solve_max_min(loads, 12)
+    shares = np.zeros((len(loads), 12))
     for row, load in zip(shares, loads, strict=True):
         row[load.resources] = load.weights
-    used, fastest = speeds @ shares, (speeds[:, None] * (shares > 0)).max(axis=0)
+    used = speeds @ shares
+    fastest = (speeds[:, None] * (shares > 0)).max(axis=0)
     assert used.max() <= 1 + 1e-6
     for load, speed in zip(loads, speeds, strict=True):
         bottlenecks = [r for r in load.resources if used[r] > 1 - 1e-6]
@@ -46,7 +48,8 @@ def test_speeds_change_when_flows_start_and_end(contention, starts, ends):
 
 def test_a_solve_interval_changes_the_result_little():
     def measure_seconds(solve_interval):
-        generator, graph = random.Random(1), ActivityGraph(8)
+        generator = random.Random(1)
+        graph = ActivityGraph(8)
         for index in range(600):
             usage = {resource: generator.random() for resource in generator.sample(range(8), 2)}
             graph.add_activity(Load(usage), [index - 12] if index >= 12 else [])

@@ -16,7 +16,8 @@ from tests.support.planning import GIB, describe_cluster, describe_job
 
 @pytest.fixture(scope="module")
 def explained():
-    job, cluster = describe_job(1024, 8), describe_cluster(4, memory_bytes=int(1.5 * GIB))
+    job = describe_job(1024, 8)
+    cluster = describe_cluster(4, memory_bytes=int(1.5 * GIB))
     plan = plan_job(job, cluster, "pipeline")
     return plan, explain_plan(simulate_plan(job, cluster, plan))
 
@@ -56,7 +57,8 @@ def test_baselines_are_listed_with_those_that_do_not_fit(explained):
 
 
 def test_splits_are_named_by_their_dimensions():
-    job, cluster = describe_job(layer_count=1), describe_cluster(2)
+    job = describe_job(layer_count=1)
+    cluster = describe_cluster(2)
     plan = plan_job(job, cluster, "tensor")
     (stage,) = explain_plan(simulate_plan(job, cluster, plan)).stages
     assert (stage.splits["vocabulary in 2 parts"], stage.splits["heads in 2 parts"]) == (2, 4)

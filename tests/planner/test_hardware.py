@@ -20,7 +20,8 @@ def build_hardware():
     ],
 )
 def test_a_transfer_uses_only_the_links_that_it_crosses(target, expected):
-    hardware, usage = build_hardware(), create_usage()
+    hardware = build_hardware()
+    usage = create_usage()
     hardware.add_transfer(usage, 0, target, 1e9, 0)
     seconds = {hardware.resources[index].kind: value for index, value in usage.items()}
     assert seconds == pytest.approx({"cores": 0.35, "I/O thread": 0.35} | expected)
@@ -28,8 +29,11 @@ def test_a_transfer_uses_only_the_links_that_it_crosses(target, expected):
 
 @pytest.mark.parametrize("is_outbound", [False, True])
 def test_a_collective_equals_its_transfers(is_outbound):
-    hardware, collective, pairwise = build_hardware(), create_usage(), create_usage()
-    nodes, transfers = [0, 1, 2, 5], {0: (1e6, 1), 3: (5e6, 2), 5: (2e6, 7), 7: (3e6, 1)}
+    hardware = build_hardware()
+    collective = create_usage()
+    pairwise = create_usage()
+    nodes = [0, 1, 2, 5]
+    transfers = {0: (1e6, 1), 3: (5e6, 2), 5: (2e6, 7), 7: (3e6, 1)}
     hardware.add_collective(collective, nodes, transfers, is_outbound)
     for node in nodes:
         for peer, sizes in transfers.items():

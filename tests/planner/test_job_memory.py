@@ -47,7 +47,8 @@ def test_a_given_plan_whose_owners_do_not_fit_is_refused():
 
 
 def test_a_huge_micro_batch_is_refused_without_lowering(monkeypatch):
-    job, cluster = describe_job(), describe_cluster(2)
+    job = describe_job()
+    cluster = describe_cluster(2)
     plan = plan_job(job, cluster, "tensor")
     plan = replace(plan, strategy=replace(plan.strategy, micro_batch_tokens=1 << 24))
     monkeypatch.delattr("soapstone.planner.assembly.lower_strategy")
@@ -70,7 +71,8 @@ def test_the_search_matches_a_baseline_at_its_least_memory(
     job = describe_job(
         *shape, vocabulary_size=8000, sequence_length=sequence_length, batch_size=batch_size
     )
-    refused_bytes, fitting_bytes = 0, 1 << 30
+    refused_bytes = 0
+    fitting_bytes = 1 << 30
     while fitting_bytes - refused_bytes > 1 << 20:
         memory_bytes = (refused_bytes + fitting_bytes) // 2
         try:

@@ -10,7 +10,8 @@ from soapstone.planner.problem import Problem
 from soapstone.spec.job import EpochOrder, Mixture, MixturePhase, SampleSource
 from tests.support.planning import describe_cluster, describe_job
 
-SOURCE_COUNT, PHASE_COUNT = 200, 100
+SOURCE_COUNT = 200
+PHASE_COUNT = 100
 
 
 def test_an_interleaving_keeps_only_the_trees_of_recent_phases():

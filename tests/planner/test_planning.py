@@ -25,7 +25,8 @@ NAMES = ("data", "fsdp", "pipeline", "tensor", "3d", "random", "search")
 
 def check_plan(job, cluster, plan):
     """Check that `plan` runs, and that each worker's arena is within the prediction."""
-    graph, owners = build_graph(job), plan.list_owners()
+    graph = build_graph(job)
+    owners = plan.list_owners()
     check_strategy(job, graph, plan.strategy, len(plan.nodes))
     check_schedule(plan.strategy, plan.schedule)
     lowering = lower_strategy(job, graph, plan.strategy)
@@ -78,7 +79,8 @@ def test_baselines_have_their_shapes(name, shape):
 
 def test_owners_compute_with_their_chunks():
     simulated = find_plan(describe_job(), describe_cluster(4), "pipeline")
-    owners, graph = simulated.plan.list_owners(), simulated.problem.graph
+    owners = simulated.plan.list_owners()
+    graph = simulated.problem.graph
     operators = iter(graph.operators)
     for stage in simulated.plan.strategy.stages:
         parameters = [
@@ -90,7 +92,8 @@ def test_owners_compute_with_their_chunks():
 
 @pytest.mark.parametrize("memory_bytes", [int(1.3 * GIB), 2 * GIB])
 def test_a_model_larger_than_a_node_fits_on_several(memory_bytes):
-    job, cluster = describe_job(1024, 12), describe_cluster(6, memory_bytes=memory_bytes)
+    job = describe_job(1024, 12)
+    cluster = describe_cluster(6, memory_bytes=memory_bytes)
     check_fit(job, cluster)
     check_plan(job, cluster, plan_job(job, cluster))
     with pytest.raises(InputError, match=r"node\d needs [\d.]+ GiB of memory and has [\d.]+ GiB"):
@@ -122,7 +125,8 @@ def test_a_job_that_cannot_fit_is_refused_with_both_figures(field, kind):
 
 
 def test_kept_checkpoints_count_against_the_disk():
-    job, cluster = describe_job(), describe_cluster(2, disk_bytes=GIB)
+    job = describe_job()
+    cluster = describe_cluster(2, disk_bytes=GIB)
     check_fit(job, cluster)
     with pytest.raises(InputError, match="of disk"):
         check_fit(replace(job, checkpoint=Checkpoint(keep_every=10, keep_latest=5)), cluster)
@@ -145,8 +149,10 @@ def test_a_small_disk_owns_only_what_it_holds():
 
 @pytest.mark.parametrize("name", NAMES)
 def test_a_repair_moves_little_more_than_the_lost_chunks(name):
-    job, cluster = describe_job(batch_size=56), describe_cluster(8)
-    previous, survivors = plan_job(job, cluster, name), remove_nodes(cluster, 2)
+    job = describe_job(batch_size=56)
+    cluster = describe_cluster(8)
+    previous = plan_job(job, cluster, name)
+    survivors = remove_nodes(cluster, 2)
     plan = plan_job(job, survivors, previous=previous)
     check_plan(job, survivors, plan)
     pairs = list(zip(list_owner_names(previous), list_owner_names(plan), strict=True))
@@ -164,7 +170,8 @@ def test_a_repair_uses_new_nodes():
 
 
 def test_a_repair_without_a_change_keeps_the_owners():
-    job, cluster = describe_job(), describe_cluster(4)
+    job = describe_job()
+    cluster = describe_cluster(4)
     previous = plan_job(job, cluster)
     assert plan_job(job, cluster, previous=previous).owners == previous.owners
 
@@ -180,7 +187,8 @@ def test_a_plan_file_is_mapped_to_other_nodes():
 
 
 def test_an_invalid_plan_file_is_refused():
-    job, cluster = describe_job(), describe_cluster(3)
+    job = describe_job()
+    cluster = describe_cluster(3)
     plan = plan_job(job, cluster, "pipeline")
     for arguments, message in [
         ((job, describe_cluster(2), plan), "needs 3 nodes"),

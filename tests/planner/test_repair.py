@@ -15,7 +15,8 @@ from tests.support.planning import (
 
 @pytest.mark.parametrize("name", ["search", "fsdp", "pipeline"])
 def test_a_repair_is_not_simulated_and_its_estimate_is_close(monkeypatch, name):
-    job, survivors = describe_job(batch_size=56), describe_cluster(7)
+    job = describe_job(batch_size=56)
+    survivors = describe_cluster(7)
     previous = plan_job(job, describe_cluster(8), name)
     with monkeypatch.context() as patch:
         for module in (finalists, planning):
@@ -38,14 +39,16 @@ def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
 
 
 def test_a_spare_node_takes_the_role_of_a_lost_one():
-    job, cluster = describe_job(batch_size=48), describe_cluster(9)
+    job = describe_job(batch_size=48)
+    cluster = describe_cluster(9)
     previous = build_two_groups(job, cluster.select_nodes(cluster.nodes[:8]), 2)
     plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
     assert list_replica_names(plan) == [["node1", "node8"], list_replica_names(previous)[1]]
 
 
 def test_a_low_prediction_of_the_previous_plan_causes_no_reshape():
-    job, cluster = describe_job(batch_size=56), describe_cluster(9)
+    job = describe_job(batch_size=56)
+    cluster = describe_cluster(9)
     previous = plan_job(job, describe_cluster(8), "data")
     previous = replace(previous, predicted=replace(previous.predicted, step_seconds=1e-3))
     plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
@@ -53,7 +56,8 @@ def test_a_low_prediction_of_the_previous_plan_causes_no_reshape():
 
 
 def test_a_group_that_loses_its_only_replica_gets_one_from_another_group(monkeypatch):
-    job, cluster = describe_job(batch_size=48), describe_cluster(8)
+    job = describe_job(batch_size=48)
+    cluster = describe_cluster(8)
     previous = build_two_groups(job, cluster, 1)
     monkeypatch.setattr(repair, "_RESHAPE_PENALTY", 10)
     plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
@@ -63,14 +67,16 @@ def test_a_group_that_loses_its_only_replica_gets_one_from_another_group(monkeyp
 
 def test_a_repair_gives_way_to_a_much_faster_shape():
     job = describe_job(batch_size=56)
-    previous, survivors = plan_job(job, describe_cluster(8), "tensor"), describe_cluster(7)
+    previous = plan_job(job, describe_cluster(8), "tensor")
+    survivors = describe_cluster(7)
     plan = simulate_plan(job, survivors, plan_job(job, survivors, previous=previous)).plan
     assert plan.predicted.step_seconds < 1.05 * plan_job(job, survivors).predicted.step_seconds
 
 
 def test_a_large_cluster_chooses_new_owners_for_a_new_shape(monkeypatch):
     job = describe_job(batch_size=48)
-    previous, cluster = plan_job(job, describe_cluster(8), "tensor"), describe_cluster(7)
+    previous = plan_job(job, describe_cluster(8), "tensor")
+    cluster = describe_cluster(7)
     monkeypatch.setattr(repair, "_LARGE_NODE_COUNT", 6)
     plan = plan_job(job, cluster, previous=previous)
     assert plan.owners == build_plan(job, cluster, plan.strategy).owners

@@ -35,7 +35,8 @@ def get_step_seconds(job, cluster, name="search", seconds=None):
 
 def list_two_node_strategies(problem):
     """Yield every budget, cut and node order, and the cuts by tokens and by features."""
-    count, builder = len(problem.graph.operators), Explorer(problem, "tensor").builder
+    count = len(problem.graph.operators)
+    builder = Explorer(problem, "tensor").builder
     for tokens in list_token_budgets(problem.job):
         yield Strategy((Stage((Split(),) * count, ((0,), (1,))),), tokens)
         (tensor,) = builder.get_styles(2, tokens).get_frontier(Recomputation.NONE)
@@ -86,13 +87,15 @@ def test_a_fast_rank_gets_more_shards_of_a_single_sample():
 
 
 def test_the_same_seed_gives_the_same_plan():
-    job, cluster = describe_job(layer_count=3), CLUSTERS["mixed speeds"]
+    job = describe_job(layer_count=3)
+    cluster = CLUSTERS["mixed speeds"]
     first, second = (plan_job(job, cluster, search_seed=3) for _ in range(2))
     assert replace(first, search_seconds=0) == replace(second, search_seconds=0)
 
 
 def test_more_time_never_gives_a_slower_plan():
-    job, cluster = describe_job(layer_count=2, batch_size=8), CLUSTERS["slow network"]
+    job = describe_job(layer_count=2, batch_size=8)
+    cluster = CLUSTERS["slow network"]
     seconds = [get_step_seconds(job, cluster, seconds=budget) for budget in (0, 0.3, 0.8, 2)]
     assert seconds == sorted(seconds, reverse=True)
     assert seconds[-1] < seconds[0]
@@ -115,7 +118,8 @@ def test_max_nodes_selects_the_fast_generation():
 
 @pytest.mark.parametrize("name", ["search", *BASELINE_NAMES])
 def test_no_plan_beats_the_lower_bound(name):
-    job, cluster = describe_job(layer_count=2, batch_size=10), CLUSTERS["mixed speeds"]
+    job = describe_job(layer_count=2, batch_size=10)
+    cluster = CLUSTERS["mixed speeds"]
     predicted = plan_job(job, cluster, name).predicted
     assert 0 < predicted.lower_bound_seconds < predicted.step_seconds
     assert name != "search" or predicted.step_seconds < 2 * predicted.lower_bound_seconds
@@ -142,15 +146,18 @@ def test_moves_keep_strategies_valid_and_groups_disjoint(mean_sample_tokens):
     explorer = Explorer(problem := Problem(job, cluster), "search")
     explorer.explore(0)
     ((layout, shape, *_),) = explorer.candidates.values()
-    space, random = Space(problem, "search", 8), Random(0)
+    space = Space(problem, "search", 8)
+    random = Random(0)
     proposer = Proposer(explorer.builder, random)
     proposer.saves_memory = True
-    widths, stage_counts = set(), set()
+    widths = set()
+    stage_counts = set()
     for index in range(600):
         if index % 20 == 19:
             other = random.choice(space.list_neighbors(shape, saves_memory=True))
             if built := explorer.builder.build_layout(other):
-                layout, shape = built, other
+                layout = built
+                shape = other
         layout = proposer.propose_layout(layout, shape) or layout
         check_strategy(job, problem.graph, layout.build_strategy(problem.hardware), 8)
         nodes = [node for group in layout.list_groups() for node in group.nodes]
@@ -173,7 +180,8 @@ def test_groups_mix_slow_and_fast_nodes_if_their_speeds_are_uncertain(speed_devi
 
 def test_the_estimate_of_data_parallelism_has_no_wait_for_slots():
     problem = Problem(describe_job(layer_count=1), describe_cluster(2))
-    explorer, shape = Explorer(problem, "search"), Shape(1, 256, 2)
+    explorer = Explorer(problem, "search")
+    shape = Shape(1, 256, 2)
     layout, _, estimate, *_ = explorer.add_layout(explorer.builder.build_layout(shape), shape)
     simulation = simulate_strategy(problem, layout.build_strategy(problem.hardware), {}).simulation
     assert estimate.step_seconds == pytest.approx(simulation.step_seconds, rel=0.05)

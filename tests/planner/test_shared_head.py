@@ -46,7 +46,8 @@ def test_a_sample_of_the_replicas_predicts_the_whole_step(problem, monkeypatch):
 
 
 def test_a_repair_keeps_the_head_on_all_nodes(problem):
-    job, cluster = problem.job, problem.hardware.cluster
+    job = problem.job
+    cluster = problem.hardware.cluster
     previous = build_plan(job, cluster, build_layout(problem, 4).build_strategy(problem.hardware))
     plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
     assert len(plan.strategy.stages) == 9

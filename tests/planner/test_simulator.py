@@ -41,7 +41,8 @@ def test_data_parallel_traffic_is_weights_gradients_and_the_second_copy():
 
 
 def test_a_replica_without_micro_batches_still_receives_its_weights():
-    job, cluster = describe_job(is_tied=True, checkpoint=FULL_STATE), describe_cluster(2)
+    job = describe_job(is_tied=True, checkpoint=FULL_STATE)
+    cluster = describe_cluster(2)
     strategy = replace(plan_job(job, cluster, "data").strategy, micro_batch_tokens=24 * 256)
     simulated = simulate_plan(job, cluster, build_plan(job, cluster, strategy))
     assert simulated.simulation.shares == [[1, 0]]
@@ -60,7 +61,8 @@ def test_pipeline_traffic_is_the_activations_that_cross_the_cut():
 
 
 def test_a_capped_uplink_bounds_the_step_only_with_contention():
-    job, cluster = describe_job(), describe_cluster(12, nodes_per_rack=6, uplink_gbit_s=1.0)
+    job = describe_job()
+    cluster = describe_cluster(12, nodes_per_rack=6, uplink_gbit_s=1.0)
     simulated = find_plan(job, cluster, "data")
     uplink_seconds = get_link_bytes(simulated, "uplink out", "rack0", 1.0) * 8e-9
     assert simulated.plan.predicted.step_seconds >= 0.98 * uplink_seconds
@@ -74,7 +76,8 @@ def test_a_plan_tells_its_workers_whether_uplinks_are_limited(gbit_s, expected):
 
 
 def test_rack_leaders_relieve_the_uplink():
-    job, cluster = describe_job(), describe_cluster(12, nodes_per_rack=6, uplink_gbit_s=1.0)
+    job = describe_job()
+    cluster = describe_cluster(12, nodes_per_rack=6, uplink_gbit_s=1.0)
     direct = plan_job(job, cluster, "data")
     strategy = replace(direct.strategy, gradient_exchange="rack", racks=(0,) * 6 + (1,) * 6)
     relayed = build_plan(job, cluster, strategy)
@@ -82,14 +85,16 @@ def test_rack_leaders_relieve_the_uplink():
 
 
 def test_nodes_of_one_host_share_its_interface():
-    job, separate = describe_job(), describe_cluster(12, network_gbit_s=0.5)
+    job = describe_job()
+    separate = describe_cluster(12, network_gbit_s=0.5)
     shared = describe_cluster(12, network_gbit_s=0.5, host=[f"h{i // 4}" for i in range(12)])
     plan = plan_job(job, separate, "data")
     assert get_step_seconds(job, shared, plan) > 2 * plan.predicted.step_seconds
 
 
 def test_sending_takes_the_cpu_of_a_single_core_node():
-    job, cheap = describe_job(), describe_cluster(4, network_cpu_seconds_per_gb=0.0)
+    job = describe_job()
+    cheap = describe_cluster(4, network_cpu_seconds_per_gb=0.0)
     simulated = find_plan(job, cheap, "data")
     cpu_seconds = 2 * 4e-9 * get_link_bytes(simulated, "NIC out", "host0", 10)
     costly = describe_cluster(4, network_cpu_seconds_per_gb=4.0)
@@ -126,9 +131,11 @@ def test_faster_bfloat16_products_shorten_only_bfloat16_jobs():
 
 @pytest.mark.parametrize(("tokens", "expected"), [(32 * 256, 1.155), (256, 1.02)])
 def test_uncertain_speeds_cost_the_wait_for_the_slowest_node_unless_work_moves(tokens, expected):
-    job, exact = describe_job(batch_size=256), describe_cluster(8)
+    job = describe_job(batch_size=256)
+    exact = describe_cluster(8)
     strategy = replace(plan_job(job, exact, "data").strategy, micro_batch_tokens=tokens)
-    plan, drifting = build_plan(job, exact, strategy), describe_cluster(8, speed_deviation=0.1)
+    plan = build_plan(job, exact, strategy)
+    drifting = describe_cluster(8, speed_deviation=0.1)
     # The expected maximum of 8 normal variables is 1.42 deviations.
     rise_seconds = get_step_seconds(job, drifting, plan) - plan.predicted.step_seconds
     _, problem, _, simulation = simulate_plan(job, exact, plan)

@@ -23,14 +23,16 @@ def build_data_parallel_plan(job, cluster):
 
 
 def test_one_slow_node_of_32_costs_little_more_than_its_capacity():
-    job, cluster = describe_job(batch_size=512), describe_cluster(32)
+    job = describe_job(batch_size=512)
+    cluster = describe_cluster(32)
     plan = build_data_parallel_plan(job, cluster)
     seconds = predict_running_step(job, scale_cluster(cluster, {"node5": Speed(1 / 3)}), plan)
     assert seconds < 1.1 * plan.predicted.step_seconds * 32 / (31 + 1 / 3)
 
 
 def test_shares_are_in_proportion_to_speed():
-    job, cluster = describe_job(batch_size=48), describe_cluster(3)
+    job = describe_job(batch_size=48)
+    cluster = describe_cluster(3)
     plan = build_data_parallel_plan(job, cluster)
     slowed = scale_cluster(cluster, {"node0": Speed(1 / 3), "node1": Speed(2 / 3)})
     (shares,) = simulate_plan(job, slowed, plan).simulation.shares
@@ -39,14 +41,16 @@ def test_shares_are_in_proportion_to_speed():
 
 
 def test_the_running_plan_is_simulated_as_the_planner_did():
-    job, cluster = describe_job(), describe_cluster(4)
+    job = describe_job()
+    cluster = describe_cluster(4)
     plan = plan_job(job, cluster, "3d")
     assert predict_running_step(job, cluster, plan) == pytest.approx(plan.predicted.step_seconds)
 
 
 @pytest.mark.parametrize("speed", [Speed(cpu=0.001), Speed(link=1e-4), Speed(disk=1e-4)])
 def test_a_very_slow_node_costs_no_more_than_its_absence(speed):
-    job, cluster = describe_job(), describe_cluster(5)
+    job = describe_job()
+    cluster = describe_cluster(5)
     plan = search_nodes(job, scale_cluster(cluster, {"node4": speed})).plan
     without = plan_job(job, describe_cluster(4))
     assert plan.predicted.step_seconds <= without.predicted.step_seconds
@@ -59,7 +63,8 @@ def test_eviction_respects_min_nodes():
 
 
 def test_replicas_of_a_short_pipeline_hold_the_micro_batches_of_a_straggler():
-    job, cluster = describe_job(512, 12, batch_size=52), describe_cluster(96)
+    job = describe_job(512, 12, batch_size=52)
+    cluster = describe_cluster(96)
     strategy = plan_job(job, describe_cluster(6), "pipeline").strategy
     stages = tuple(
         replace(stage, replicas=tuple((16 * index + offset,) for offset in range(16)))

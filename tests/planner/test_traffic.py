@@ -21,10 +21,8 @@ def count_exchanged_bytes(job, cluster, strategy):
 
 
 def test_host_relays_send_each_chunk_once_to_each_other_host():
-    job, cluster = (
-        describe_job(is_tied=True, checkpoint=FULL_STATE),
-        describe_cluster(12, host=HOSTS),
-    )
+    job = describe_job(is_tied=True, checkpoint=FULL_STATE)
+    cluster = describe_cluster(12, host=HOSTS)
     plan, problem, *_ = find_plan(job, cluster, "data")
     element_bytes = 4 - rates.DELTA_SAVED_BYTES + rates.PACKED_GRADIENT_BYTES
     copy_bytes = problem.graph.parameter_count * element_bytes
@@ -38,7 +36,8 @@ def test_host_relays_send_each_chunk_once_to_each_other_host():
 
 @pytest.mark.parametrize("is_packed", [True, False])
 def test_bfloat16_halves_the_weights_of_products(is_packed):
-    job, cluster = describe_job(is_tied=True, checkpoint=FULL_STATE), describe_cluster(2)
+    job = describe_job(is_tied=True, checkpoint=FULL_STATE)
+    cluster = describe_cluster(2)
     plan, problem, *_ = find_plan(job, cluster, "data")
     strategy = replace(plan.strategy, pack_gradients=is_packed)
     full, halved = (
@@ -51,7 +50,8 @@ def test_bfloat16_halves_the_weights_of_products(is_packed):
 
 
 def test_bfloat16_halves_the_gathered_operands_of_a_tensor_split():
-    job, cluster = describe_job(checkpoint=FULL_STATE), describe_cluster(2)
+    job = describe_job(checkpoint=FULL_STATE)
+    cluster = describe_cluster(2)
     strategy = plan_job(job, cluster, "tensor").strategy
     full, halved = (
         count_exchanged_bytes(replace(job, precision=precision), cluster, strategy)

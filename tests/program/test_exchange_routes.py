@@ -18,8 +18,10 @@ RACKS = tuple(node // 9 for node in range(WORKER_COUNT))
 
 @pytest.mark.parametrize(("name", "levels"), [("host", [HOSTS]), ("rack", [HOSTS, RACKS])])
 def test_a_chunk_leaves_each_domain_once_and_relays_know_their_children(name, levels):
-    job, generator = describe_job(64, 1), random.Random(0)
-    graph, members = build_graph(job), generator.sample(range(WORKER_COUNT), 17)
+    job = describe_job(64, 1)
+    generator = random.Random(0)
+    graph = build_graph(job)
+    members = generator.sample(range(WORKER_COUNT), 17)
     stage = Stage((Split(),) * len(graph.operators), tuple((node,) for node in members))
     lowering = lower_strategy(job, graph, Strategy((stage,), 256, name, RACKS, HOSTS))
     routes = ExchangeRoutes(lowering)

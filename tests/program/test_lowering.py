@@ -11,7 +11,8 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Phase, Schedule, Split, Stage, Strategy
 from tests.support.jobs import build_tiny_job
 
-TOKENS, HIDDEN_SIZE = 64, 48
+TOKENS = 64
+HIDDEN_SIZE = 48
 
 
 @pytest.fixture(scope="module")

@@ -6,7 +6,8 @@ import numpy as np
 
 from soapstone.program.ownership import ChunkUsers, OwnerLimits, assign_owners, encode_runs
 
-SIZE, AMPLE = 1600, 1 << 40
+SIZE = 1600
+AMPLE = 1 << 40
 
 
 def build_users(nodes, node_count=4):

@@ -22,7 +22,8 @@ from tests.support.policy_cluster import (
 
 def draw_cluster(random):
     """Return wide and overlapping replicas with few slots, and transfers that skip stages."""
-    replicas, links = [], set()
+    replicas = []
+    links = set()
     for stage in range(random.randint(1, 5)):
         width = random.randint(1, 3)
         nodes = random.sample(range(6), width * random.randint(1, 6 // width))
@@ -113,7 +114,8 @@ def test_a_node_without_a_share_gets_it_back_once_its_probe_finds_it_faster():
 
 
 def test_a_slowdown_that_no_probe_sees_is_retried_rarely():
-    cluster, seconds = build_data_parallel(4), []
+    cluster = build_data_parallel(4)
+    seconds = []
     for _ in range(400):
         seconds.append(cluster.run_step(32, lambda node, _: 60.0 if node == 1 else 3.0))
         if not cluster.count_micro_batches()[1]:

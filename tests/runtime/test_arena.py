@@ -31,7 +31,8 @@ def test_reserved_pages_move_to_the_target_and_the_others_are_freed():
 
     gc.collect()  # Otherwise earlier tests' arenas could be freed during the measurement.
     initial_bytes = psutil.Process().memory_info().rss
-    reservation, target = Reservation(128 * MIB, 2), allocate_huge_pages(64 * MIB)
+    reservation = Reservation(128 * MIB, 2)
+    target = allocate_huge_pages(64 * MIB)
     wait_until(lambda: read_added_mib() > 112)
     reservation.move_pages(target)
     assert 48 < read_added_mib() < 80

@@ -16,7 +16,8 @@ from tests.support.jobs import build_tiny_job
 def test_a_step_larger_than_the_schedule_holds_few_micro_batches(tmp_path):
     job = build_tiny_job(tmp_path, config={"num_hidden_layers": 1}, global_batch_size=1)
     plan = plan_job(job, build_cluster(1), "data")
-    live_batches, live_counts = weakref.WeakSet(), []
+    live_batches = weakref.WeakSet()
+    live_counts = []
 
     def count_batches(batch):
         live_batches.add(batch)

@@ -225,7 +225,8 @@ def test_flip_in_a_rotary_table_is_detected(tmp_path):
 
 @pytest.mark.parametrize("flipped_index", [0, 1])
 def test_flip_in_a_rotary_table_before_its_hash_is_detected(tmp_path, monkeypatch, flipped_index):
-    compute_table, indices = rotary._compute_table, itertools.count()
+    compute_table = rotary._compute_table
+    indices = itertools.count()
 
     def compute_and_flip(table):
         values = compute_table(table)

@@ -40,7 +40,9 @@ def test_relayed_weights_and_gradients_equal_the_reference(tmp_path, topology, b
 
 def test_received_gradients_are_added_under_an_accumulator_lock(tmp_path, monkeypatch):
     """The race is too rare for the comparisons with the reference to notice a missing lock."""
-    holders, observations, add_to = set(), set(), Payload.add_to
+    holders = set()
+    observations = set()
+    add_to = Payload.add_to
 
     class RecordingLock(threading.Semaphore):
         def __enter__(self):

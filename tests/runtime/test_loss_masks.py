@@ -24,7 +24,8 @@ def masked_indices(monkeypatch):
     read_samples = JobReader.read_samples
 
     def add_mask(sample):
-        index, length = sample.sample_index, len(sample.tokens)
+        index = sample.sample_index
+        length = len(sample.tokens)
         start = length if index % 3 == 0 or index in indices else index % length
         return sample._replace(token_mask=np.arange(length) >= start)
 

@@ -16,7 +16,8 @@ from tests.support.stores import wait_until
 
 def interrupt_second_step(job, plan):
     """Return each node's state, and weak references to the arenas, after a failure in step 2."""
-    states, arenas = {}, []
+    states = {}
+    arenas = []
 
     def record_state(index, engine, step):
         states[index] = engine.state

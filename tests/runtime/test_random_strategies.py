@@ -15,7 +15,8 @@ from tests.support.engines import run_engines, run_reference, use_one_cpu
 from tests.support.random_cases import draw_case
 from tests.support.sharding import use_threads
 
-CASE_COUNT, GROUP_COUNT = 240, 24
+CASE_COUNT = 240
+GROUP_COUNT = 24
 
 
 @pytest.mark.parametrize("group", range(GROUP_COUNT))
@@ -33,9 +34,12 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
 
 def list_traffic_features(job, plan):
     """Yield the topology with each kind of value that passes through a relay or is rounded."""
-    graph, owners, strategy = build_graph(job), plan.list_owners(), plan.strategy
+    graph = build_graph(job)
+    owners = plan.list_owners()
+    strategy = plan.strategy
     lowering = lower_strategy(job, graph, strategy)
-    routes, name = ExchangeRoutes(lowering), strategy.gradient_exchange
+    routes = ExchangeRoutes(lowering)
+    name = strategy.gradient_exchange
     name += " and host" if strategy.racks and strategy.hosts else ""
     yield name
     for stage, templates in zip(strategy.stages, lowering.templates, strict=True):
@@ -63,7 +67,8 @@ def list_traffic_features(job, plan):
 
 
 def list_features(job, plan):
-    stages, operators = plan.strategy.stages, iter(build_graph(job).operators)
+    stages = plan.strategy.stages
+    operators = iter(build_graph(job).operators)
     yield from (job.data.packing, job.precision, job.model.config["model_type"])
     yield from list_traffic_features(job, plan)
     yield "pack_gradients", plan.strategy.pack_gradients
@@ -78,7 +83,8 @@ def list_features(job, plan):
         for option in ("resident_weights", "resident_accumulators", "defer_weight_gradients"):
             yield option, getattr(stage, option)
         for split, operator in zip(stage.splits, operators, strict=False):
-            kind, is_spread = type(operator).__name__, len(set(split.ranks)) > 1
+            kind = type(operator).__name__
+            is_spread = len(set(split.ranks)) > 1
             yield "recompute", split.recompute
             yield "unequal shards", len(set(Counter(split.ranks).values())) > 1
             yield kind, "inside a sample", is_spread and split.token_degree > sample_count
@@ -90,7 +96,8 @@ def list_features(job, plan):
 
 
 def test_the_cases_exercise_every_dimension_and_option(tmp_path):
-    counts, operators = Counter(), {}
+    counts = Counter()
+    operators = {}
     for seed in range(CASE_COUNT):
         job, plan = draw_case(tmp_path, seed)
         counts.update(set(list_features(job, plan)))

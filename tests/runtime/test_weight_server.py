@@ -13,7 +13,8 @@ from soapstone.runtime.peers import Peers, WeightAck, WeightRequest
 from soapstone.runtime.weight_server import WeightServer, Window
 from tests.support.jobs import build_tiny_job
 
-OWNER, WORKER_COUNT = 40, 100
+OWNER = 40
+WORKER_COUNT = 100
 
 
 class RecordingMesh:
@@ -28,11 +29,14 @@ class RecordingMesh:
 def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     tmp_path, window_chunks, expected_count
 ):
-    graph, monitor, mesh = build_graph(build_tiny_job(tmp_path)), Monitor(), RecordingMesh()
+    graph = build_graph(build_tiny_job(tmp_path))
+    monitor = Monitor()
+    mesh = RecordingMesh()
     region = graph.chunks[0].region
     weights = np.zeros((region.row_count, region.column_count), np.float32)
     window = Window(window_chunks * weights.nbytes, 4)
-    peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
+    peers = Peers(OWNER, monitor)
+    ownership = Ownership(graph, [OWNER] * len(graph.chunks))
     state = SimpleNamespace(weights={0: weights}, multipliers={})
     work = []
     exchange = WeightServer(

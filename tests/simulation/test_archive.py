@@ -93,8 +93,10 @@ def test_a_takeover_and_node_restarts_write_nothing_about_archived_jobs(world):
 def test_a_store_that_restarts_during_a_compaction_gets_the_retained_steps(world, monkeypatch):
     (job_id,) = archive_jobs(world, 1)
     name = list_holders(world, job_id)[0]
-    agent_type, retained_ids = type(world.agents[name]), set()
-    send, receive = agent_type.send, agent_type.receive
+    agent_type = type(world.agents[name])
+    retained_ids = set()
+    send = agent_type.send
+    receive = agent_type.receive
 
     def send_message(agent, message):
         if isinstance(message, messages.Inventories):

@@ -88,12 +88,14 @@ def test_a_host_that_can_neither_find_nor_write_a_backup_delays_no_later_one():
     world = World(seed=1, node_count=2)
     job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
     wait_until_finished(world, job_id)
-    world.local_backups, world.read_only_backup_nodes = {"node1": {}}, {"node1"}
+    world.local_backups = {"node1": {}}
+    world.read_only_backup_nodes = {"node1"}
     update_checkpoint(world, job_id, backup_url="/backups")
     world.queue.run_for(600)
     assert list_backup_steps(world, "/backups") == [10, 20, 30]
     assert "can neither find nor write it" in world.get_status(job_id).backup_error
-    world.local_backups, world.read_only_backup_nodes = {}, set()
+    world.local_backups = {}
+    world.read_only_backup_nodes = set()
     world.queue.run_for(600)
     status = world.get_status(job_id)
     assert (status.pending_backup_step, status.backup_error) == (None, None)
@@ -105,11 +107,13 @@ def test_unconfirmed_backups_displace_no_later_one(name, has_disk, monkeypatch):
     if not has_disk:
         monkeypatch.setattr(retention, "has_disk_for_checkpoint", lambda *arguments: False)
     world = World(seed=1, node_count=2)
-    world.local_backups, world.read_only_backup_nodes = {name: {}}, {name}
+    world.local_backups = {name: {}}
+    world.read_only_backup_nodes = {name}
     job_id = start_job(world, 3, 120, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
     world.run_until(lambda: world.get_status(job_id).step >= 109)
     assert list_backup_steps(world, "/backups") == list(range(10, 101, 10))
-    world.local_backups, world.read_only_backup_nodes = {}, set()
+    world.local_backups = {}
+    world.read_only_backup_nodes = set()
     world.queue.run_for(600)
     status = world.get_status(job_id)
     assert (status.pending_backup_step, status.missing_backup_count) == (None, 0)
@@ -232,11 +236,14 @@ def test_a_step_stays_missing_if_its_backup_has_another_digest(url, monkeypatch)
 
 
 def test_a_node_may_disconnect_while_its_digests_wait_for_the_history(caplog):
-    world, url = World(seed=1, node_count=3), "s3://backups"
+    world = World(seed=1, node_count=3)
+    url = "s3://backups"
     job_id = start_job(world, checkpoint=Checkpoint(backup_url=url, backup_every=5))
     wait_until_finished(world, job_id)
-    controller, requests = world.controllers[-1], []
-    request_history, controller.request_history = controller.request_history, requests.append
+    controller = world.controllers[-1]
+    requests = []
+    request_history = controller.request_history
+    controller.request_history = requests.append
     update_checkpoint(world, job_id, backup_url=None, backup_every=None)
     update_checkpoint(world, job_id, backup_url=url, backup_every=5)
     world.run_until(lambda: requests)
@@ -251,7 +258,8 @@ def test_a_node_may_disconnect_while_its_digests_wait_for_the_history(caplog):
 
 def test_a_host_without_the_mount_does_not_confirm_its_own_missing_backups():
     world = World(seed=1, node_count=3)
-    world.local_backups, world.read_only_backup_nodes = {"node0": {}}, {"node1", "node2"}
+    world.local_backups = {"node0": {}}
+    world.read_only_backup_nodes = {"node1", "node2"}
     job_id = start_job(world, 3, 300, checkpoint=Checkpoint(backup_url="/backups", backup_every=20))
     world.run_until(lambda: world.get_status(job_id).state == "finished", 300)
     assert world.get_status(job_id).missing_backup_count

@@ -176,7 +176,8 @@ def test_archived_holders_that_return_on_one_host_get_another_copy(archives_jobs
 def limit_disk(world, name, job_id, capacity_bytes):
     """Make node `name` report its free space, and respect the space that a copy reserves."""
     agent = world.agents[name]
-    send, receive = agent.send, agent.receive
+    send = agent.send
+    receive = agent.receive
 
     def count_free_bytes():
         chunk_count = sum(map(len, agent.store.disk.segments[job_id].values()))
@@ -198,7 +199,8 @@ def limit_disk(world, name, job_id, capacity_bytes):
                 return
         receive(session, message)
 
-    agent.send, agent.receive = send_message, receive_message
+    agent.send = send_message
+    agent.receive = receive_message
     return count_free_bytes
 
 
@@ -306,14 +308,17 @@ def test_a_paused_job_deletes_its_surplus_copies_from_a_full_disk():
     "delayed_types", [(messages.Heartbeat,), (messages.Heartbeat, messages.CopyFinished)]
 )
 def test_a_run_waits_for_the_report_of_space_that_a_copy_took(delayed_types):
-    world, disk_bytes = World(seed=1, node_count=0), int(1.5 * STATE_BYTES)
+    world = World(seed=1, node_count=0)
+    disk_bytes = int(1.5 * STATE_BYTES)
     for index in range(3):
         world.add_node(replace(build_node(f"node{index}"), disk_bytes=disk_bytes))
     job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
     world.agents["node2"].kill()
     world.wait_for_status(job_id, "paused")
-    key, holders = get_latest_key(world, job_id), ("node0", "node1")
-    delayed_sends, is_delaying = [], True
+    key = get_latest_key(world, job_id)
+    holders = ("node0", "node1")
+    delayed_sends = []
+    is_delaying = True
 
     def count_stored_chunks(name):
         return len(world.agents[name].store.disk.list_valid_chunks(job_id, key))
@@ -355,7 +360,8 @@ def test_a_holder_of_few_large_chunks_gets_the_space_of_its_next_step(monkeypatc
     job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
     world.agents["node2"].kill()
     world.wait_for_status(job_id, "paused")
-    key, disk = get_latest_key(world, job_id), world.agents["node0"].store.disk
+    key = get_latest_key(world, job_id)
+    disk = world.agents["node0"].store.disk
     world.run_until(lambda: len(disk.list_valid_chunks(job_id, key)) == CHUNK_COUNT)
     limit_disk(world, "node0", job_id, int(1.95 * STATE_BYTES))
     world.queue.run_for(1)

@@ -170,8 +170,10 @@ def test_a_copy_that_ends_after_the_release_of_its_step_is_deleted(world, job_id
     world.agents["node0"].kill()
     world.add_node(build_node("node2"))
     retire_absent_nodes(world)
-    store, delayed_writes = world.agents["node2"].store, []
-    write, store.write = store.write, lambda *arguments: delayed_writes.append(arguments)
+    store = world.agents["node2"].store
+    delayed_writes = []
+    write = store.write
+    store.write = lambda *arguments: delayed_writes.append(arguments)
     world.run_until(lambda: len(delayed_writes) == 3)
     world.run_command(lower_keep_latest, job_id)
     world.queue.run_for(1)

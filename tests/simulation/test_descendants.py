@@ -103,7 +103,8 @@ def test_a_grandchild_fails_although_its_parent_was_deleted(world):
 def test_a_child_fails_if_the_controller_dies_at_the_verdict(world):
     parent_id = train_parent(world)
     child_id = train_child(world, parent_id, 20)
-    check_transaction, child_states = world.store.on_change, []
+    check_transaction = world.store.on_change
+    child_states = []
 
     def kill_at_verdict(puts):
         check_transaction(puts)
@@ -125,12 +126,14 @@ def test_a_new_job_from_a_wrong_step_is_refused(world, source):
     ancestors = list_step_ancestors(world, parent_id, 20)
     start_verification(world, parent_id)
     world.wait_for_status(parent_id, "failed")
-    job, origin = build_child(20), Origin(parent_id, 20)
+    job = build_child(20)
+    origin = Origin(parent_id, 20)
     if source != "job id":
         delete_job(world, parent_id)
         files = (InputFile(f"/backups/{parent_id}/step-20/model.safetensors", 1, "0"),)
         state = InitialState(files, files, files, "0", 0, ancestors if source == "backup" else ())
-        job, origin = replace(job, initial_state=state), None
+        job = replace(job, initial_state=state)
+        origin = None
     with pytest.raises(InputError, match="first wrong step is step 14"):
         world.submit_job(job, "child", origin)
 
@@ -145,7 +148,8 @@ def build_fine_tuning(world, parent_id, step):
 def test_an_init_from_of_a_wrong_step_fails_or_is_refused(world, monkeypatch, is_archived):
     parent_id = train_parent(world)
     good, wrong = (build_fine_tuning(world, parent_id, step) for step in (10, 20))
-    good_id, wrong_id = world.submit_job(good, "good"), world.submit_job(wrong, "wrong")
+    good_id = world.submit_job(good, "good")
+    wrong_id = world.submit_job(wrong, "wrong")
     for job_id in (good_id, wrong_id):
         wait_until_finished(world, job_id)
     if is_archived:

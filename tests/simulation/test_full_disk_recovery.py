@@ -40,7 +40,8 @@ def equal_shares(monkeypatch):
 
     def plan_equal_shares(request, generator):
         outline = plan_job(request, generator)
-        numbers, count = generator.sample(range(CHUNK_COUNT), CHUNK_COUNT), len(outline.nodes)
+        numbers = generator.sample(range(CHUNK_COUNT), CHUNK_COUNT)
+        count = len(outline.nodes)
         owned_chunks = tuple(build_ranges(numbers[index::count]) for index in range(count))
         return replace(outline, owned_chunks=owned_chunks)
 
@@ -180,8 +181,10 @@ def test_a_move_waits_for_the_pending_discard_of_the_same_node_and_state():
     world.agents["node2"].kill()
     world.queue.run_for(20)
     world.restart_node("node2")
-    agent, discards = world.agents["node2"], set()
-    receive, latest_key = agent.receive, get_latest_key(world, job_id)
+    agent = world.agents["node2"]
+    discards = set()
+    receive = agent.receive
+    latest_key = get_latest_key(world, job_id)
 
     def delay_discards(session, message):
         if isinstance(message, messages.DiscardChunks) and message.holding.key != latest_key:
@@ -193,7 +196,8 @@ def test_a_move_waits_for_the_pending_discard_of_the_same_node_and_state():
     world.run_until(lambda: discards)
     world.queue.run_for(1)
     (pending,) = discards
-    survey, trimming = machine.replicas.survey, machine.replicas.trimming
+    survey = machine.replicas.survey
+    trimming = machine.replicas.trimming
     other_chunks = subtract_ranges(((0, CHUNK_COUNT),), pending.chunks)
     survey.add_holding("node2", messages.Holding(pending.key, other_chunks))
     target = (ChunkShard(((0, CHUNK_COUNT),), ("node0", "node1")),)

@@ -17,7 +17,8 @@ def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other
     job = build_child(20, origin_digest=compute_reference_digest(1, 20))
     second_id = world.submit_job(job, "second", Origin(first_id, 20))
     wait_until_finished(world, second_id)
-    job, origin = build_child(23, origin_digest=job.origin_digest), Origin(second_id, 23)
+    job = build_child(23, origin_digest=job.origin_digest)
+    origin = Origin(second_id, 23)
     with pytest.raises(InputError, match="has other weights"):
         world.submit_job(replace(job, origin_digest="other"), "third", origin)
     assert world.wait_for_status(world.submit_job(job, "third", origin), "finished").step == 26

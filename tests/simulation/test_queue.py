@@ -64,7 +64,8 @@ def test_a_job_waits_for_disk_space():
 
 def test_a_storage_quota_refuses_new_jobs_and_holds_running_ones():
     world = World(seed=1, node_count=4)
-    coordinator, sizing = world.coordinator, Sizing(1, None, 1000, 4.0)
+    coordinator = world.coordinator
+    sizing = Sizing(1, None, 1000, 4.0)
     accounts.add_account(coordinator, "a", Account("0" * 64, Limits(storage_quota_bytes=7000)))
     job_id = submit_job(world, "a", last_step=90, sizing=sizing)
     with pytest.raises(InputError, match=r"needs 3.9 KiB .* take 3.9 KiB of the quota of 6.8 KiB"):
@@ -88,7 +89,8 @@ def test_a_storage_quota_counts_the_redo_log():
 def test_a_new_quota_does_not_fail_an_unsized_job_that_has_committed():
     world = World(seed=1, node_count=4)
     accounts.add_account(world.coordinator, "a", Account("0" * 64))
-    job_id, admission = submit_job(world, "a"), DeferredAdmission(world.coordinator)
+    job_id = submit_job(world, "a")
+    admission = DeferredAdmission(world.coordinator)
     world.wait_for_status(job_id, "running", 2)
     assert admission.find_unsized_job() is None
     accounts.set_limits(world.coordinator, "a", Limits(storage_quota_bytes=3000))
@@ -197,7 +199,8 @@ def test_a_jump_of_the_controllers_clock_is_not_charged_as_usage(jump_seconds):
 def test_a_failover_keeps_the_time_for_which_a_wide_job_was_passed():
     world = World(seed=1)
     for index in range(4):
-        key, resources = f"early{index}", Resources(max_nodes=1)
+        key = f"early{index}"
+        resources = Resources(max_nodes=1)
         early = submit_job(world, "a", key, last_step=100_000, resources=resources)
         world.wait_for_status(early, "running")
     wide = submit_job(world, "b", resources=Resources(min_nodes=4))

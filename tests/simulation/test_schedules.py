@@ -35,7 +35,8 @@ def test_random_schedules_keep_the_promises(first_seed, snapshot_interval):
 
 
 def test_a_schedule_is_a_function_of_its_seed():
-    first, second = Schedule(7), Schedule(7)
+    first = Schedule(7)
+    second = Schedule(7)
     first.run()
     second.run()
     assert first.world.store.entries == second.world.store.entries

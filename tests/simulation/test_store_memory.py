@@ -15,7 +15,8 @@ from tests.support.simulation.world import World
 @pytest.fixture
 def planned_counts(monkeypatch):
     """The catalog entries that each plan request adds to the first node."""
-    counts, plan_job = [], training.plan_job
+    counts = []
+    plan_job = training.plan_job
 
     def record_request(request, generator):
         extra_bytes = request.cluster.nodes[0].idle_memory_bytes - DEFAULT_IDLE_MEMORY_BYTES

@@ -56,7 +56,8 @@ def report_store_waits(agent, slow_names):
 
 @pytest.mark.parametrize("min_nodes", [1, 4])
 def test_a_job_avoids_a_slow_disk_that_it_does_not_need_and_tries_it_again(min_nodes):
-    world, slow_names = World(seed=1), {"node2"}
+    world = World(seed=1)
+    slow_names = {"node2"}
     for agent in world.agents.values():
         report_store_waits(agent, slow_names)
     job_id = start_job(world, last_step=100_000, resources=Resources(min_nodes=min_nodes))
@@ -68,7 +69,8 @@ def test_a_job_avoids_a_slow_disk_that_it_does_not_need_and_tries_it_again(min_n
 
 def start_small_job(worker_count):
     """Return the world, the job's state machine, and the set of nodes whose disks are slow."""
-    world, slow_names = World(seed=1), set()
+    world = World(seed=1)
+    slow_names = set()
     for agent in world.agents.values():
         report_store_waits(agent, slow_names)
     job_id = start_job(world, last_step=100_000, resources=Resources(max_nodes=worker_count))

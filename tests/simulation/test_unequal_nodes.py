@@ -54,7 +54,8 @@ class UnequalSchedule(SharedSchedule):
     """
 
     def _submit_jobs(self):
-        world, choose = self.world, self.random.choice
+        world = self.world
+        choose = self.random.choice
         for agent in list(world.agents.values()):
             agent.kill()
             sizes = {"memory_bytes": choose([1, 1, 2, 4]) * GIB, "disk_bytes": choose([1, 4]) * GIB}
@@ -199,7 +200,8 @@ def test_a_verification_uses_the_original_node_if_the_others_are_too_small():
 def test_a_background_search_whose_planner_fails_is_repeated(monkeypatch):
     world = World(seed=1, node_count=2)
     job_id = start_job(world, last_step=10_000)
-    failures, plan_job = [PlanFailure("the planner was killed", False)], training.plan_job
+    failures = [PlanFailure("the planner was killed", False)]
+    plan_job = training.plan_job
     monkeypatch.setattr(
         training,
         "plan_job",
@@ -211,7 +213,8 @@ def test_a_background_search_whose_planner_fails_is_repeated(monkeypatch):
 
 @pytest.mark.parametrize("may_improve", [False, True])
 def test_a_plan_that_may_improve_gets_one_background_search(monkeypatch, may_improve):
-    requests, plan_job = [], training.plan_job
+    requests = []
+    plan_job = training.plan_job
 
     def record_request(request, generator):
         requests.append(request)

@@ -44,7 +44,8 @@ def test_new_field_counts_only_if_it_differs_from_its_default():
         new_factor: float = 0.0
         new_steps: list[int] = msgspec.field(default_factory=list)
 
-    job, expected = ExtendedJob(**asdict(MINIMAL_JOB)), compute_job_fingerprint(MINIMAL_JOB)
+    job = ExtendedJob(**asdict(MINIMAL_JOB))
+    expected = compute_job_fingerprint(MINIMAL_JOB)
     assert compute_job_fingerprint(job) == expected
     assert compute_job_fingerprint(replace(job, new_factor=0.5)) != expected
     assert compute_job_fingerprint(replace(job, new_steps=[1])) != expected

@@ -8,8 +8,10 @@ from soapstone.planner.planning import adapt_plan, plan_job
 from soapstone.spec.plan import Plan
 from tests.support.planning import GIB, describe_cluster, describe_job
 
-FORWARD, BACKWARD = 0, 1
-JOB, CLUSTER = describe_job(), describe_cluster(2, memory_bytes=2 * GIB)
+FORWARD = 0
+BACKWARD = 1
+JOB = describe_job()
+CLUSTER = describe_cluster(2, memory_bytes=2 * GIB)
 
 
 def decode_edited_plan(**fields):

@@ -29,7 +29,8 @@ from tests.support.stores import (
 
 
 def test_a_full_disk_replaces_chains_by_snapshots(open_store, states):
-    served, training = open_store("a", 1), LoggedTraining(states)
+    served = open_store("a", 1)
+    training = LoggedTraining(states)
     training.write_chains([served], 1)
     keys = [training.write_step([served], groups=[[0, 1], [2, 7]]) for _ in range(6)]
     with closing(StoreService(served.store, SECRET, TIMEOUT_SECONDS)) as service:
@@ -59,7 +60,8 @@ class SmallDisk:
         self.retain = build_retain(1, StateKey(8, 1), pinned)
         served.store.apply_retain(self.retain)
         self.initial_bytes = self.count_used_bytes()
-        self.total_bytes, usage = self.initial_bytes + 2 * 12 * 10_000, shutil.disk_usage("/")
+        self.total_bytes = self.initial_bytes + 2 * 12 * 10_000
+        usage = shutil.disk_usage("/")
         monkeypatch.setattr(
             shutil,
             "disk_usage",
@@ -196,7 +198,8 @@ def test_no_snapshot_is_written_that_frees_less_than_it_takes(
 @pytest.mark.parametrize("seed", range(12))
 def test_no_compaction_loses_a_chunk_of_mixed_segments(open_store, monkeypatch, seed):
     """After a restart, a segment has both snapshots and gradients."""
-    generator, served = random.Random(seed), open_store("a", 1)
+    generator = random.Random(seed)
+    served = open_store("a", 1)
     training = LoggedTraining(generate_states(dict.fromkeys(range(6), 4000)))
     keys = [training.write_chains([served], 2)]
     for _ in range(4):
@@ -215,7 +218,8 @@ def test_no_compaction_loses_a_chunk_of_mixed_segments(open_store, monkeypatch, 
 
 
 def test_a_commit_during_a_compaction_is_no_failure(open_store, states, monkeypatch, caplog):
-    served, training = open_store("a", 1), LoggedTraining(states)
+    served = open_store("a", 1)
+    training = LoggedTraining(states)
     key = training.write_chains([served], 2)
     connect_to_replayer = compaction.connect_to_replayer
 
@@ -231,7 +235,8 @@ def test_a_commit_during_a_compaction_is_no_failure(open_store, states, monkeypa
 
 def test_the_scrub_drops_a_stored_log_that_fails_replay(open_store, states, monkeypatch):
     monkeypatch.setattr("soapstone.storage.resting_chains.MIN_REST_SECONDS", 0)
-    served, key = open_store("a", 1), StateKey(3, 1)
+    served = open_store("a", 1)
+    key = StateKey(3, 1)
     LoggedTraining(states).write_chains([served], 2)
     gradients = {1: AppliedGradient(np.ones(1000, np.float32), (0.5,) * 9)}
     write_states([served], key, states, gradients=gradients)
@@ -245,7 +250,8 @@ def test_the_scrub_drops_a_stored_log_that_fails_replay(open_store, states, monk
 @pytest.mark.parametrize("restarts_node", [False, True])
 def test_a_copy_with_a_discarded_chunk_is_compacted(open_store, monkeypatch, restarts_node):
     disk = SmallDisk(open_store("a", 1), monkeypatch)
-    key, source = disk.retain.confirmed.key, disk.served
+    key = disk.retain.confirmed.key
+    source = disk.served
     disk.served = open_store("b", 1)
     copy_state(disk.served, [source], key, chunks=range(4))
     disk.served.store.apply_retain(disk.retain)

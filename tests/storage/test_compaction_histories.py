@@ -65,7 +65,8 @@ class RandomHistory:
     def _advance_step(self):
         """Commit the pending step, and mostly write the next: directly, or as a copy of chains."""
         if self._pending_key is not None:
-            self._confirmed_key, self._pending_key = self._pending_key, None
+            self._confirmed_key = self._pending_key
+            self._pending_key = None
             self._apply_retain()
             if self._random.random() < 0.3:
                 return

@@ -14,13 +14,15 @@ from soapstone.storage.messages import STORE_LABEL, ChunkEnd, ChunkStart, Failur
 from soapstone.transport.connection import open_connection
 from tests.support import stores
 
-GRANT_ID, OTHER_GRANT_ID = "a" * 16, "b" * 16
+GRANT_ID = "a" * 16
+OTHER_GRANT_ID = "b" * 16
 KEY = StateKey(1, 1)
 
 
 @pytest.mark.parametrize("skew_seconds", [-86_400, 86_400])
 def test_credential_lasts_its_lifetime_on_a_store_with_a_skewed_clock(tmp_path, skew_seconds):
-    key, states = StateKey(1, 1), stores.generate_states({0: 16})
+    key = StateKey(1, 1)
+    states = stores.generate_states({0: 16})
     expected_digest = stores.compute_digest(states, key.step)
     issued_at = int(time.time()) + skew_seconds
     credential = derive_credential(

@@ -26,7 +26,8 @@ def served(open_store, states):
 
 def limit_disk(monkeypatch, served, step_count):
     capacity_bytes = step_count * served.list_files()[0].stat().st_size
-    usage, pwrite = shutil.disk_usage("/"), os.pwrite
+    usage = shutil.disk_usage("/")
+    pwrite = os.pwrite
 
     def count_free_bytes():
         return capacity_bytes - sum(path.stat().st_size for path in served.list_files("*-*"))

@@ -128,7 +128,8 @@ def test_unsynced_record_neither_fences_nor_deletes(open_store, states, monkeypa
 
 
 def test_stuck_disk_is_reported_and_the_writer_times_out(open_store, states, monkeypatch):
-    store, is_released = open_store("a", 1, timeout_seconds=0.5), threading.Event()
+    store = open_store("a", 1, timeout_seconds=0.5)
+    is_released = threading.Event()
     monkeypatch.setattr(os, "fsync", lambda descriptor: is_released.wait())
     try:
         with pytest.raises(StoreWriteError, match="timed out") as failure:
@@ -170,8 +171,11 @@ def test_torn_record_falls_back_to_the_previous_one(open_store):
 def test_mutated_segment_is_rejected_or_unchanged(open_store, tmp_path):
     store = open_store("a", 1)
     write_states([store], KEY, generate_states(dict.fromkeys(range(9), 5)))
-    valid_data, expected = store.list_files()[0].read_bytes(), read_index(store.list_files()[0])
-    generator, path, error_count = random.Random(0), tmp_path / "mutated", 0
+    valid_data = store.list_files()[0].read_bytes()
+    expected = read_index(store.list_files()[0])
+    generator = random.Random(0)
+    path = tmp_path / "mutated"
+    error_count = 0
     for _ in range(3000):
         data = bytearray(valid_data)
         start = len(data) - generator.choice([30, 600, len(data)])

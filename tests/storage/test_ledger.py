@@ -33,8 +33,10 @@ def test_deletion_spares_confirmed_pinned_and_newer_states():
 
 
 def test_chunk_is_lost_only_with_its_last_copy():
-    ledger, key = Ledger(StoreRecord(1)), StateKey(1, 1)
-    first, second = SegmentId(key, 1), SegmentId(key, 2)
+    ledger = Ledger(StoreRecord(1))
+    key = StateKey(1, 1)
+    first = SegmentId(key, 1)
+    second = SegmentId(key, 2)
     ledger.add_segment(first, [0, 1, 2])
     ledger.add_segment(second, [1])
     assert ledger.find_chain(key, 1) == [second]

@@ -66,7 +66,8 @@ def test_a_malformed_link_is_consumed_and_gives_other_values():
 
 
 def write_packed_step(stores):
-    states, values = generate_states({0: 150 * 1024}), generate_gradient(150, 1024)
+    states = generate_states({0: 150 * 1024})
+    values = generate_gradient(150, 1024)
     write_states(stores, StateKey(1, 1), states)
     apply_adamw(*states[0], values, COEFFICIENTS)
     gradients = {0: AppliedGradient(values, COEFFICIENTS, UNIT)}

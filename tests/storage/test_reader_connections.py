@@ -11,7 +11,8 @@ from tests.support import stores
 
 
 def test_a_reader_closes_the_connections_of_earlier_holders(tmp_path):
-    key, states = StateKey(1, 1), stores.generate_states(dict.fromkeys(range(30), 16))
+    key = StateKey(1, 1)
+    states = stores.generate_states(dict.fromkeys(range(30), 16))
     with ExitStack() as stack:
         store = stack.enter_context(closing(stores.ServedStore(tmp_path / "node")))
         store.apply_fence(1)

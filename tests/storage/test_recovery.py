@@ -150,7 +150,8 @@ def test_a_lasting_read_error_of_one_job_is_replaced(
 
 
 def test_a_stuck_disk_answers_fences_from_memory(open_store, states, monkeypatch):
-    served, is_released = open_store("a", 1), threading.Event()
+    served = open_store("a", 1)
+    is_released = threading.Event()
     write_states([served], KEY, states)
     served.store.disk.timeout_seconds = 0.01
     is_syncing = threading.Event()
@@ -170,7 +171,9 @@ def test_a_stuck_disk_answers_fences_from_memory(open_store, states, monkeypatch
     "request_message", [messages.DeleteJob(job_id=JOB_ID), build_retain(1, StateKey(9, 1))]
 )
 def test_slow_deletions_delay_no_other_job(open_store, states, monkeypatch, request_message):
-    served, is_released, unlink = open_store("a", 1), threading.Event(), os.unlink
+    served = open_store("a", 1)
+    is_released = threading.Event()
+    unlink = os.unlink
     for step in (1, 2):
         write_states([served], StateKey(step, 1), states)
 
@@ -220,7 +223,8 @@ def test_a_pending_deletion_spares_a_new_job_with_the_same_id(open_store, states
 
 
 def test_a_corrupt_index_keeps_only_the_links_that_it_may_need(open_store, states):
-    served, training = open_store("a", 1), LoggedTraining(states)
+    served = open_store("a", 1)
+    training = LoggedTraining(states)
     for snapshots in (states, states, (), ()):
         key = training.write_step([served], snapshots)
     path = served.list_files("4-*")[0]
@@ -231,7 +235,8 @@ def test_a_corrupt_index_keeps_only_the_links_that_it_may_need(open_store, state
 
 
 def test_a_start_syncs_the_files_that_a_killed_process_renamed(open_store, monkeypatch):
-    directory, synced_paths = open_store("a", 1).directory, []
+    directory = open_store("a", 1).directory
+    synced_paths = []
     monkeypatch.setattr(
         os,
         "fsync",
@@ -256,13 +261,15 @@ def test_a_possibly_foreign_directory_is_cleaned_and_repaired_only_once_accepted
 ):
     served = open_store("a", 1)
     write_states([served], StateKey(1, 1), states)
-    (path,), directory = served.list_files(), served.directory
+    (path,) = served.list_files()
+    directory = served.directory
     served.close()
     unfinished = [path.with_name("1-1-2.partial"), directory / "temporary/backup/weights"]
     unfinished[1].parent.mkdir(parents=True)
     for unfinished_path in unfinished:
         unfinished_path.touch()
-    losses, files = [], read_tree(directory)
+    losses = []
+    files = read_tree(directory)
     with closing(ChunkStore(directory, "a", TIMEOUT_SECONDS, losses.append, True)) as store:
         assert read_tree(directory) == files
         flip_bit(path, 0)
@@ -295,7 +302,8 @@ def test_a_possibly_foreign_directory_is_cleaned_and_repaired_only_once_accepted
 def test_another_history_of_the_same_job_is_no_copy(
     open_store, states, step, skip_steps, digest, is_foreign
 ):
-    served, key = open_store("a", 1), StateKey(5, 1)
+    served = open_store("a", 1)
+    key = StateKey(5, 1)
     write_states([served], key, states)
     retain = build_retain(1, key)
     served.store.apply_retain(

@@ -94,7 +94,8 @@ def test_a_chain_stays_until_its_successor_commits_and_while_it_is_pinned(open_s
 
 @pytest.mark.parametrize("interval", [2, 4, 8])
 def test_a_log_and_its_copy_take_the_disk_space_that_the_planner_reserves(open_store, interval):
-    sizes, job = dict.fromkeys(range(8), 50_000), describe_job(last_step=1000)
+    sizes = dict.fromkeys(range(8), 50_000)
+    job = describe_job(last_step=1000)
     training = LoggedTraining(generate_states(sizes))
     schedule = SnapshotSchedule(job, 1, interval, sizes)
     stores = [open_store("a", 1)]
@@ -142,7 +143,8 @@ def test_a_chain_continues_in_a_later_generation_until_its_snapshot(open_store, 
     assert [path.name[:3] for path in store.list_files()] == ["1-1", "2-1", "3-3", "4-3"]
     flip_index_bit(store.list_files()[2])
     store.store.reader.restore_indexes(JOB_ID)
-    store, target = open_store("a"), open_store("b", 3)
+    store = open_store("a")
+    target = open_store("b", 3)
     training.assert_readable([store], key)
     copy_state(target, [store], key, generation=3)
     training.assert_readable([target], key)
@@ -188,7 +190,8 @@ def test_a_corrupt_link_loses_every_later_state_until_its_repair(open_store, tra
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("damage", [lambda path: os.truncate(path, 20_000), os.unlink])
 def test_a_truncated_or_deleted_link_falls_back(open_store, training, damage, is_restarted, step):
-    first, second = open_store("a", 1), open_store("b", 1)
+    first = open_store("a", 1)
+    second = open_store("b", 1)
     key = training.write_chains([first, second], 3)
     damage(first.list_files()[step - 1])
     first = open_store("a") if is_restarted else first

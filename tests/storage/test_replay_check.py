@@ -35,7 +35,8 @@ def source(open_store, states, monkeypatch):
 
 def block_checks(monkeypatch, is_reading):
     """Return events: one that a check sets when it starts, and one that lets it end."""
-    has_started, is_released = threading.Event(), threading.Event()
+    has_started = threading.Event()
+    is_released = threading.Event()
 
     def check_slowly(store, child, chain, on_read):
         has_started.set()

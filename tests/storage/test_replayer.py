@@ -100,7 +100,9 @@ def test_a_replay_outlasts_the_timeout_while_its_reads_progress(stores, monkeypa
     use_replayer(stores[1], serve_replays)
     training = LoggedTraining(generate_states({0: 1}))
     training.write_chains(stores, 30)
-    read_permits, is_reading, preadv = threading.Semaphore(0), threading.Event(), os.preadv
+    read_permits = threading.Semaphore(0)
+    is_reading = threading.Event()
+    preadv = os.preadv
 
     def read_slowly(*arguments):
         is_reading.set()

@@ -20,7 +20,8 @@ from tests.support.stores import SECRET, build_copy, build_location, write_state
 
 def test_a_handshake_above_the_limit_ends_only_the_oldest(open_store, monkeypatch):
     monkeypatch.setattr(server, "MAX_HANDSHAKE_COUNT", 2, raising=False)
-    listener, peers = socket.create_server(("127.0.0.1", 0)), []
+    listener = socket.create_server(("127.0.0.1", 0))
+    peers = []
     with ExitStack() as stack:
         stack.enter_context(closing(server.StoreServer(open_store("a").store, listener, SECRET)))
         for _ in range(3):
@@ -36,7 +37,9 @@ def test_a_handshake_above_the_limit_ends_only_the_oldest(open_store, monkeypatc
 
 
 def test_a_copy_leaves_space_for_its_index(open_store, states, monkeypatch):
-    source, target, key = open_store("a", 1), open_store("b", 1), StateKey(1, 1)
+    source = open_store("a", 1)
+    target = open_store("b", 1)
+    key = StateKey(1, 1)
     states = {1: states[1]}
     write_states([source], key, states)
     (chunk,) = source.store.list_chunks()
@@ -50,7 +53,9 @@ def test_a_copy_leaves_space_for_its_index(open_store, states, monkeypatch):
 
 
 def test_a_copy_counts_the_unwritten_bytes_of_a_concurrent_one(open_store, states, monkeypatch):
-    source, target, states = open_store("a", 1), open_store("b", 2), {1: states[1]}
+    source = open_store("a", 1)
+    target = open_store("b", 2)
+    states = {1: states[1]}
     requests = [build_copy([source], StateKey(step, 1), states) for step in (1, 2)]
     for request in requests:
         write_states([source], request.source.key, states)

@@ -56,7 +56,9 @@ def test_copy_replaces_only_the_chunks_that_fail_verification(open_store, states
 
 
 def test_stale_cancelled_and_unservable_copies_store_nothing(open_store, states):
-    source, target, is_cancelled = open_store("a", 1), open_store("b", 2), threading.Event()
+    source = open_store("a", 1)
+    target = open_store("b", 2)
+    is_cancelled = threading.Event()
     with pytest.raises(StoreError, match="no valid copy"):
         copy_chunks(target.store, build_copy([source], KEY, states), SECRET, is_cancelled)
     write_states([source], KEY, states)
@@ -93,7 +95,8 @@ def test_scrub_restores_a_corrupt_index(open_store, states):
 
 
 def test_requests_apply_in_order(open_store, states):
-    store, replies = open_store("a", 1), queue.Queue()
+    store = open_store("a", 1)
+    replies = queue.Queue()
     for step in (1, 2, 3):
         write_states([store], StateKey(step, 1), states)
     with start_service(store) as service:

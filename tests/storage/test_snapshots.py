@@ -27,7 +27,9 @@ def test_a_restart_with_the_same_chunks_continues_the_schedule():
 
 
 def test_no_sequence_of_restarts_makes_a_chain_longer_than_the_interval():
-    generator, link_counts, step = random.Random(0), {}, 1
+    generator = random.Random(0)
+    link_counts = {}
+    step = 1
     while step < 900:
         interval = generator.choice([1, 4, 4, 8, 8, 8])
         sizes = dict(generator.sample(sorted(SIZES.items()), 5))

@@ -46,7 +46,8 @@ def test_each_holder_alone_reproduces_the_state_after_a_restart(open_store, stat
 def test_a_fence_recovers_from_a_deletion_under_the_open_store(open_store, states, deleted):
     store = open_store("a", 2)
     write_states([store], StateKey(1, 2), states)
-    path, expected = store.directory / deleted, {}
+    path = store.directory / deleted
+    expected = {}
     if path.is_dir():
         shutil.rmtree(path)
     else:
@@ -100,7 +101,9 @@ def test_concurrent_owners_and_readers(open_store):
 
 
 def test_acknowledgement_follows_fsync_of_file_and_directory(open_store, states, monkeypatch):
-    store, synced, fsync = open_store("a", 1), [], os.fsync
+    store = open_store("a", 1)
+    synced = []
+    fsync = os.fsync
 
     def record_fsync(descriptor):
         fsync(descriptor)
@@ -121,7 +124,8 @@ def test_other_generations_cannot_write(open_store, states, fenced_generation):
 
 
 def test_fence_during_a_write_prevents_its_acknowledgement(open_store, states, monkeypatch):
-    store, fsync = open_store("a", 1), os.fsync
+    store = open_store("a", 1)
+    fsync = os.fsync
 
     def fence_and_fsync(descriptor):
         assert store.apply_fence(2).holdings == ()

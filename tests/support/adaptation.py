@@ -33,13 +33,16 @@ class ClosedLoop:
     """
 
     def __init__(self, node_count, task_count, owner_seconds=0.0, planning=None, start_seconds=3.0):
-        self.now, self.switches = 0.0, []
+        self.now = 0.0
+        self.switches = []
         self.cluster = describe_cluster(node_count)
         self.names = [node.name for node in self.cluster.nodes]
         self.membership = Membership(self, Timeouts(), self.cluster.nodes)
-        self._task_count, self._owner_seconds = task_count, owner_seconds
+        self._task_count = task_count
+        self._owner_seconds = owner_seconds
         self._start_seconds = start_seconds
-        self._planning, self._requests = planning or Planning(), []
+        self._planning = planning or Planning()
+        self._requests = []
         writer = SimpleNamespace(
             desired=SimpleNamespace(
                 plan_id=None,
@@ -116,7 +119,8 @@ class ClosedLoop:
         return self._get_seconds(counts, speeds), counts
 
     def _answer_requests(self):
-        requests, self._requests = self._requests, []
+        requests = self._requests
+        self._requests = []
         for request in requests:
             speeds = {name: request.speeds.get(name, Speed()).cpu for name in self.names}
             self.plans.handle_plan(request, self._search_plan(request, speeds))

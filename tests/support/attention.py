@@ -90,7 +90,9 @@ def run_rotary(head_size, settings=ROTARY_SETTINGS, token_cuts=(), degree=1):
     return [arrays[tensor] for tensor in tensors]
 
 
-LOSS_LENGTHS, HIDDEN_SIZE, TOKEN_BLOCK = (70, 1, 33), 72, 16
+LOSS_LENGTHS = (70, 1, 33)
+HIDDEN_SIZE = 72
+TOKEN_BLOCK = 16
 
 
 def generate_loss_inputs(vocabulary_size=1003, magnitude=1.0):

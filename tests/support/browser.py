@@ -47,7 +47,8 @@ def open_page(home_directory=None, arguments=()):
             args=[*BROWSER_ARGUMENTS, *arguments],
             env=os.environ | ({"HOME": str(home_directory)} if home_directory else {}),
         )
-        page, errors = browser.new_page(viewport={"width": 1280, "height": 800}), []
+        page = browser.new_page(viewport={"width": 1280, "height": 800})
+        errors = []
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda message: errors.append(message.text))
         yield page

@@ -23,7 +23,8 @@ RECORD_KEY = "keys/record-key"
 
 def write_certificate(directory: Path) -> tuple[Path, Path]:
     """Write a self-signed certificate for 127.0.0.1 and its key, and return their paths."""
-    certificate, key = directory / "certificate.pem", directory / "key.pem"
+    certificate = directory / "certificate.pem"
+    key = directory / "key.pem"
     options = "-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 -subj /O=test"
     subprocess.run(
         [
@@ -74,8 +75,10 @@ class EtcdCluster:
     def __init__(self, directory: Path, member_count=3, has_tls=False, arguments=()):
         self.names = [f"etcd{index}" for index in range(member_count)]
         self.processes = [None] * member_count
-        self._directory, self._member_count = directory, member_count
-        self._has_tls, self._arguments = has_tls, arguments
+        self._directory = directory
+        self._member_count = member_count
+        self._has_tls = has_tls
+        self._arguments = arguments
 
     def __enter__(self):
         with contextlib.ExitStack() as self._cleanup:

@@ -31,7 +31,8 @@ class _Handler(http.server.SimpleHTTPRequestHandler):
         elif not path.is_file():
             super().do_GET() if self.command == "GET" else super().do_HEAD()
         elif match := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", "")):
-            start, size = int(match[1]), path.stat().st_size
+            start = int(match[1])
+            size = path.stat().st_size
             content = path.read_bytes()[start : int(match[2]) + 1]
             content_range = f"bytes {start}-{start + len(content) - 1}/{size}"
             self.send_content(206, content, {"Content-Range": content_range})

@@ -112,7 +112,8 @@ def generate_tokens(token_count: int, vocabulary_size: int, seed: int = 0) -> np
     successors = np.random.default_rng(0).zipf(1.3, (vocabulary_size, 4)) % (vocabulary_size - 1)
     generator = np.random.default_rng(seed)
     choices = generator.choice(4, token_count, p=[0.7, 0.15, 0.1, 0.05])
-    tokens, token = np.empty(token_count, np.int64), 1
+    tokens = np.empty(token_count, np.int64)
+    token = 1
     for offset, choice in enumerate(choices):
         tokens[offset] = token = (token + successors[token, choice]) % (vocabulary_size - 1) + 1
     ends = np.cumsum(generator.lognormal(3.0, 1.0, token_count).astype(np.int64) + 2)

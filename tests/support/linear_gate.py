@@ -18,7 +18,8 @@ from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
 from soapstone.kernels.threadpool.pool import kernel, submit_launch
 from soapstone.spec.plan import Phase
 
-ONE, ZERO = np.float32(1), np.float32(0)
+ONE = np.float32(1)
+ZERO = np.float32(0)
 
 
 @kernel
@@ -75,7 +76,9 @@ class LinearGate(Operator):
     """Scale each token of `source` by one plus its product with the vector `weight`."""
 
     def __init__(self, name, source, weight):
-        self.name, self.inputs, self.parameters = name, (source,), (weight,)
+        self.name = name
+        self.inputs = (source,)
+        self.parameters = (weight,)
         self.dimensions = (source.features,)
         self.output = Tensor(name, source.features)
         self.totals = (Total("positive_gates", 1, lambda sums, count: sums[0] / count),)
@@ -83,7 +86,8 @@ class LinearGate(Operator):
         self._weight_terms = Tensor(f"{name}.weight_terms", source.features, encoding=BFLOAT16)
 
     def list_passes(self, shard):
-        tokens, (features,) = shard.tokens, shard.features
+        tokens = shard.tokens
+        (features,) = shard.features
         source, output, gradient, source_gradient, terms = (
             build_access(tensor, tokens, features)
             for tensor in (
@@ -132,7 +136,8 @@ class LinearGate(Operator):
         partial_gate, partial_gradient = (
             access._replace(path=features.path) for access in (gate, gate_gradient)
         )
-        forward, backward = Phase.FORWARD, Phase.INPUT_GRADIENT
+        forward = Phase.FORWARD
+        backward = Phase.INPUT_GRADIENT
         return [
             build_pass(forward, compute_gate, (source,), weights=weight, writes=(partial_gate,)),
             build_pass(forward, apply_gate, (source, gate), writes=(output,)),

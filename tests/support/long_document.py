@@ -54,7 +54,8 @@ def write_long_document_job(directory: Path, config: dict, step_count: int) -> P
         training={"global_batch_size": BATCH_SIZE, "token_block": 256},
         optimizer={"learning_rate": 3e-4},
     )
-    generator, sample_count = np.random.default_rng(0), step_count * BATCH_SIZE
+    generator = np.random.default_rng(0)
+    sample_count = step_count * BATCH_SIZE
     lengths = generator.lognormal(4.0, 0.8, sample_count).astype(int) + 2
     order = list_sample_ids(SEED, sample_count, range(sample_count))
     for step in list_long_steps(step_count):
@@ -100,7 +101,8 @@ def train_with_lost_node(job_path: Path, node_count: int, core_count: int) -> Me
             command.wait_for_exit()
     long_steps = [row["step"] for row in read_steps(output) if row["target_tokens"] > LONG_TOKENS]
     assert long_steps == [first_step, last_step]
-    plan, summary = read_json(output / "plan.json"), read_json(output / "summary.json")
+    plan = read_json(output / "plan.json")
+    summary = read_json(output / "summary.json")
     assert name not in plan["nodes"]
     assert not any("over its limit" in path.read_text() for path in (output / "logs").iterdir())
     check_equals_reference(output, run_reference(job_path, "--threads", core_count))

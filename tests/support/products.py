@@ -33,7 +33,8 @@ def flush_denormals(values):
 
 def emulate_fma(left, right, addend):
     """Return the float32 FMA, computed as a float64 sum that is rounded to odd."""
-    product, addend = left.astype(np.float64) * right, addend.astype(np.float64)
+    product = left.astype(np.float64) * right
+    addend = addend.astype(np.float64)
     total = product + addend
     addend_part = total - product
     error = (product - (total - addend_part)) + (addend - addend_part)
@@ -44,7 +45,8 @@ def emulate_fma(left, right, addend):
 
 
 def emulate_chain(left, right, precision):
-    left, right = flush_denormals(left), flush_denormals(right)
+    left = flush_denormals(left)
+    right = flush_denormals(right)
     order = np.arange(len(right))
     if precision == Precision.BFLOAT16:
         padding = len(right) % 2

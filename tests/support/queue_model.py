@@ -28,10 +28,12 @@ def add_job(model, user, min_nodes=1, max_nodes=None, priority=0, step_count=10*
 
 def run_model(model, seconds):
     """Return each user's mean node count."""
-    deadline, node_seconds = model.now + seconds, Counter()
+    deadline = model.now + seconds
+    node_seconds = Counter()
     while model.now < deadline:
         model.start_jobs()
-        start, runs = model.now, [(job.user, job.nodes) for job in model.jobs]
+        start = model.now
+        runs = [(job.user, job.nodes) for job in model.jobs]
         names = [name for _, nodes in runs for name in nodes]
         assert len(names) == len(set(names))
         model.advance_time(min(deadline, start + 5))

@@ -97,7 +97,8 @@ def replay_trace(directory: Path, options: TraceOptions) -> Trace:
 
 
 def _draw_trace(template, options):
-    generator, trace = random.Random(options.seed), Trace(options)
+    generator = random.Random(options.seed)
+    trace = Trace(options)
     seeds = itertools.count(1)
     for index in range(options.heavy_job_count):
         step_count = round(options.heavy_step_count * generator.lognormvariate(-0.125, 0.5))
@@ -112,7 +113,8 @@ def _draw_trace(template, options):
 
 class _TraceReplayer:
     def __init__(self, trace, description):
-        self._trace, self._description = trace, description
+        self._trace = trace
+        self._description = description
         self._operator = Client(
             description["address"], description["token"], CLIENT_TIMEOUT_SECONDS
         )
@@ -126,11 +128,14 @@ class _TraceReplayer:
         self._seen_steps = {}
 
     def replay(self):
-        trace, options = self._trace, self._trace.options
-        light, nodes = list(trace.light), self._description["nodes"]
+        trace = self._trace
+        options = self._trace.options
+        light = list(trace.light)
+        nodes = self._description["nodes"]
         faults = [(self._kill_node, node) for node in nodes[: options.killed_node_count]]
         faults.insert(1, (self._kill_active_controller, None))
-        fault_count, deadline = len(faults), time.monotonic() + options.timeout_seconds
+        fault_count = len(faults)
+        deadline = time.monotonic() + options.timeout_seconds
         total_steps = sum(submission.job.last_step for submission in trace.heavy)
         with ThreadPoolExecutor(8) as pool:
             futures = [pool.submit(lambda: list(map(self._submit, trace.heavy)))]

@@ -9,9 +9,11 @@ from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
 
 
 def draw_config(generator, family):
-    layer_count, vocabulary_size = generator.randint(1, 3), generator.randint(20, 130)
+    layer_count = generator.randint(1, 3)
+    vocabulary_size = generator.randint(20, 130)
     config = {"vocab_size": vocabulary_size, "tie_word_embeddings": generator.random() < 0.5}
-    head_size, group_count = generator.choice([4, 6, 16]), generator.randint(1, 3)
+    head_size = generator.choice([4, 6, 16])
+    group_count = generator.randint(1, 3)
     head_count = group_count * generator.randint(1, 3)
     if family == "gpt2":
         return config | {

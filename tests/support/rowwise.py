@@ -63,7 +63,8 @@ class Result:
 
 def _build_operator(name, feature_count):
     features = build_dimension("hidden", feature_count, 64)
-    source, second = Tensor("source", features), Tensor("second", features)
+    source = Tensor("source", features)
+    second = Tensor("second", features)
     weight, bias = (Parameter(label, features, None, 0.0, 0.0) for label in ("weight", "bias"))
     if name in ("inputs", "positions"):
         table = Parameter("table", build_dimension("rows", VOCABULARY_SIZE, 16), features, 0.0, 1.0)

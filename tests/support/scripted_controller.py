@@ -38,7 +38,8 @@ class NodeSession:
     """The controller's end of one session, after the node's `join`."""
 
     def __init__(self, connection, join):
-        self.connection, self.send = connection, connection.send
+        self.connection = connection
+        self.send = connection.send
         self.join = join
         self.name = self.join.node.name
         self.heartbeat = None
@@ -68,7 +69,9 @@ class ScriptedController:
     """Starts nodes with directories in `directory`, and accepts their sessions."""
 
     def __init__(self, directory):
-        self._directory, self._processes, self._connections = directory, [], []
+        self._directory = directory
+        self._processes = []
+        self._connections = []
         self._waiting = {messages.Join: [], WitnessHello: []}
         self._listener = open_listener("127.0.0.1")
         port = get_listener_address(self._listener)[1]

@@ -55,7 +55,8 @@ def run_shards(operator, context, inputs, token_cuts=(), degree=1):
     `inputs` holds the tensors and parameters that the passes read. Tokens are cut at the budget
     rows `token_cuts`, and the operator's one dimension into `degree` parts.
     """
-    batch, arrays = context.batch, dict(inputs)
+    batch = context.batch
+    arrays = dict(inputs)
     sums = {p: np.zeros(inputs[p].shape, p.accumulator_encoding.dtype) for p in operator.parameters}
     shards = [
         Shard(range(start, stop), batch.row_count, (features,))

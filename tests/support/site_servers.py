@@ -15,7 +15,8 @@ class Servers:
     """Three servers with all three roles. Random addresses keep the default ports free."""
 
     def __init__(self, directory):
-        self.directory, self.processes = directory, {}
+        self.directory = directory
+        self.processes = {}
         network = f"127.{random.SystemRandom().randrange(1, 255)}.{os.getpid() % 256}"
         self.addresses = [f"{network}.{index}" for index in (1, 2, 3)]
         executable = directory / "soapstone"
@@ -36,7 +37,8 @@ class Servers:
         )
 
     def install_files(self, address):
-        root, site = self.directory / address, self.directory / "site"
+        root = self.directory / address
+        site = self.directory / "site"
         for name in ("config", "state/etcd/member"):
             (root / name).mkdir(parents=True)
         for path in [*site.glob(f"controller-{address}/*"), *site.glob("node/*")]:
@@ -73,7 +75,8 @@ class Servers:
         """Return the findings of `doctor` once exactly the `expected` checks are not "ok"."""
 
         def run_doctor():
-            command, environment = [*COMMAND, "doctor", "--json"], os.environ | self.environment
+            command = [*COMMAND, "doctor", "--json"]
+            environment = os.environ | self.environment
             result = subprocess.run(command, env=environment, capture_output=True, text=True)
             findings = json.loads(result.stdout)
             print(findings)

@@ -33,7 +33,9 @@ class ServedStore:
     """A store named after its directory, with a server. `losses` collects its ChunksLost."""
 
     def __init__(self, directory, timeout_seconds=TIMEOUT_SECONDS):
-        self.directory, self.name, self.losses = directory, directory.name, []
+        self.directory = directory
+        self.name = directory.name
+        self.losses = []
         self.store = ChunkStore(directory, self.name, timeout_seconds, self.losses.append)
         listener = open_listener("127.0.0.1")
         self.address = get_listener_address(listener)
@@ -137,7 +139,8 @@ def flip_bit(path, offset):
 
 def fail_call(monkeypatch, name, error_number, skip_count=0):
     """Make `os.<name>` raise `error_number` after `skip_count` calls."""
-    function, calls = getattr(os, name), iter(range(skip_count))
+    function = getattr(os, name)
+    calls = iter(range(skip_count))
 
     def call_or_fail(*arguments):
         if next(calls, None) is None:
@@ -159,8 +162,10 @@ class LoggedTraining:
 
     def write_step(self, stores, snapshots=(), generation=1, **options):
         """Store the next step, as a gradient for each chunk except `snapshots`. Return its key."""
-        states, step = copy.deepcopy(self.history[-1]), len(self.history)
-        generator, gradients = np.random.default_rng(step), {}
+        states = copy.deepcopy(self.history[-1])
+        step = len(self.history)
+        generator = np.random.default_rng(step)
+        gradients = {}
         coefficients = Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 0.01 / step, 1.1, 1e-8)
         for number, state in states.items():
             values = generator.standard_normal(len(state.weights), np.float32)

@@ -33,7 +33,8 @@ def write_numpy(path, documents, dtype="uint16"):
 
 def write_llmc(path, documents, dtype="uint16"):
     """Write an llm.c file."""
-    tokens, header = np.concatenate(documents).astype(dtype), np.zeros(256, np.int32)
+    tokens = np.concatenate(documents).astype(dtype)
+    header = np.zeros(256, np.int32)
     header[:3] = (20240520, 1, len(tokens)) if dtype == "uint16" else (20240801, 7, len(tokens))
     path.write_bytes(header.tobytes() + tokens.tobytes())
     return path
@@ -73,7 +74,8 @@ def freeze_paths(
 
 def read_samples(dataset):
     """Return every sample of `dataset` as a list, and check the reader's input counts."""
-    reader, indices = SampleReader(dataset), range(dataset.sample_count)
+    reader = SampleReader(dataset)
+    indices = range(dataset.sample_count)
     samples = [reader.read_tokens(index).tolist() for index in indices]
     assert reader.get_input_counts(indices) == [len(sample) - 1 for sample in samples]
     return samples

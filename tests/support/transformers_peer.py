@@ -63,7 +63,8 @@ def read_step_samples(job, step):
 
 def train_peer(model, job):
     """Train `model` at the job's constant learning rate; yield each (loss, gradient norm)."""
-    settings, parameters = job.optimizer, list(model.parameters())
+    settings = job.optimizer
+    parameters = list(model.parameters())
     groups = [
         {"params": [p for p in parameters if p.ndim > 1], "weight_decay": settings.weight_decay},
         {"params": [p for p in parameters if p.ndim == 1], "weight_decay": 0.0},

@@ -108,7 +108,8 @@ def test_version_mismatch_names_both_versions(monkeypatch):
 
 
 def test_mutated_bodies_decode_or_raise_frame_error():
-    decoder, generator = msgspec.msgpack.Decoder(Ping), random.Random(0)
+    decoder = msgspec.msgpack.Decoder(Ping)
+    generator = random.Random(0)
     valid_body = msgspec.msgpack.encode(Ping("text", [1, 1 << 40, -3]))
     error_count = 0
     for _ in range(20_000):

@@ -29,7 +29,9 @@ class RecordingHandler:
     """Receives each payload into three buffers, and queues (peer, header, payload)."""
 
     def __init__(self):
-        self.messages, self.errors, self.payloads = queue.Queue(), queue.Queue(), {}
+        self.messages = queue.Queue()
+        self.errors = queue.Queue()
+        self.payloads = {}
 
     def get_buffers(self, peer, header, payload_bytes):
         view = self.payloads[peer, header] = memoryview(bytearray(payload_bytes))
@@ -94,7 +96,8 @@ def test_concurrent_senders_keep_each_lane_in_order(start_mesh):
 def test_on_sent_releases_a_payload_of_many_typed_buffers(start_mesh):
     (sender, _), (_, handler) = map(start_mesh, create_mesh_factories(2))
     values = np.arange(3000 * 1024, dtype=np.float32).reshape(3000, 1024)
-    expected, is_sent = values.tobytes(), threading.Event()
+    expected = values.tobytes()
+    is_sent = threading.Event()
     sender.send(1, 1, bytes(MAX_HEADER_BYTES), [memoryview(row) for row in values], is_sent.set)
     assert is_sent.wait(TIMEOUT)
     values[:] = 0
@@ -125,7 +128,8 @@ def test_handler_can_send(start_mesh):
             echo.send(peer, 1, header, [memoryview(header * 2)])
 
     first, second = create_mesh_factories(2)
-    (mesh, handler), (echo, _) = start_mesh(first), start_mesh(second, EchoHandler())
+    (mesh, handler) = start_mesh(first)
+    (echo, _) = start_mesh(second, EchoHandler())
     for header in (b"a", b"b", b"c"):
         mesh.send(1, 0, header)
         assert handler.messages.get(timeout=TIMEOUT) == (1, header, header * 2)

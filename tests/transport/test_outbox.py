@@ -16,7 +16,9 @@ SEND_SECONDS = MIN_SLICE_SECONDS / 4.5
 def test_a_broadcast_keeps_its_order_and_shares_the_loop(
     monkeypatch, other_task_seconds, slice_size
 ):
-    clock, sent, sent_counts = SimpleNamespace(seconds=0.0), [], [0]
+    clock = SimpleNamespace(seconds=0.0)
+    sent = []
+    sent_counts = [0]
     monkeypatch.setattr(outbox_module, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
 
     class SlowChannel:

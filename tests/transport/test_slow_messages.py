@@ -50,7 +50,8 @@ def test_a_node_waits_for_a_slow_message_but_not_for_a_silent_controller():
 
 def test_a_controller_hears_and_pings_a_node_whose_heartbeats_wait_behind_a_slow_message():
     member = SimpleNamespace(heard_at=0.0)
-    silences, ping_times = [], [0.0]
+    silences = []
+    ping_times = [0.0]
 
     def get_time():
         return asyncio.get_running_loop().time()

@@ -14,6 +14,7 @@ def test_named_certificates_need_no_disk_space(tmp_path, monkeypatch):
     for path, content in zip(paths, host, strict=True):
         path.write_bytes(content)
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
-    context, connection = build_server_context(*paths), SimpleNamespace()
+    context = build_server_context(*paths)
+    connection = SimpleNamespace()
     context.sni_callback(connection, "a.example", context)
     assert isinstance(connection.context, ssl.SSLContext) and connection.context is not context

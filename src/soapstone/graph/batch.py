@@ -135,7 +135,8 @@ class MicroBatch:
 
     def get_block_boundaries(self, tokens: range) -> Indices:
         """Return the block boundaries within `get_rows(tokens)`, relative to its first row."""
-        first, last = self.get_block(tokens.start), self.get_block(tokens.stop)
+        first = self.get_block(tokens.start)
+        last = self.get_block(tokens.stop)
         return self.block_boundaries[first : last + 1] - self._boundary_list[first]
 
     def get_leading_rows(self, tokens: range) -> Indices:
@@ -146,7 +147,8 @@ class MicroBatch:
 
     def get_block_keys(self, tokens: range) -> Indices:
         """Return the key of the first token of each block within `get_rows(tokens)`."""
-        first, stop = self.get_block(tokens.start), self.get_block(tokens.stop)
+        first = self.get_block(tokens.start)
+        stop = self.get_block(tokens.stop)
         return self.token_keys[self.block_boundaries[first:stop]]
 
     def get_block(self, budget_row: int) -> int:

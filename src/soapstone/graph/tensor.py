@@ -39,8 +39,10 @@ class Region(NamedTuple):
 
     def intersect(self, other: "Region") -> "Region | None":
         """Return the common rectangle, or None if there is none."""
-        top, bottom = max(self[0], other[0]), min(self[1], other[1])
-        left, right = max(self[2], other[2]), min(self[3], other[3])
+        top = max(self[0], other[0])
+        bottom = min(self[1], other[1])
+        left = max(self[2], other[2])
+        right = min(self[3], other[3])
         return Region(top, bottom, left, right) if top < bottom and left < right else None
 
     def contains(self, other: "Region") -> bool:

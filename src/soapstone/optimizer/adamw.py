@@ -121,7 +121,8 @@ def build_metrics(
 
 def build_update(job: Job, metrics: StepMetrics) -> Update:
     """Return the coefficients of the step."""
-    settings, learning_rate = job.optimizer, metrics.learning_rate
+    settings = job.optimizer
+    learning_rate = metrics.learning_rate
     assert metrics.gradient_norm is not None
     first_beta, second_beta = settings.betas
     vector = Coefficients(

@@ -11,7 +11,8 @@ from soapstone.spec.errors import InputError
 
 def initialize_weights(weights: NDArray[np.float32], chunk: Chunk, seed: int) -> None:
     """Fill the flat `weights` of `chunk`. A value depends on seed, parameter name and element."""
-    parameter, region = chunk.parameter, chunk.region
+    parameter = chunk.parameter
+    region = chunk.region
     if parameter.initial_deviation == 0:
         weights.fill(parameter.initial_mean)
         return

@@ -15,7 +15,8 @@ def get_learning_rate(job: Job, step: int) -> float:
     starts at the peak and reaches `min_learning_rate` in the first step after it.
     """
     settings = job.optimizer
-    peak, floor = settings.learning_rate, settings.min_learning_rate
+    peak = settings.learning_rate
+    floor = settings.min_learning_rate
     if step <= job.last_warmup_step:
         return peak * ((step - job.warmup_start_step) / settings.warmup_steps)
     decay = _get_decay_steps(job)

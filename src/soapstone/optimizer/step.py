@@ -1,6 +1,6 @@
 """The control flow of one training step, which the reference and the engine share.
 
-Every decision depends only on the job and on exact totals, so it is the same on all nodes of any plan.
+Every decision depends only on the job and on exact totals, so all nodes of any plan agree.
 """
 
 import logging

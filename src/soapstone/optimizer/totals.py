@@ -71,7 +71,8 @@ class StepTotals(NamedTuple):
 
     def list_large_parameters(self, graph: Graph) -> list[Parameter]:
         """Return the parameters whose digits of `large_parameter_counts` are not zero."""
-        counts, base = self.large_parameter_counts, 1 << _HISTOGRAM_DIGIT_BITS
+        counts = self.large_parameter_counts
+        base = 1 << _HISTOGRAM_DIGIT_BITS
         numbered = enumerate(graph.parameters)
         return [
             item for index, item in numbered if (counts >> _HISTOGRAM_DIGIT_BITS * index) % base

@@ -56,7 +56,8 @@ def test_points_keep_the_mean_the_extremes_and_the_validation_loss():
 
 
 def test_an_update_reads_only_new_rows():
-    builder, requests = CurveBuilder(), []
+    builder = CurveBuilder()
+    requests = []
     build_points(builder, 9_990)
     points = build_points(builder, 10_000, requests)
     assert requests == [9_990]

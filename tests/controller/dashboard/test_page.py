@@ -95,7 +95,8 @@ def write_metadata(directory, job, job_count, step_count):
     """Store cancelled jobs. The last one has committed `step_count` steps."""
     directory.mkdir()
     with contextlib.closing(SqliteStore(directory / "metadata.sqlite")) as store:
-        metadata, blob = Metadata(store), compress_value(Specification(job))
+        metadata = Metadata(store)
+        blob = compress_value(Specification(job))
         term = metadata.begin_term(metadata.read_leadership(), "test")
         metadata.write_nodes(term, [build_node("node0999", rack="rack24")])
         for index in range(job_count):

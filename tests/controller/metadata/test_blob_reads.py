@@ -20,11 +20,13 @@ class LimitedStore(SqliteStore):
 
 
 def test_large_specifications_are_read_in_bounded_responses(tmp_path):
-    records, specifications = [], []
+    records = []
+    specifications = []
     with closing(LimitedStore(tmp_path / "db")) as store:
         for index in range(40):
             data = random.Random(index).randbytes((1 + index % 2) * MAX_VALUE_BYTES + index % 3 - 1)
-            job_id, blob_id = f"job-{index}", hash_bytes(data)
+            job_id = f"job-{index}"
+            blob_id = hash_bytes(data)
             for puts in split_blob(get_blob_prefix(job_id, blob_id), data):
                 store.apply(Transaction(puts=puts))
             records.append(

@@ -50,7 +50,8 @@ def test_an_exceeded_quota_is_named_and_a_larger_one_restores_the_jobs(tmp_path)
         ControllerProcess(tmp_path / "controller", etcd=cluster.options) as controller,
     ):
         job_id = controller.client.submit_job(build_job())
-        store, filler = EtcdStore(cluster.options), Transaction(puts={"filler": bytes(2**19)})
+        store = EtcdStore(cluster.options)
+        filler = Transaction(puts={"filler": bytes(2**19)})
         wait_until(
             lambda: "space" in get_exception_text(MetadataUnavailableError, store.apply, filler)
         )
@@ -68,7 +69,8 @@ def test_a_nearly_full_etcd_refuses_only_new_jobs_until_space_is_released(tmp_pa
         EtcdCluster(tmp_path, 1, arguments=[f"--quota-backend-bytes={2**25}"]) as cluster,
         ControllerProcess(tmp_path / "controller", etcd=cluster.options) as controller,
     ):
-        client, store = controller.client, EtcdStore(cluster.options)
+        client = controller.client
+        store = EtcdStore(cluster.options)
         job_id = client.submit_job(build_job())
         for index in range(54):
             store.apply(

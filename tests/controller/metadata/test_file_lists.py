@@ -29,13 +29,15 @@ PREFIXES = ["blobs/", "file-list"]
 
 
 def test_a_takeover_reads_the_file_list_of_a_sweep_once(tmp_path, monkeypatch):
-    jobs, stored_bytes = {}, []
+    jobs = {}
+    stored_bytes = []
     with ThreadedController(tmp_path) as controller:
         for job in map(build_sweep_job, range(3)):
             jobs[controller.client.submit_job(job)] = job
             stored_bytes.append(sum(len(v) for _, v in controller.store.read_prefixes(PREFIXES)))
     assert stored_bytes[-1] < 2 * stored_bytes[0]
-    decoded_lists, decode_files = [], specification_blobs.decode_files
+    decoded_lists = []
+    decode_files = specification_blobs.decode_files
     specification_blobs._decode_file_list.cache_clear()
     _decode_blob.cache_clear()
     monkeypatch.setattr(
@@ -69,7 +71,8 @@ class LateStore(SqliteStore):
 
     def __init__(self, path, generator):
         super().__init__(path)
-        self.generator, self.delayed = generator, []
+        self.generator = generator
+        self.delayed = []
 
     def apply(self, transaction):
         while self.delayed and self.generator.random() < 0.3:
@@ -93,7 +96,8 @@ def test_a_list_lasts_as_long_as_its_jobs_despite_late_transactions(tmp_path, se
     generator = random.Random(seed)
     blobs = [build_blob(index, corpus) for index in range(2) for corpus in "ab"]
     with closing(LateStore(tmp_path / "db", generator)) as store:
-        metadata, records = Metadata(store), {}
+        metadata = Metadata(store)
+        records = {}
         term = repeat_call(metadata.begin_term, metadata.read_leadership(), "a")
 
         def write_job(job_id, blob):
@@ -119,7 +123,8 @@ def test_a_list_lasts_as_long_as_its_jobs_despite_late_transactions(tmp_path, se
 @pytest.mark.parametrize("suffix", ["count", "data/000000"])
 def test_a_corrupt_list_returns_with_one_blob_and_a_corrupt_count_deletes_nothing(tmp_path, suffix):
     with closing(SqliteStore(tmp_path / "db")) as store:
-        metadata, blob = Metadata(store), build_blob(0)
+        metadata = Metadata(store)
+        blob = build_blob(0)
         term = metadata.begin_term(metadata.read_leadership(), "a")
         writes = [build_write(job_id, None, blob) for job_id in "ab"]
         for write in writes:

@@ -18,7 +18,8 @@ class InterleavedStore:
         self.delayed = []
         self.read_value = store.read_value
         self.apply = self.delayed.append if is_delaying else store.apply
-        self._store, self._interleave = store, interleave
+        self._store = store
+        self._interleave = interleave
 
     def read_range(self, *arguments):
         self._interleave()
@@ -59,7 +60,8 @@ def test_only_complete_blocks_are_packed_and_every_range_stays_the_same(store):
 
 
 def test_reads_and_packing_that_overlap_with_packing_see_each_row_once(store):
-    rows, generator = list(map(generate_row, range(1, 3050))), random.Random(1)
+    rows = list(map(generate_row, range(1, 3050)))
+    generator = random.Random(1)
     store_rows(store, "job", rows)
 
     def pack_some_blocks():

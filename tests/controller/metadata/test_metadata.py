@@ -36,7 +36,8 @@ def test_only_one_of_two_clones_wins(metadata):
 
 
 def test_a_deposed_controller_writes_nothing(metadata):
-    term, creation = begin_term(metadata), build_creation()
+    term = begin_term(metadata)
+    creation = build_creation()
     metadata.write_record(term, creation)
     begin_term(metadata, "second")
     with pytest.raises(DeposedError):
@@ -48,7 +49,8 @@ def test_a_deposed_controller_writes_nothing(metadata):
 
 
 def test_a_repeated_write_succeeds_and_a_late_one_changes_nothing(metadata):
-    term, creation = begin_term(metadata), build_creation()
+    term = begin_term(metadata)
+    creation = build_creation()
     change = build_change(creation, state="running")
     for write in (creation, creation, change, change):
         metadata.write_record(term, write)
@@ -83,7 +85,8 @@ def test_a_missing_blob_is_empty_and_does_not_prevent_a_takeover(metadata):
 
 def test_large_blobs_are_split_and_unused_ones_are_deleted(metadata):
     large = os.urandom(5 * 2**20)
-    term, creation = begin_term(metadata), build_creation(large)
+    term = begin_term(metadata)
+    creation = build_creation(large)
     metadata.write_record(term, creation)
     assert metadata.load_jobs() == [(creation.record, creation.blobs)]
     blobs = {hash_bytes(b"small"): b"small"}
@@ -94,7 +97,8 @@ def test_large_blobs_are_split_and_unused_ones_are_deleted(metadata):
 
 
 def test_history_is_ordered_by_step_and_deleted_with_its_job(metadata):
-    term, creation = begin_term(metadata), build_creation()
+    term = begin_term(metadata)
+    creation = build_creation()
     change = build_change(creation, tuple(map(build_row, (9, 10, 11, 100))))
     metadata.write_record(term, creation)
     metadata.write_record(term, change)
@@ -105,7 +109,8 @@ def test_history_is_ordered_by_step_and_deleted_with_its_job(metadata):
 
 
 def test_a_record_with_fewer_fields_from_an_older_release_can_be_changed(metadata):
-    term, creation = begin_term(metadata), build_creation()
+    term = begin_term(metadata)
+    creation = build_creation()
     metadata.write_record(term, creation)
     fields = msgspec.to_builtins(creation.record)
     del fields["used_seconds"]

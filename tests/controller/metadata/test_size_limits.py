@@ -53,7 +53,8 @@ def test_a_record_with_every_pin_and_skipped_range_is_written_and_released(metad
             skip_steps=skip_steps,
         )
         pins.append(Pin(f"{step:0200}", StoredCheckpoint(checkpoint, f"{step:032}")))
-    term, write = begin_term(metadata), build_creation()
+    term = begin_term(metadata)
+    write = build_creation()
     metadata.write_record(term, write)
     write = build_change(
         write, blobs={pin.stored.placement_id: b"1" for pin in pins}, pins=tuple(pins)

@@ -44,7 +44,8 @@ class Workload:
 
     def submit_job(self):
         generator = self.generator
-        user, priority = generator.choice(self.users), generator.choice([0, 0, 0, 5])
+        user = generator.choice(self.users)
+        priority = generator.choice([0, 0, 0, 5])
         if generator.random() < 0.2:
             return add_large_model(self.model, user, priority)
         min_nodes = generator.randint(1, self.quotas.get(user, self.node_count))
@@ -60,7 +61,8 @@ class Workload:
 
     def check_decision(self):
         """Assert that no node has two jobs, quotas hold, and no job could use the idle nodes."""
-        jobs, grants = self.model.jobs, self.model.grants
+        jobs = self.model.jobs
+        grants = self.model.grants
         for node_sets in ([job.nodes for job in jobs], [grants[job.job_id].nodes for job in jobs]):
             assert sum(map(len, node_sets)) == len(frozenset().union(*node_sets))
         granted = {job.job_id: grants[job.job_id].nodes for job in jobs}

@@ -67,7 +67,8 @@ def test_light_users_jobs_do_not_keep_displacing_each_other():
 
 def test_priority_preempts_only_the_same_users_jobs():
     model = build_model(4)
-    other, low = add_job(model, "b", 2, 2), add_job(model, "a", 2, 2)
+    other = add_job(model, "b", 2, 2)
+    low = add_job(model, "a", 2, 2)
     run_model(model, 2)
     high = add_job(model, "a", 2, 2, priority=5)
     run_model(model, 500)
@@ -77,7 +78,8 @@ def test_priority_preempts_only_the_same_users_jobs():
 def test_a_backfilled_job_yields_to_the_job_that_it_overtook():
     model = build_model(4)
     add_job(model, "a", 2, 2, step_count=100)
-    large, small = add_job(model, "a", 4, 4), add_job(model, "a", 1, 2)
+    large = add_job(model, "a", 4, 4)
+    small = add_job(model, "a", 1, 2)
     run_model(model, 410)
     # The first job ends at 401 s, and the small one's next commit is at 405 s.
     assert (small.started_at, large.started_at, len(small.nodes)) == (0.0, 405.0, 0)

@@ -42,7 +42,8 @@ def test_a_reservation_does_not_let_a_small_job_preempt_an_earlier_large_one(pri
 
 def test_a_small_job_uses_the_reservation_between_the_turns_of_a_large_one():
     model = build_model(4, reservations=build_reservations(a=2))
-    large, small = add_job(model, "a", 4, 4), add_job(model, "a", 2, 2)
+    large = add_job(model, "a", 4, 4)
+    small = add_job(model, "a", 2, 2)
     add_job(model, "b", 2, 2)
     assert run_model(model, 5000) == pytest.approx({"a": 3, "b": 1}, rel=0.1)
     assert large.start_count == pytest.approx(small.start_count, abs=1)
@@ -263,14 +264,16 @@ def test_a_job_grows_only_after_its_users_other_job_has_released_the_quota():
     registry = Registry(accounts=build_accounts(a=2))
     high = Demand("high", Resources(1, 2, 5), frozenset({"n2"}), True, "a")
     low = Demand("low", Resources(1, 1), frozenset({"n1"}), True, "a")
-    scheduler, names = Scheduler(registry), ["n0", "n1", "n2"]
+    scheduler = Scheduler(registry)
+    names = ["n0", "n1", "n2"]
     assert scheduler.schedule_jobs([high, low], names, registry, 0.0)["high"].available == {"n2"}
     assert len(scheduler.schedule_jobs([high], names, registry, 1.0)["high"].available) == 2
 
 
 def test_a_waiting_overdue_job_does_not_end_the_quantum_of_a_higher_priority():
     registry = Registry(blocked_seconds={"low": 25})
-    low, high = Demand("low", Resources(1, 1)), Demand("high", Resources(1, 1, 5))
+    low = Demand("low", Resources(1, 1))
+    high = Demand("high", Resources(1, 1, 5))
     started = replace(high, plan_nodes=frozenset({"n0"}), is_running=True, is_protected=True)
     scheduler = Scheduler(registry)
     scheduler.schedule_jobs([low], ["n0"], registry, 0.0)
@@ -318,7 +321,8 @@ def test_a_higher_priority_takes_the_large_node_at_the_next_commit():
 
 def test_a_reserved_job_that_fits_any_node_does_not_starve_a_large_model():
     model = build_model(2, reservations=build_reservations(b=1))
-    large, small = add_large_model(model, "e"), add_job(model, "a", 1, 1)
+    large = add_large_model(model, "e")
+    small = add_job(model, "a", 1, 1)
     run_model(model, 100)
     reserved = add_job(model, "b", 1, 1)
     run_model(model, 10)
@@ -450,7 +454,8 @@ def test_three_users_take_turns_on_the_large_node():
 def test_a_large_model_waits_only_while_a_shared_reservation_needs_its_node():
     reservation = Reservation(users=("b", "c"), node_count=1, ends_at=2000)
     model = build_model(2, reservations={"shared": reservation})
-    wide, large = add_job(model, "c", 2, 2), add_large_model(model, "a")
+    wide = add_job(model, "c", 2, 2)
+    large = add_large_model(model, "a")
     reserved = add_large_model(model, "b")
     run_model(model, 2000)
     assert large.start_count == 0 < 2 < min(wide.start_count, reserved.start_count)

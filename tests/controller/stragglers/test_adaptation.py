@@ -17,7 +17,8 @@ def draw_speeds(loop, random, jitter, **lasting):
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("jitter", [0.02, 0.1])
 def test_jitter_causes_no_restart(seed, jitter):
-    loop, random = ClosedLoop(16, 16 * 16), Random(seed)
+    loop = ClosedLoop(16, 16 * 16)
+    random = Random(seed)
     steps = [draw_speeds(loop, random, jitter) for _ in range(300)]
     for speeds in steps:
         loop.run_step(speeds)
@@ -33,7 +34,8 @@ def test_an_error_common_to_all_nodes_changes_nothing():
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_drift_causes_no_restart(seed):
-    loop, random = ClosedLoop(8, 8 * 32), Random(seed)
+    loop = ClosedLoop(8, 8 * 32)
+    random = Random(seed)
     for step in range(120):
         loop.run_step(draw_speeds(loop, random, 0.01, node3=0.99**step))
     assert not loop.switches

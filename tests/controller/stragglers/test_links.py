@@ -22,7 +22,8 @@ LINKS = LinksMeasured(network_gbit_s=0.8, network_cpu_seconds_per_gb=4.0, round_
 
 class RecordingEnvironment:
     def __init__(self):
-        self.now, self.requests = 1.0, []
+        self.now = 1.0
+        self.requests = []
 
     def get_time(self):
         return self.now

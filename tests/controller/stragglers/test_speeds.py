@@ -15,7 +15,8 @@ STORED_BYTES = 10**9
 
 def sample_stores(get_seconds, partner_indices=(1, 2, 3, 4, 5, 0), receive_rates=(0,) * 6):
     """Return the speeds after a 10 s step in which each node also writes to its partner."""
-    names, sampler = list(NODES), SpeedSampler()
+    names = list(NODES)
+    sampler = SpeedSampler()
     partners = [names[index] for index in partner_indices]
     reports = {
         name: StepStored(
@@ -64,7 +65,8 @@ def test_store_delays_that_are_short_beside_the_step_are_ignored():
 
 
 def test_the_recent_speed_jumps_at_once_and_the_lasting_one_after_three_samples():
-    tracker, speeds = SpeedTracker(), []
+    tracker = SpeedTracker()
+    speeds = []
     for cpu in [1, 1, 1, 1, 1, 0.3, 0.3, 0.3]:
         tracker.add_sample({"a": Speed(cpu)}, ["a"], 0.0)
         speeds.append((tracker.get_recent(["a"])["a"].cpu, tracker.get_lasting(["a"]).get("a")))
@@ -74,7 +76,8 @@ def test_the_recent_speed_jumps_at_once_and_the_lasting_one_after_three_samples(
 
 def sample_work(tracker, work_by_name, nodes=NODES):
     """Add a 10 s step in which the other nodes compute at their profiles' rate."""
-    sampler, fields = SpeedSampler(), {"metrics": None, "partial_digest": "", "holders": ()}
+    sampler = SpeedSampler()
+    fields = {"metrics": None, "partial_digest": "", "holders": ()}
     reports = {
         name: StepStored(
             job_id="job", generation=1, work=work_by_name.get(name, StepWork(5.0, 500.0)), **fields
@@ -145,7 +148,8 @@ def test_a_node_that_joined_slow_recovers_although_traffic_hides_its_rate(gflop,
 
 
 def test_plans_rely_on_a_speed_above_one_only_while_it_lasts():
-    tracker, speeds = SpeedTracker(), []
+    tracker = SpeedTracker()
+    speeds = []
     for cpu in [1.3, 1.3, 1.3, 1.0, 1.3]:
         tracker.add_sample({"a": Speed(cpu)}, ["a"], 0.0)
         speeds.append(tracker.discount_speeds(tracker.get_recent(["a"]))["a"].cpu)

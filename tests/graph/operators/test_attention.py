@@ -49,7 +49,8 @@ def test_results_match_float64(name):
 @pytest.mark.parametrize("name", CASES)
 def test_bfloat16_results_match_float64_to_its_precision(name):
     case = replace(CASES[name], magnitude=1.0, precision=Precision.BFLOAT16)
-    results, expected = case.run(), compute_expected(case)
+    results = case.run()
+    expected = compute_expected(case)
     assert get_relative_error(results[0], expected[0]) > 1e-4
     for actual, exact in zip(results, expected, strict=True):
         np.testing.assert_allclose(actual, exact, atol=0.01 * max(abs(exact).max(), 1e-3))
@@ -130,7 +131,8 @@ def test_long_sample_matches_float64_in_its_last_row():
 @pytest.mark.parametrize("precision", Precision)
 def test_bits_do_not_depend_on_cuts_or_threads(case, precision):
     case = replace(case, precision=precision)
-    expected, row_count = hash_arrays(case.run()), sum(case.lengths)
+    expected = hash_arrays(case.run())
+    row_count = sum(case.lengths)
     generator = np.random.default_rng(0)
     for degree in range(1, case.group_count * case.group_heads + 1):
         token_cuts = sorted(generator.choice(row_count, degree % 5, replace=False).tolist())
@@ -168,7 +170,8 @@ def test_dropout_applies_one_mask_in_both_directions(precision, tolerance):
 
 def test_dropout_masks_are_independent_and_have_the_right_rate():
     case = Case((150,), 1, 2, 150, dropout=0.25)
-    kept, is_causal = read_dropout_mask(case), np.tri(150, dtype=bool)
+    kept = read_dropout_mask(case)
+    is_causal = np.tri(150, dtype=bool)
     assert kept[:, is_causal].mean() == pytest.approx(0.75, abs=0.01)
     other_seed = read_dropout_mask(case, seed=4)[0]
     for other in (kept[1], other_seed, np.roll(kept[0], -1, 0), np.roll(kept[0], 1, 1)):

@@ -65,7 +65,8 @@ def compute_expected_arrays(name, case):
 
 
 def assert_matches_float64(name, case, tolerance=1e-6):
-    result, expected = run_case(case), compute_expected_arrays(name, case)
+    result = run_case(case)
+    expected = compute_expected_arrays(name, case)
     assert not result.overflow
     assert result.arrays.keys() == expected.keys()
     for key, array in expected.items():
@@ -84,7 +85,8 @@ def test_activations_are_finite_for_large_inputs(name):
     case = build_case(name, 16, lengths=(1,))
     magnitudes = [0.0, 1e-30, 10.0, 87.0, 89.0, 200.0, 1e4, 1e9]
     case.values[case.operator.inputs[0]][0] = [*magnitudes, *(-value for value in magnitudes)]
-    result, expected = run_case(case), compute_expected_arrays(name, case)
+    result = run_case(case)
+    expected = compute_expected_arrays(name, case)
     for key, array in expected.items():
         np.testing.assert_allclose(result.arrays[key], array, rtol=1e-6, atol=1e-12)
 
@@ -106,7 +108,8 @@ def test_norms_handle_rows_of_zeros(name):
 def test_bits_do_not_depend_on_the_cut(name):
     case = build_case(name)
     for array in case.values.values():
-        array[::3, ::5], array[1::3, ::7] = -0.0, -1e-40
+        array[::3, ::5] = -0.0
+        array[1::3, ::7] = -1e-40
     expected = run_case(case).get_bytes()
     for token_degree, degree in [(2, 1), (1, 2), (3, 3), (20, 5)]:
         degrees = (degree,) * len(case.operator.dimensions)
@@ -158,8 +161,10 @@ def compute_dropout_mask(case):
 
 def test_dropout_scales_values_and_gradients_with_one_mask():
     case = build_case("dropout")
-    (source,), output = case.operator.inputs, case.operator.output
-    result, mask = run_case(case), compute_dropout_mask(case)
+    (source,) = case.operator.inputs
+    output = case.operator.output
+    result = run_case(case)
+    mask = compute_dropout_mask(case)
     assert mask.mean() == pytest.approx(1 - DROPOUT_PROBABILITY, abs=0.007)
     scale = np.float32(1 / (1 - DROPOUT_PROBABILITY))
     for read, write in [(source, output), (output.gradient, source.gradient)]:

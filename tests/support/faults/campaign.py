@@ -19,7 +19,9 @@ STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "random", "search")
 DURATIONS_SECONDS = (0.0, 0.05, 0.3, 1.0, 2.5, 5.0, 7.0)
 GAPS_SECONDS = (0.0, 0.02, 0.1, 0.3, 1.0)
 MAX_OVERLAP_COUNT = 3
-DATA_LOSS_PROBABILITY, PAUSE_PROBABILITY, LONG_FAULT_PROBABILITY = 0.3, 0.1, 0.04
+DATA_LOSS_PROBABILITY = 0.3
+PAUSE_PROBABILITY = 0.1
+LONG_FAULT_PROBABILITY = 0.04
 SLOWDOWN_MOVE_PROBABILITY = 0.15
 LONG_FAULT_SECONDS = 23.0  # Beyond the timeout of disks and connections.
 
@@ -51,7 +53,8 @@ def run_campaign(
         validate_every=7,
         checkpoint=Checkpoint(keep_every=10, keep_latest=2),
     )
-    strategy, node_count = STRATEGIES[seed % len(STRATEGIES)], generator.randint(3, 6)
+    strategy = STRATEGIES[seed % len(STRATEGIES)]
+    node_count = generator.randint(3, 6)
     with start_scenario(
         launcher,
         directory,
@@ -80,8 +83,11 @@ class Campaign:
         self._is_slow = is_slow
         self._slow_paths = {}
         self.fault_count = 0
-        self._scenario, self._cluster, self._random = scenario, scenario.cluster, generator
-        self._busy_members, self._leaders = set(), {}
+        self._scenario = scenario
+        self._cluster = scenario.cluster
+        self._random = generator
+        self._busy_members = set()
+        self._leaders = {}
 
     def run_episode(self):
         if self._is_slow:
@@ -92,7 +98,8 @@ class Campaign:
         if self._random.random() < DATA_LOSS_PROBABILITY:
             chosen[self._random.randrange(len(chosen))] = self._draw_data_loss
             self._wait_for_replication()
-        client, job_id = self._scenario.client, self._scenario.recorder.status.job_id
+        client = self._scenario.client
+        job_id = self._scenario.recorder.status.job_id
         paused = client.pause_job(job_id) if self._random.random() < PAUSE_PROBABILITY else None
         self._inject_faults(chosen)
         if paused is not None:
@@ -119,7 +126,8 @@ class Campaign:
             "controller": self._cluster.find_active_controller(),
             "etcd": self._cluster.find_etcd_leader(),
         }
-        self._busy_members, faults = set(), []
+        self._busy_members = set()
+        faults = []
         for draw_fault in draws:
             if (fault := draw_fault()) is not None:
                 faults.append(contextlib.ExitStack())

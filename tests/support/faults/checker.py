@@ -50,7 +50,8 @@ class Reference:
     """The reference's steps of `job`, which are computed when they are first requested."""
 
     def __init__(self, job, thread_count=1):
-        self._job, self._thread_count = job, thread_count
+        self._job = job
+        self._thread_count = thread_count
         self._trainer = None
         self._steps = {}
 
@@ -79,7 +80,8 @@ def read_reference(directory: Path) -> dict[int, ReferenceStep]:
 
 def list_kept_steps(job, committed_step) -> list[int]:
     """Return the steps that `job` has asked to keep, with both `keep_every` and `keep_latest`."""
-    interval, count = job.checkpoint.keep_every, job.checkpoint.keep_latest
+    interval = job.checkpoint.keep_every
+    count = job.checkpoint.keep_latest
     if not (interval and count):
         return []
     steps = range(job.start_step + 1, min(committed_step + 1, job.last_step))
@@ -90,7 +92,8 @@ class Record:
     """The events of one run, indexed. Jobs that the record did not submit are ignored."""
 
     def __init__(self, events):
-        self.job, self.started_at = events[0].job, events[0].time
+        self.job = events[0].job
+        self.started_at = events[0].time
         self.ended_at = events[-1].time if isinstance(events[-1], history.End) else None
         self.faults = [event for event in events if isinstance(event, history.Fault)]
         requests = (event for event in events if isinstance(event, history.Request))
@@ -120,7 +123,8 @@ class Record:
 
     def list_advances(self) -> list[Observation]:
         """Return the observations that were the first to show their step."""
-        steps, advances = defaultdict(lambda: self.job.start_step), []
+        steps = defaultdict(lambda: self.job.start_step)
+        advances = []
         for item in self.observations:
             if item.step > steps[item.job_id]:
                 steps[item.job_id] = item.step
@@ -133,7 +137,8 @@ class Record:
         times = [item.request.received_at for item in self.list_advances()]
         intervals = [(time, time) for time in (*times, end)]
         intervals += [(fault.started_at, fault.ended_at) for fault in self.faults]
-        stalls, covered_until = [], self.started_at
+        stalls = []
+        covered_until = self.started_at
         for start, stop in sorted(intervals):
             if start > covered_until:
                 stalls.append((covered_until, start))
@@ -189,7 +194,8 @@ def check_availability(record, limit_seconds=UNAVAILABILITY_LIMIT_SECONDS):
     for fault in record.faults:
         times = [request.received_at for request in advances if request.sent_at > fault.ended_at]
         intervals.append((fault.started_at, times[1] if len(times) > 1 else math.inf))
-    failing_since, failed_at = {}, {}
+    failing_since = {}
+    failed_at = {}
     for request in record.requests:
         reply = request.reply
         if any(request.sent_at <= end and start <= request.received_at for start, end in intervals):
@@ -329,7 +335,8 @@ def _check_samples(record, reference):
                 message = f"step {step} of {job_id} has samples {actual}, expected {expected}"
                 yield Violation("P3", message)
                 break
-    job, steps = record.job, sorted(step for step in reference if step <= record.highest_step)
+    job = record.job
+    steps = sorted(step for step in reference if step <= record.highest_step)
     samples = [tuple(sample) for step in steps for sample in reference[step].samples]
     sample_count = job.data.sample_count
     epochs = (position // sample_count for position in itertools.count(job.start_position))
@@ -343,7 +350,8 @@ def _check_samples(record, reference):
 def _check_results(record, reference):
     for job_id, row in dict.fromkeys(record.rows):
         step = row.metrics.step
-        actual, expected = (row.metrics, row.digest), reference.get(step, (None, None))[:2]
+        actual = (row.metrics, row.digest)
+        expected = reference.get(step, (None, None))[:2]
         if actual != expected:
             is_miscounted = expected[0] and expected[0].target_tokens != row.metrics.target_tokens
             message = f"step {step} of {job_id} is {actual}, expected {expected}"

@@ -18,7 +18,8 @@ from soapstone.node.processes import REPLAYER_PROCESS_NAME
 from tests.support.commands import wait_until, wait_until_ended
 from tests.support.faults.launcher import run_patched_controller, run_patched_node, run_program
 
-SECRET, TOKEN = "s" * 32, "t" * 32
+SECRET = "s" * 32
+TOKEN = "t" * 32
 NODE_MEMORY_BYTES = 2 << 30
 SCRUB_INTERVAL_SECONDS = 2.0
 CLIENT_TIMEOUT_SECONDS = 180
@@ -60,9 +61,12 @@ class Member:
     """A node, controller or etcd member, whose state is in `directory`."""
 
     def __init__(self, launcher, directory, function):
-        self.name, self.directory, self.function = directory.name, directory, function
+        self.name = directory.name
+        self.directory = directory
+        self.function = function
         self.log_path = directory.with_suffix(".log")
-        self.host, self.process = self.name, None
+        self.host = self.name
+        self.process = None
         self._launcher = launcher
 
     @property
@@ -116,7 +120,9 @@ class Cluster:
         rack_count=1,
     ):
         directory.mkdir(parents=True)
-        self.directory, self._launcher, self._mutations = directory, launcher, mutations
+        self.directory = directory
+        self._launcher = launcher
+        self._mutations = mutations
         self._cleanup = contextlib.ExitStack()
         ports = [self._reserve_port() for _ in range(controller_count)]
         self.address = ",".join(f"http://127.0.0.1:{port}" for port in ports)

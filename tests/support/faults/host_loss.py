@@ -22,7 +22,9 @@ def check_host_loss(scenario, generator, hosts=None):
     reported as lost, and its job pauses. No history changes, and a new job trains correctly.
     Return the (job id, step) of each lost step.
     """
-    client, cluster, job = scenario.client, scenario.cluster, scenario.recorder.job
+    client = scenario.client
+    cluster = scenario.cluster
+    job = scenario.recorder.job
     running_id = client.submit_job(job, strategy="fsdp")
     min_step = generator.randint(1, job.last_step // 2)
     scenario.wait_until(lambda: client.get_status(running_id).step >= min_step)
@@ -72,7 +74,8 @@ def _is_stored(nodes, job_id, row):
 
 def _check_checkpoints(scenario, job_id, rows):
     """Return the lost steps among `rows`, which a listing after the loss would omit."""
-    client, nodes = scenario.client, scenario.cluster.nodes
+    client = scenario.client
+    nodes = scenario.cluster.nodes
     lost_steps = []
     for row in rows:
         step = row.metrics.step

@@ -64,12 +64,14 @@ class Recorder:
         plan=None,
         export_seconds=2.0,
     ):
-        self.path, self.job = Path(path), job
+        self.path = Path(path)
+        self.job = job
         self._planning = {"strategy": strategy, "plan": plan}
         self._plan_ids = {None}
         self.status = None
         self.commit_count = 0
-        self._address, self._export_seconds = address, export_seconds
+        self._address = address
+        self._export_seconds = export_seconds
         self._create_client = functools.partial(Client, token=token, ca_file=ca_file)
         self._key_prefix = uuid.uuid4().hex[:8]
         self.job_ids = []

@@ -18,7 +18,8 @@ from tests.support.jobs import build_tiny_job
 # A hang, also on an overloaded machine. Recovery times are measured in benchmarks/recovery.py.
 RECOVERY_LIMIT_SECONDS = 180
 ENDLESS_STEP_COUNT = 1_000_000
-FULL_STATE_INTERVAL, REDO_LOG_INTERVAL = 1, 5
+FULL_STATE_INTERVAL = 1
+REDO_LOG_INTERVAL = 5
 
 in_both_formats = pytest.mark.parametrize(
     "snapshot_interval", [FULL_STATE_INTERVAL, REDO_LOG_INTERVAL], ids=["full-state", "redo-log"]
@@ -67,8 +68,10 @@ class Scenario:
     """
 
     def __init__(self, cluster, *recorders):
-        self.cluster, self.client = cluster, cluster.client
-        self.recorders, self.recorder = recorders, recorders[0]
+        self.cluster = cluster
+        self.client = cluster.client
+        self.recorders = recorders
+        self.recorder = recorders[0]
 
     def get_status(self):
         """Return the current job's status from a new request.

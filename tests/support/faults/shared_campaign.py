@@ -20,7 +20,9 @@ from tests.support.faults.scenario import Scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 from tests.support.planning import describe_cluster
 
-JOB_STEP_COUNT, KEPT_INTERVAL, BACKUP_INTERVAL = 90, 20, 35
+JOB_STEP_COUNT = 90
+KEPT_INTERVAL = 20
+BACKUP_INTERVAL = 35
 # The node count, and the nodes on each host.
 TOPOLOGIES = ((8, 2), (9, 3), (10, 2), (12, 2), (12, 3))
 
@@ -54,7 +56,8 @@ def build_relay_plan(job, node_count, exchange, nodes_per_host=2):
     hosts = [f"host{index // nodes_per_host}" for index in range(node_count)]
     nodes_per_rack = nodes_per_host * max(1, len(set(hosts)) // 2)
     cluster = describe_cluster(node_count, nodes_per_rack=nodes_per_rack, host=hosts)
-    hardware, data = Problem(job, cluster).hardware, plan_job(job, cluster, "data").strategy
+    hardware = Problem(job, cluster).hardware
+    data = plan_job(job, cluster, "data").strategy
     strategy = build_strategy(hardware, data.stages, data.micro_batch_tokens, exchange)
     return build_plan(job, cluster, strategy)
 
@@ -64,7 +67,8 @@ def _build_recorders(directory, cluster, generator):
 
     The first job asks for half of the nodes, so a lost node often makes the jobs alternate.
     """
-    node_count, job_count = len(cluster.nodes), generator.randint(2, 3)
+    node_count = len(cluster.nodes)
+    job_count = generator.randint(2, 3)
     precisions = generator.sample(("fp32", "bf16"), 2) * 2
     intervals = [*generator.sample((1, generator.choice((3, 8))), 2), generator.choice((1, 4))]
     recorders = []
@@ -101,7 +105,8 @@ def _build_recorders(directory, cluster, generator):
 
 def check_backups(scenario, recorder, backup_directory):
     """Assert that every backup has the reference's state, and that the last step has one."""
-    client, last_step = scenario.client, recorder.job.last_step
+    client = scenario.client
+    last_step = recorder.job.last_step
     scenario.wait_until(lambda: all(s.pending_backup_step is None for s in client.list_jobs()))
     reference = checker.Reference(recorder.job).get_steps(last_step)
     for job_id in recorder.job_ids:

@@ -24,7 +24,9 @@ class Agent(Process):
 
     def __init__(self, world, node, disk, draining=False):
         super().__init__(world.queue, node.name)
-        self.world, self.node, self.draining = world, node, draining
+        self.world = world
+        self.node = node
+        self.draining = draining
         self.store = Store(world, self, disk)
         self.witness = WitnessService(self)
         self.session = self.worker = None
@@ -49,7 +51,8 @@ class Agent(Process):
         self.schedule(grace_seconds, self.kill)
 
     def close_session(self, is_silent=False):
-        session, self.session = self.session, None
+        session = self.session
+        self.session = None
         self._keep_running_worker()
         if session is not None and not is_silent:
             controller = session.controller
@@ -59,7 +62,8 @@ class Agent(Process):
 
     def kill_worker(self):
         if self.worker is not None:
-            self.worker.is_alive, self.worker = False, None
+            self.worker.is_alive = False
+            self.worker = None
         self._kill_standby(self.standby)
 
     def _kill_standby(self, standby):
@@ -266,17 +270,21 @@ class Worker(Process):
 
     def __init__(self, agent, start, kept=None):
         super().__init__(agent.queue, agent.name)
-        self.job_id, self.generation = start.job_id, start.generation
+        self.job_id = start.job_id
+        self.generation = start.generation
         self.applied_step = None
         self.history = WorkerHistory(start, (), agent.queue.now)
-        self._agent, self._world, self._start = agent, agent.world, start
+        self._agent = agent
+        self._world = agent.world
+        self._start = start
         self._job = decompress_value(start.job, Job)
         self._peers, owners = decompress_value(start.plan, tuple[list[str], list[int]])
         self._values = {c: c for c, owner in enumerate(owners) if owner == start.node_index}
         self._key = start.source.key if start.source else StateKey(start.step, start.generation)
         self._computed_step = self._committed_step = start.step
         self._received_types = set()
-        self._awaited_holders, self._broken_chunks = set(), set()
+        self._awaited_holders = set()
+        self._broken_chunks = set()
         self._frozen_at = kept._frozen_at if kept else 0.0
         self.frozen_until = kept.frozen_until if kept else self.frozen_until
         self._own_failure = kept and kept._own_failure
@@ -416,7 +424,8 @@ class Worker(Process):
     def _store_step(self, step, links):
         groups = [{n: links[n] for n in group if n in links} for group in self._snapshots.groups]
         groups = list(filter(None, groups)) or [links]
-        self._awaited_holders, self._broken_chunks = list(self._start.holders) * len(groups), set()
+        self._awaited_holders = list(self._start.holders) * len(groups)
+        self._broken_chunks = set()
         key = StateKey(step, self.generation)
         for name in self._start.holders:
             if (store := self._world.find_store(self.name, name)) is None:

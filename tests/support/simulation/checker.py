@@ -103,7 +103,8 @@ class Checker:
 
         Both remaining holders may have lost their disks since the request was sent.
         """
-        job_id, key = request.job_id, request.holding.key
+        job_id = request.job_id
+        key = request.holding.key
         earlier_chunks = self._discard_disks[job_id, request.holding]
         lost_disks = earlier_chunks.keys() - self._list_disks()
         needed = self.list_needed_keys(job_id)

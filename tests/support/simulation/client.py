@@ -22,7 +22,7 @@ class JobAttributes(NamedTuple):
 
 
 class Command:
-    """`attributes` describe the `subject` after this command and all earlier ones of its controller."""
+    """`subject` has `attributes` after this command and its controller's earlier ones."""
 
     def __init__(self, controller, subject, attributes, order, is_confirmed=None):
         self.controller = controller
@@ -34,7 +34,7 @@ class Command:
 
 
 def describe_job(record):
-    """Return the `JobAttributes` of `record`, "deleted" for a tombstone, or None without a record."""
+    """Return the `JobAttributes` of `record`, "deleted" for a tombstone, or None without one."""
     if record is None or record.is_deleted:
         return record and "deleted"
     stopped = (record.recomputation and record.recomputation.previous) or record

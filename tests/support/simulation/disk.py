@@ -52,7 +52,8 @@ class Disk:
 
     def list_valid_chunks(self, job_id, key):
         """Return the chunks of the state `key` that this disk alone can reproduce."""
-        chunks, gradients = set(), defaultdict(set)
+        chunks = set()
+        gradients = defaultdict(set)
         for segment_id, values in self.segments[job_id].items():
             for chunk, value in values.items() if segment_id.key == key else ():
                 if isinstance(value, Gradient):
@@ -96,7 +97,8 @@ class Store:
                     self.disk.segments[retain.job_id].pop(segment_id, None)
 
     def discard(self, request):
-        job_id, key = request.job_id, request.holding.key
+        job_id = request.job_id
+        key = request.holding.key
         ledger = self._ledgers.get(job_id) or Ledger(StoreRecord())
         is_accepted = ledger.accepts_generation(request.generation) and not self.disk.is_failing
         discardable = ledger.find_discardable(request.holding) if is_accepted else {}

@@ -79,7 +79,8 @@ class Network:
 
     def transmit(self, source, target, callback, *arguments):
         """Run `callback` in the process `target` when the message from `source` arrives."""
-        queue, link = self.queue, (source.name, target.name)
+        queue = self.queue
+        link = (source.name, target.name)
         draw = queue.random.random()
         is_lost = link in self.blocked or draw < self.anomaly_rate
         if is_lost or draw < 3 * self.anomaly_rate:

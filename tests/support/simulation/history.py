@@ -423,7 +423,8 @@ class History:
     def handle_attempt(self, name, *words, seconds=10, is_acknowledged=None, **options):
         """Send a command, and wait up to `seconds` for an acknowledgement that may not come."""
         defaults = self._expects_acknowledgement, self._answer_seconds
-        self._expects_acknowledgement, self._answer_seconds = is_acknowledged, seconds
+        self._expects_acknowledgement = is_acknowledged
+        self._answer_seconds = seconds
         getattr(self, f"handle_{name}")(*words, **options)
         self._expects_acknowledgement, self._answer_seconds = defaults
 

@@ -23,10 +23,14 @@ class LimitedDisk:
     def __init__(self, agent, job_id, capacity_bytes):
         self.is_full = False
         self.capacity_bytes = capacity_bytes
-        self._disk, self._job_id = agent.store.disk, job_id
-        self._send, self._receive = agent.send, agent.receive
-        self._partial_results, self._incoming_counts = {}, {}
-        agent.send, agent.receive = self._send_message, self._receive_message
+        self._disk = agent.store.disk
+        self._job_id = job_id
+        self._send = agent.send
+        self._receive = agent.receive
+        self._partial_results = {}
+        self._incoming_counts = {}
+        agent.send = self._send_message
+        agent.receive = self._receive_message
 
     def count_free_bytes(self):
         """Count each chunk once, because only a simulated store copies those that it has."""

@@ -30,7 +30,8 @@ class SharedSchedule(Schedule):
             resources = Resources(
                 self.random.choice([1, 2]), self.random.choice([None, 2]), index % 2
             )
-            user, last_step = f"user{index % 3}", self.random.randint(4, 16)
+            user = f"user{index % 3}"
+            last_step = self.random.randint(4, 16)
             job_id = submit_job(self.world, user, str(index), last_step, resources=resources)
             self._job_ids.append(job_id)
         self.world.run_until(lambda: len(self.world.checker.records) == 4)

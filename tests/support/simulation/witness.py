@@ -92,7 +92,8 @@ class WitnessService:
             self._send(session, self._get_status())
             return
         replica_file = self._disk.replica_file
-        previous, set_aside_count = replica_file.status, replica_file.set_aside_count
+        previous = replica_file.status
+        set_aside_count = replica_file.set_aside_count
         self._send(session, replica_file.replica.handle_request(request))
         if replica_file.status is not previous:
             is_set_aside = replica_file.set_aside_count > set_aside_count

@@ -61,7 +61,8 @@ class World:
         self.local_backups = {}  # Replaces `backups` for each node without the shared mount.
         self.backup_writers = {}  # By the node that has the local copy, or None, and the URL.
         self.read_only_backup_nodes = set()
-        self.step_errors, self.work = {}, {}
+        self.step_errors = {}
+        self.work = {}
         self.node_errors = {}
         self.work_groups = {}
         self.empty_steps = set()
@@ -166,7 +167,8 @@ class World:
 
     def call_metadata(self, function):
         """Return `function(metadata, term)` of the last controller, which may wait for the log."""
-        controller, results = self.controllers[-1], []
+        controller = self.controllers[-1]
+        results = []
         controller.driver.start_call(
             lambda: results.append(function(controller.metadata, controller.term))
         )

@@ -22,13 +22,16 @@ class Activation(Operator):
     def __init__(self, name: str, source: Tensor, function: ActivationFunction) -> None:
         if function not in FLOPS_PER_ELEMENT:
             raise ValueError(f"function={function!r} is not one of {list(FLOPS_PER_ELEMENT)}")
-        self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
+        self.name = name
+        self.inputs = (source,)
+        self.dimensions = (source.features,)
         self.output = Tensor(name, source.features, encoding=source.encoding)
         self._function = function
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the function, and its derivative recomputed from the inputs."""
-        tokens, (features,) = shard.tokens, shard.features
+        tokens = shard.tokens
+        (features,) = shard.features
         flops = FLOPS_PER_ELEMENT[self._function]
         return [
             build_rowwise_pass(

@@ -17,12 +17,15 @@ class Add(Operator):
 
     def __init__(self, name: str, left: Tensor, right: Tensor) -> None:
         check_operands(left, right)
-        self.name, self.inputs, self.dimensions = name, (left, right), (left.features,)
+        self.name = name
+        self.inputs = (left, right)
+        self.dimensions = (left.features,)
         self.output = Tensor(name, left.features, encoding=left.encoding)
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the sum, and the copy of the output's gradient to both inputs."""
-        tokens, (features,) = shard.tokens, shard.features
+        tokens = shard.tokens
+        (features,) = shard.features
         forward = build_rowwise_pass(
             Phase.FORWARD,
             _add,

@@ -43,7 +43,9 @@ class Attention(Operator):
         mean_sample_tokens: float,
         precision: Precision,
     ) -> None:
-        self.name, self.inputs, self.dimensions = name, (query, key, value), (query.features,)
+        self.name = name
+        self.inputs = (query, key, value)
+        self.dimensions = (query.features,)
         self.output = Tensor(name, query.features, encoding=value.encoding)
         # Keys are scaled before they are rounded.
         operands = (query, value, self.output.gradient)
@@ -51,7 +53,9 @@ class Attention(Operator):
         self._head_size = head_size
         self._sliding_window = sliding_window
         self._precision = precision
-        self._dropout, self._scale, self._mean_sample_tokens = dropout, scale, mean_sample_tokens
+        self._dropout = dropout
+        self._scale = scale
+        self._mean_sample_tokens = mean_sample_tokens
         kv_head_count = key.features.size // head_size
         self._group_size = query.features.size // kv_head_count
         heads = build_head_dimension(
@@ -74,7 +78,9 @@ class Attention(Operator):
         ]
 
     def _build_forward_pass(self, shard: Shard) -> Pass:
-        (query, key, value), (heads,), tokens = self.inputs, shard.features, shard.tokens
+        (query, key, value) = self.inputs
+        (heads,) = shard.features
+        tokens = shard.tokens
 
         def run(context: PassContext, *arrays: Matrix) -> None:
             from soapstone.kernels.attention.causal import compute_attention
@@ -103,7 +109,8 @@ class Attention(Operator):
         )
 
     def _build_delta_pass(self, shard: Shard) -> Pass:
-        (heads,), tokens = shard.features, shard.tokens
+        (heads,) = shard.features
+        tokens = shard.tokens
 
         def run(_: PassContext, output: Matrix, gradient: Matrix, deltas: Matrix) -> None:
             from soapstone.kernels.attention.causal import compute_deltas
@@ -125,8 +132,11 @@ class Attention(Operator):
         )
 
     def _build_backward_pass(self, shard: Shard) -> Pass:
-        (query, key, value), (heads,), tokens = self.inputs, shard.features, shard.tokens
-        earlier, later = range(tokens.stop), range(tokens.start, shard.batch_tokens)
+        (query, key, value) = self.inputs
+        (heads,) = shard.features
+        tokens = shard.tokens
+        earlier = range(tokens.stop)
+        later = range(tokens.start, shard.batch_tokens)
         path = self._get_path_in_group(heads)
 
         def run(context: PassContext, *arrays: Matrix) -> None:
@@ -174,7 +184,9 @@ class Attention(Operator):
         from soapstone.kernels.attention.dropout import NO_DROPOUT, build_dropout
         from soapstone.kernels.random import derive_stream_key
 
-        batch, rows, dropout = context.batch, context.batch.get_rows(shard.tokens), NO_DROPOUT
+        batch = context.batch
+        rows = context.batch.get_rows(shard.tokens)
+        dropout = NO_DROPOUT
         if context.mode is Mode.TRAINING and self._dropout:
             identities = (batch.epochs, batch.sample_indices, batch.positions)
             key = derive_stream_key(context.seed, self.name)
@@ -186,7 +198,8 @@ class Attention(Operator):
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
         """Return the access to the key-value groups that the query features `heads` use."""
-        first, stop = heads.start // self._group_size, -(-heads.stop // self._group_size)
+        first = heads.start // self._group_size
+        stop = -(-heads.stop // self._group_size)
         size = self._head_size
         return Access(tensor, Region(tokens.start, tokens.stop, first * size, stop * size))
 
@@ -198,9 +211,11 @@ class Attention(Operator):
 
     def _get_path_in_group(self, heads: Subtree) -> TreePath:
         """Return the path from a group's subtree to `heads`, which is () for whole groups."""
-        subtree, path = self.dimensions[0].root, heads.path
+        subtree = self.dimensions[0].root
+        path = heads.path
         while path and subtree.children and subtree.size > self._group_size:
-            subtree, path = subtree.children[path[0]], path[1:]
+            subtree = subtree.children[path[0]]
+            path = path[1:]
         return path
 
     def _get_product_flops(self, shard: Shard) -> tuple[float, float]:
@@ -216,7 +231,9 @@ class Attention(Operator):
             ramp = min(offset, window)
             return sample_count * window * (length - window / 2) + ramp * (offset - ramp / 2)
 
-        start, stop, total = shard.tokens.start, shard.tokens.stop, shard.batch_tokens
+        start = shard.tokens.start
+        stop = shard.tokens.stop
+        total = shard.batch_tokens
         padding = _TILE_PADDING_KEYS * len(shard.tokens)
         query_pairs = count_pairs(stop) - count_pairs(start) + padding
         key_pairs = count_pairs(total - start) - count_pairs(total - stop) + padding

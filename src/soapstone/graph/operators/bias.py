@@ -19,13 +19,16 @@ class Bias(Operator):
 
     def __init__(self, name: str, source: Tensor, bias: Parameter) -> None:
         check_operands(source, bias)
-        self.name, self.inputs, self.parameters = name, (source,), (bias,)
+        self.name = name
+        self.inputs = (source,)
+        self.parameters = (bias,)
         self.dimensions = (source.features,)
         self.output = Tensor(name, source.features, encoding=source.encoding)
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the sum, and one pass for both gradients."""
-        tokens, (features,) = shard.tokens, shard.features
+        tokens = shard.tokens
+        (features,) = shard.features
 
         def run_backward(
             context: PassContext,

@@ -42,8 +42,11 @@ class LinearCrossEntropy(Operator):
         precision: Precision,
         z_loss: float = 0.0,
     ) -> None:
-        self.name, self.inputs, self.output = name, (source,), None
-        self.parameters, self.dimensions = (weight,), (weight.rows,)
+        self.name = name
+        self.inputs = (source,)
+        self.output = None
+        self.parameters = (weight,)
+        self.dimensions = (weight.rows,)
         self.tile_tokens = -(-_MIN_TILE_TOKENS // token_block) * token_block
         self._projection = (
             Int8Logits(f"{name}.logits", source, weight)
@@ -88,7 +91,8 @@ class LinearCrossEntropy(Operator):
         return replace(product, phase=phase, reads=reads)
 
     def _list_softmax_passes(self, shard: Shard) -> list[Pass]:
-        (vocabulary,), tokens = shard.features, shard.tokens
+        (vocabulary,) = shard.features
+        tokens = shard.tokens
         tree = vocabulary.boundaries, vocabulary.merge_counts
 
         def get_targets(context: PassContext) -> Indices:
@@ -162,7 +166,8 @@ class LinearCrossEntropy(Operator):
             return Cost("rowwise", flops_per_logit * logit_count, bytes_per_logit * logit_count)
 
         logits = build_access(self._logits, tokens, vocabulary)
-        maxima, sums = build_access(self._maxima, tokens), build_access(self._sums, tokens)
+        maxima = build_access(self._maxima, tokens)
+        sums = build_access(self._sums, tokens)
         partial_maxima, partial_sums = (a._replace(path=vocabulary.path) for a in (maxima, sums))
         loss_cost = Cost("rowwise", 40.0 * len(tokens), 12.0 * len(tokens))
         forward = Phase.FORWARD

@@ -20,13 +20,17 @@ class Dropout(Operator):
     def __init__(self, name: str, source: Tensor, probability: float) -> None:
         if not 0.0 <= probability < 1.0:
             raise ValueError(f"probability={probability} of {name} is not in [0, 1)")
-        self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
+        self.name = name
+        self.inputs = (source,)
+        self.dimensions = (source.features,)
         self.output = Tensor(name, source.features, encoding=source.encoding)
         self._probability = probability
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the same masking of the input and of the output's gradient."""
-        (source,), (features,), tokens = self.inputs, shard.features, shard.tokens
+        (source,) = self.inputs
+        (features,) = shard.features
+        tokens = shard.tokens
 
         def run(context: PassContext, values: Matrix, output: Matrix) -> None:
             from soapstone.kernels.random import derive_stream_key
@@ -36,7 +40,8 @@ class Dropout(Operator):
             if context.mode is Mode.VALIDATION:
                 copy_matrix(values, output)
                 return
-            batch, rows = context.batch, context.batch.get_rows(tokens)
+            batch = context.batch
+            rows = context.batch.get_rows(tokens)
             identities = (batch.epochs[rows], batch.sample_indices[rows], batch.positions[rows])
             key = derive_stream_key(context.seed, self.name)
             apply_dropout(output, values, self._probability, key, identities, features.start)

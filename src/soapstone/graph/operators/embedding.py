@@ -41,14 +41,19 @@ class Embedding(Operator):
     ) -> None:
         if weight.columns is None:
             raise ValueError(f"{weight.name} is a vector, expected a matrix")
-        self.name, self.inputs, self.parameters = name, (), (weight,)
+        self.name = name
+        self.inputs = ()
+        self.parameters = (weight,)
         self.dimensions = (weight.rows, weight.columns)
         self.output = Tensor(name, weight.columns, encoding=weight.encoding)
-        self._lookup, self._token_block, self._padding_index = lookup, token_block, padding_index
+        self._lookup = lookup
+        self._token_block = token_block
+        self._padding_index = padding_index
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the look-up, and the accumulation of each token's gradient into its row."""
-        (rows, columns), tokens = shard.features, shard.tokens
+        (rows, columns) = shard.features
+        tokens = shard.tokens
         region = Region(rows.start, rows.stop, columns.start, columns.stop)
         weight = (ParameterShard(self.parameters[0], region),)
         element_count = len(tokens) * columns.size

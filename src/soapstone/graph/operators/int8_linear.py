@@ -104,7 +104,8 @@ class Int8Linear(Linear):
         """Return the parts of the prepared `memory`, by whether they serve the forward product."""
         operands = {}
         for is_forward in self._prepared_products:
-            summed, kept = shard.features[is_forward], shard.features[not is_forward]
+            summed = shard.features[is_forward]
+            kept = shard.features[not is_forward]
             size_bytes = _get_operand_bytes(shard, is_forward)
             operands[is_forward] = layout.Quantized(
                 memory[:size_bytes], layout.Side.RIGHT, kept.size, summed.boundaries
@@ -121,7 +122,8 @@ class Int8Linear(Linear):
 
 
 def _get_operand_bytes(shard: Shard, is_forward: bool) -> int:
-    summed, kept = shard.features[is_forward], shard.features[not is_forward]
+    summed = shard.features[is_forward]
+    kept = shard.features[not is_forward]
     return layout.get_quantized_bytes(kept.size, summed.boundaries)
 
 

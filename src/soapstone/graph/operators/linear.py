@@ -50,7 +50,9 @@ class Linear(Operator):
     ) -> None:
         output_features = get_output_features(source, weight)
         self.rows_are_outputs = weight.columns is source.features
-        self.name, self.inputs, self.parameters = name, (source,), (weight,)
+        self.name = name
+        self.inputs = (source,)
+        self.parameters = (weight,)
         self.output = Tensor(name, output_features, encoding=output_encoding)
         self.dimensions = (output_features, source.features)
         self._precision = precision
@@ -59,7 +61,9 @@ class Linear(Operator):
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the forward, input-gradient and weight-gradient products."""
-        (source,), (outputs, inputs), tokens = self.inputs, shard.features, shard.tokens
+        (source,) = self.inputs
+        (outputs, inputs) = shard.features
+        tokens = shard.tokens
         weight = self.get_weight_shard(shard)
         activation = build_access(source, tokens, inputs)
         gradient = build_access(self.output.gradient, tokens, outputs)

@@ -35,7 +35,9 @@ class _Norm(Operator):
         self, name: str, source: Tensor, parameters: tuple[Parameter, ...], epsilon: float
     ) -> None:
         check_operands(source, *parameters)
-        self.name, self.inputs, self.parameters = name, (source,), parameters
+        self.name = name
+        self.inputs = (source,)
+        self.parameters = parameters
         self.output = Tensor(name, source.features, encoding=source.encoding)
         self._epsilon = epsilon
         self._padding_index: int | None = None

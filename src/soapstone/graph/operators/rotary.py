@@ -66,7 +66,8 @@ def compute_frequencies(settings: RotarySettings, head_size: int) -> Matrix:
     if settings.scaling == "yarn":
         weights = _compute_yarn_weights(settings, head_size)
     else:
-        low, high = settings.low_frequency_factor, settings.high_frequency_factor
+        low = settings.low_frequency_factor
+        high = settings.high_frequency_factor
         turns = settings.original_position_count / (2 * math.pi / frequencies)
         weights = np.clip((turns - low) / (high - low), 0, 1)
     return ((1 - weights) * frequencies / factor + weights * frequencies).astype(np.float32)
@@ -157,14 +158,18 @@ class Rotary(Operator):
     def __init__(
         self, name: str, source: Tensor, *, head_size: int, settings: RotarySettings
     ) -> None:
-        self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
+        self.name = name
+        self.inputs = (source,)
+        self.dimensions = (source.features,)
         self.output = Tensor(name, source.features, encoding=source.encoding)
         self._head_size = head_size
         self.table = RotaryTable(settings, settings.feature_count or head_size)
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the rotation, and the transposed rotation of the gradient."""
-        (source,), (heads,), tokens = self.inputs, shard.features, shard.tokens
+        (source,) = self.inputs
+        (heads,) = shard.features
+        tokens = shard.tokens
         element_count = len(tokens) * heads.size
         size_bytes = source.encoding.get_size_bytes(len(tokens), heads.size)
 
