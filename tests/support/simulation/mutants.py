@@ -137,7 +137,7 @@ def remove_new_timeline(monkeypatch):
 
 def remove_lost_step_suspicion(monkeypatch):
     """Trust a step of an earlier timeline that the metadata lacks."""
-    monkeypatch.setattr(LostSteps, "_is_lost", lambda self, ancestor: False)
+    monkeypatch.setattr(LostSteps, "_is_lost", lambda self, ancestor, cluster_id: False)
 
 
 def _use_newest_set(monkeypatch, name):
