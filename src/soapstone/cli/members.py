@@ -71,7 +71,7 @@ def run_local(
             "--controllers",
             min=1,
             max=9,
-            help="Their number. More than one also starts 3 etcd members.",
+            help="The number of controllers. Several also start 3 etcd members.",
         ),
     ] = 1,
     port: Annotated[int, _build_port_option("The first controller's port. 0: any.")] = 0,
