@@ -58,22 +58,15 @@ def format_shares(title: str, columns: dict[str, dict[str, float]]) -> str:
 
 
 class Report:
-    """The tables of the run in `directory`, with the details of `step`.
-
-    That defaults to the last step between two of its own generation, which overlaps two commits.
-    """
+    """The tables of the run in `directory`, with the details of `step`."""
 
     def __init__(self, directory: Path, step: int | None = None) -> None:
         self._summary = summary = read_summary(directory)
         self._traces = read_traces(directory)
         if not summary.rows:
             raise SystemExit(f"the job of {directory} has committed no step")
-        inner_rows = [
-            row
-            for before, row, after in zip(*(summary.rows[i:] for i in range(3)), strict=False)
-            if before.generation == after.generation
-        ]
-        self._row = summary.rows[step - 1] if step else (inner_rows or summary.rows)[-1]
+        first_rows = [row for row in summary.rows if row.generation == summary.rows[0].generation]
+        self._row = summary.rows[step - 1] if step else first_rows[-1]
         self._step = self._row.metrics.step
         self._plan = summary.plans[self._row.generation]
         self._works = find_events(self._traces, "barrier", self._row.generation, self._step)
@@ -328,7 +321,7 @@ def format_report(directory: Path, step: int | None = None) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--step", type=int, help="default: the last between two of its generation")
+    parser.add_argument("--step", type=int, help="default: the last step of the first plan")
     options = parser.parse_args()
     print(format_report(options.directory, options.step))
 
