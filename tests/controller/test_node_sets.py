@@ -59,13 +59,23 @@ def test_no_set_below_min_nodes_is_planned():
 
 @pytest.mark.parametrize("least_count", [5, 7, 8])
 def test_the_smallest_node_count_is_confirmed_between_powers_of_two(monkeypatch, least_count):
-    def refuse_few_nodes(job, cluster, strategy):
+    def refuse_few_nodes(job, cluster, strategy, is_quick=False):
         if len(cluster.nodes) < least_count:
             raise InputError("the job does not fit")
 
     monkeypatch.setattr(sizing, "check_fit", refuse_few_nodes)
     specification = Specification(describe_job(64, 1), Planning("fsdp"))
     assert size_job(specification, describe_cluster(8)).min_nodes == least_count
+
+
+def test_the_smallest_node_count_is_found_without_a_search(monkeypatch):
+    def refuse_few_nodes(problem):
+        if len(problem.hardware) < 6:
+            raise InputError("no regular layout fits")
+
+    monkeypatch.setattr(planning, "_check_plain_fit", refuse_few_nodes)
+    monkeypatch.setattr(planning, "search_strategy", None)
+    assert size_job(Specification(describe_job(64, 1)), describe_cluster(8)).min_nodes == 6
 
 
 @pytest.mark.parametrize("strategy", ["search", "data"])

@@ -128,15 +128,24 @@ def search_nodes(
 
 
 @pause_collector()
-def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search") -> None:
-    """Raise the InputError that `plan_job` would raise. The search ends with its first plan."""
+def check_fit(
+    job: Job, cluster: Cluster, strategy_name: StrategyName = "search", is_quick: bool = False
+) -> None:
+    """Raise the InputError that `plan_job` would raise. The search ends with its first plan.
+
+    If the check `is_quick`, a job without constraints must fit in a regular layout. A search that
+    finds no plan takes minutes for a large model.
+    """
     problem = Problem(job, cluster)
     check_totals(problem)
     if strategy_name == "random":
         return
     if strategy_name == "search" and job.plan == PlanConstraints():
-        with suppress(InputError):
+        try:
             return _check_plain_fit(problem)
+        except InputError:
+            if is_quick:
+                raise
     check_constraints(
         job, problem.graph, search_strategy(problem, strategy_name, 0, 0).assembly.strategy
     )

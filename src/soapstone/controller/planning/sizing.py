@@ -105,7 +105,7 @@ def _find_node_range(
         if estimate_seconds(count) is None:
             return False
         try:
-            check_fit(job, cluster.select_nodes(nodes[:count]), strategy)
+            check_fit(job, cluster.select_nodes(nodes[:count]), strategy, count < len(nodes))
         except InputError:
             return False
         return True
