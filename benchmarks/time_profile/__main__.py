@@ -15,6 +15,7 @@ own `--output` directories, if they are copied to DIR during a run or after a fa
 
 import argparse
 import base64
+import json
 import shlex
 import signal
 import sys
@@ -76,6 +77,10 @@ def write_summary(summary: Summary, observer: measure_job.Observer, directory: P
     """Add the observations so far to `summary`, and write them to `directory`."""
     summary.rows = observer.client.get_history(observer.job_id)
     summary.plans = observer.plans
+    if not summary.rows:  # Nodes measure their links after they have joined.
+        summary.cluster = observer.client.get_cluster()
+    lines = (json.dumps({"step": row.metrics.step, "digest": row.digest}) for row in summary.rows)
+    (directory / "steps.jsonl").write_text("\n".join(lines))
     summary.status_seconds = [item for items in observer.latencies.values() for item in items]
     write_json(directory / SUMMARY_NAME, msgspec.to_builtins(summary))
     measure_job.write_details(directory, observer, summary.rows)
@@ -87,9 +92,14 @@ def run_job(
     """Train until `--last-step`, and have the members `--kill` kill their nodes on the way."""
     job = resolve_job(job_path, options.set)
     planning = build_planning(options.strategy, 0, options.plan)
-    cluster = client.get_cluster()
-    summary = Summary(precision=job.precision, submitted_at=time.time(), cluster=cluster)
+    submitted_at = time.time()
     job_id = client.submit_job(job, strategy=planning.strategy, plan=planning.plan)
+    summary = Summary(
+        precision=job.precision,
+        submitted_at=submitted_at,
+        accepted_at=time.time(),
+        cluster=client.get_cluster(),
+    )
     observer = measure_job.Observer(client, job_id)
     deadline = time.monotonic() + options.timeout_seconds
     killed_names = options.kill

@@ -136,12 +136,12 @@ class Report:
         first_row = self._summary.rows[0]
         launched_at = find_phase(self._traces, "launched").get_time(0.5)
         join = {label: find_phase(self._traces, name) for name, label in JOIN_PHASES.items()}
+        start = {"Check and size the job": Phase({"controller": self._summary.accepted_at})}
+        start |= self._find_start(first_row)
         step = {STEP_PHASES[name]: phase for name, phase in self._phases.items()}
         rows = [
             *self._list_phase_rows("From the launch", launched_at, join),
-            *self._list_phase_rows(
-                "From the submission", self._summary.submitted_at, self._find_start(first_row)
-            ),
+            *self._list_phase_rows("From the submission", self._summary.submitted_at, start),
             *self._list_phase_rows(f"Step {self._step}, from its start", self._start, step),
         ]
         if recovery := self._find_recovery():

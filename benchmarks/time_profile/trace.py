@@ -32,6 +32,7 @@ class Summary(msgspec.Struct, kw_only=True):
 
     precision: Precision
     submitted_at: float
+    accepted_at: float
     cluster: Cluster
     rows: list[HistoryRow] = []
     plans: dict[int, Plan] = {}
