@@ -110,6 +110,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [memory](memory.md) | Why the memory prediction was exceeded, RSS over long runs, and the reference's memory |
 | [precision](precision.md) | The validation loss in bfloat16 against float32 |
 | [command-timings](command-timings.md) | The slowest commands on large inputs, and files as users save them |
+| [http-client](http-client.md) | The client on `requests`: what the library must not do with a token, and its start-up cost |
 | [embedded-cluster](embedded-cluster.md) | Start-up, shutdown and output files of `train` |
 | [queue](queue.md) | The fair-share policy against its alternatives; access control |
 | [queue-leases](queue-leases.md) | Rebuilding that policy on stored leases, a maximum flow and contested jobs; sweeps side by side |
