@@ -78,7 +78,8 @@ class _Agent:
     """The state that outlives a session with the controller."""
 
     def __init__(self, options: NodeOptions, zygote: Zygote | None) -> None:
-        self._options, self._zygote = options, zygote
+        self._options = options
+        self._zygote = zygote
         self._session: Session | None = None
         self._host = Host(options.host) if options.host else identify_host()
         self._cluster_file = ClusterFile(Path(options.directory), options.secret)
@@ -148,7 +149,8 @@ class _Agent:
             exit_node()
 
     async def _run_sessions(self, supervisor: Supervisor, speed: ComputeSpeed) -> None:
-        options, store = self._options, self._store
+        options = self._options
+        store = self._store
         channel = await connect_to_controller(options)
         if self._zygote is not None and not ipaddress.ip_address(channel.local_host).is_loopback:
             channel.close()  # The controller expects a `Join` sooner than the measurement ends.
@@ -178,7 +180,8 @@ class _Agent:
                 port = store_address[1]
                 if current.bind_host != settings.bind_host:
                     port = self._start_store_server(current.bind_host)
-                settings, store_address = current, (current.advertise_host, port)
+                settings = current
+                store_address = (current.advertise_host, port)
             join = messages.Join(
                 versions=VERSIONS,
                 node=node,
@@ -247,6 +250,6 @@ class _Agent:
         return get_listener_address(listener)[1]
 
     def _report_loss(self, loss: messages.ChunksLost) -> None:
-        """Without a session, the next inventory omits the chunk."""
+        """Send `loss` to the controller. Without a session, the next inventory shows it."""
         if self._session is not None and self._cluster_file.refusal is None:
             self._session.send_from_thread(loss)

@@ -98,9 +98,10 @@ def _get_cpu_seconds_per_gb(load: _Counters) -> float:
 
 
 def _get_interface_gbit_s(load: _Counters, is_repeated: bool) -> float:
-    """If the cores limited both directions together, one direction alone can have their sum.
+    """Return the interface's rate in one direction under `load`.
 
-    In a repeated measurement, busy cores may be a job's.
+    If the cores were saturated, that is the sum of both directions, unless the measurement
+    `is_repeated`: a job may then have used the cores.
     """
     if is_repeated:
         return 8e-9 * max(load.sent_bytes, load.received_bytes) / load.seconds
@@ -137,7 +138,7 @@ def _measure_round_trip_ms(connections: list[Connection]) -> float:
 
 
 def _connect(address: Address, secret: str) -> Connection:
-    """The first packet to a peer can take seconds, so the timeout is that of any store call."""
+    """Connect to the store at `address`. The first packet to a peer can take seconds."""
     return open_connection(address, secret, messages.STORE_LABEL, messages.DEFAULT_TIMEOUT_SECONDS)
 
 
@@ -159,7 +160,8 @@ def _download_until(connection: Connection, stop: float) -> int:
 
 
 def _read_counters(interface: str | None) -> _Counters:
-    cpu, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True).get(interface or "")
+    cpu = psutil.cpu_times()
+    network = psutil.net_io_counters(pernic=True).get(interface or "")
     if network is None:
         raise OSError(f"network interface {interface} has no counters")
     busy_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq + cpu.steal

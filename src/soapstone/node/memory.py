@@ -14,7 +14,8 @@ from soapstone.cgroups import limit_memory_bytes
 # The kernel walks a process's page tables to compute its proportional size.
 _BASE_INTERVAL_SECONDS = 10.0
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
 _LARGE_BLOCK_BYTES = 1 << 20
 
 

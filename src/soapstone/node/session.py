@@ -238,7 +238,8 @@ class Session:
         self.node = replace(self.node, disk_bytes=self.capacity.measure_bytes())
         for found in self.service.store.take_found_chunks():
             self.channel.send(found)
-        previous, counts = self._entry_counts, self.service.store.count_entries()
+        previous = self._entry_counts
+        counts = self.service.store.count_entries()
         self._entry_counts = counts
         self.channel.send(
             messages.Heartbeat(

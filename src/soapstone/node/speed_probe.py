@@ -9,8 +9,10 @@ import msgspec
 from soapstone.node.processes import fork_child
 from soapstone.spec.precision import Precision
 
-QUICK_WINDOW_SECONDS, QUICK_WINDOW_COUNT = 0.002, 5
-WINDOW_SECONDS, WINDOW_COUNT = 0.1, 20
+QUICK_WINDOW_SECONDS = 0.002
+QUICK_WINDOW_COUNT = 5
+WINDOW_SECONDS = 0.1
+WINDOW_COUNT = 20
 LATER_DEVIATION_RATIO = 1.4
 """The error of this measurement minutes later, over the deviation of its windows."""
 

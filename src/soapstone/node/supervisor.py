@@ -40,7 +40,8 @@ class _Worker:
     """
 
     def __init__(self, job_id: str, generation: int) -> None:
-        self.job_id, self.generation = job_id, generation
+        self.job_id = job_id
+        self.generation = generation
         self.arena_bytes = 0
         self.start: messages.StartWorker | None = None
         self.process_id: int | None = None
@@ -53,7 +54,9 @@ class _Worker:
         report: Callable[[messages.FromWorker], None],
     ) -> None:
         self.history = WorkerHistory(start, settings.data_roots, time.monotonic())
-        self.start, self.generation, self.report = start, start.generation, report
+        self.start = start
+        self.generation = start.generation
+        self.report = report
         self.progress = messages.WorkerProgress(job_id=start.job_id, generation=start.generation)
         self.progress_time = time.monotonic()
         self.send_start()
@@ -75,7 +78,9 @@ class Supervisor:
     def __init__(
         self, zygote: Zygote | None, meter: MemoryMeter, task_group: asyncio.TaskGroup
     ) -> None:
-        self._zygote, self._meter, self._task_group = zygote, meter, task_group
+        self._zygote = zygote
+        self._meter = meter
+        self._task_group = task_group
         self._worker: _Worker | None = None
         self._zygote_lock = asyncio.Lock()
 
@@ -233,7 +238,8 @@ class Supervisor:
                 self._fail_worker(worker, "corruption", f"from the worker, {error}")
                 return
             if isinstance(message, ProgressReport):
-                worker.progress, worker.progress_time = message.progress, time.monotonic()
+                worker.progress = message.progress
+                worker.progress_time = time.monotonic()
                 worker.arena_bytes = message.arena_bytes
             elif worker is self._worker:
                 if message.generation == worker.generation:

@@ -58,7 +58,9 @@ class Assembler:
     def __init__(
         self, problem: Problem, strategy: Strategy, schedule: Schedule | None = None
     ) -> None:
-        self._problem, self._strategy, job = problem, strategy, problem.job
+        self._problem = problem
+        self._strategy = strategy
+        job = problem.job
         check_activations(problem, strategy)
         self._count = get_micro_batch_count(job, strategy.micro_batch_tokens)
         groups = {stage.replicas for stage in strategy.stages}
@@ -141,11 +143,9 @@ class Assembler:
 
     def _build_demand(self, stage: int) -> SlotDemand:
         """Return the stage's task times, with the CPU time of its transfers to other stages."""
-        hardware, options, profiles = (
-            self._problem.hardware,
-            self._strategy.stages[stage],
-            self._profiles[stage],
-        )
+        hardware = self._problem.hardware
+        options = self._strategy.stages[stage]
+        profiles = self._profiles[stage]
         sent_bytes = sum(
             size for p in profiles for t in p.outbound.values() for size, _ in t.values()
         )
@@ -176,7 +176,8 @@ class Assembler:
 
     def _measure_tasks(self, schedule: Schedule) -> NDArray[np.int64]:
         """Return each node's memory for its slots and lanes, and for their tokens."""
-        job, lowering = self._problem.job, self._lowerings[0]
+        job = self._problem.job
+        lowering = self._lowerings[0]
         lane_counts = count_lanes(self._strategy.stages, schedule.lane_count)
         run_count = ceil(round(self._problem.largest_step.token_count / get_step_tokens(job), 6))
         sizes = []

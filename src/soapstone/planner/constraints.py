@@ -30,7 +30,8 @@ def list_required_degrees(job: Job, graph: Graph) -> list[Degrees]:
 
     Of several patterns that match an operator, the last one counts.
     """
-    operators, width = graph.operators, job.plan.width
+    operators = graph.operators
+    width = job.plan.width
     if (job.plan.stages or 1) > len(operators):
         raise InputError(
             f"plan.stages = {job.plan.stages}: the model has {len(operators)} operators"
@@ -64,7 +65,8 @@ def list_required_degrees(job: Job, graph: Graph) -> list[Degrees]:
 
 def check_constraints(job: Job, graph: Graph, strategy: Strategy) -> None:
     """Raise InputError unless `strategy` has all that `job.plan` demands."""
-    stages, constraints = strategy.stages, job.plan
+    stages = strategy.stages
+    constraints = job.plan
     if constraints.stages not in (None, len(stages)):
         raise InputError(f"plan.stages = {constraints.stages}: the plan has {len(stages)} stages")
     for stage in stages:

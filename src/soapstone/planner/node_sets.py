@@ -79,7 +79,8 @@ def try_node_sets(
 def _iterate_subsets(
     job: Job, cluster: Cluster, allowed: Cluster, node_counts: Iterable[int]
 ) -> Iterator[Cluster]:
-    min_count, max_count = job.resources.min_nodes or 1, len(allowed.nodes)
+    min_count = job.resources.min_nodes or 1
+    max_count = len(allowed.nodes)
     orders = list_node_orders(cluster.nodes)
     prefixes = [orders[0][:count] for count in node_counts]
     for order in orders if cluster.nodes else ():

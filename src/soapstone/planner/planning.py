@@ -74,7 +74,8 @@ def plan_job(
     """
     if previous is None:
         return find_plan(job, cluster, strategy_name, search_seed, search_seconds).plan
-    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    start_time = time.perf_counter()
+    problem = Problem(job, cluster)
     check_totals(problem)
     if strategy_name == "random":
         owners = list_remaining_owners(problem, previous)
@@ -95,7 +96,8 @@ def find_plan(
     search_seconds: float | None = None,
 ) -> SimulatedPlan:
     """Return a job's first plan on all nodes of `cluster`, with its simulation."""
-    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    start_time = time.perf_counter()
+    problem = Problem(job, cluster)
     check_totals(problem)
     if strategy_name == "random":
         finalist = _draw_finalist(problem, Random(search_seed), {})
@@ -111,7 +113,8 @@ def search_nodes(
 
     Each set is searched as if it were the cluster, so that weak nodes cannot slow the plan.
     """
-    start_time, results = time.perf_counter(), list[SimulatedPlan]()
+    start_time = time.perf_counter()
+    results = list[SimulatedPlan]()
     node_sets = list_worker_sets(job, cluster)
     seconds = search_seconds and search_seconds / max(1, len(node_sets))
     search = partial(find_plan, job, search_seed=search_seed, search_seconds=seconds)
@@ -161,7 +164,8 @@ def _check_plain_fit(problem: Problem) -> None:
 @pause_collector()
 def build_plan(job: Job, cluster: Cluster, strategy: Strategy) -> Plan:
     """Return the plan that runs `strategy`, whose node indices refer to `cluster.nodes`."""
-    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    start_time = time.perf_counter()
+    problem = Problem(job, cluster)
     check_strategy(job, problem.graph, strategy, len(cluster.nodes))
     try:
         finalist = simulate_strategy(problem, strategy, {})
@@ -224,7 +228,8 @@ def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
             f"the plan needs {len(plan.nodes)} nodes with distinct names, "
             f"and the cluster has {len(cluster.nodes)}"
         )
-    by_name, planned = {node.name: node for node in cluster.nodes}, set(plan.nodes)
+    by_name = {node.name: node for node in cluster.nodes}
+    planned = set(plan.nodes)
     others = (node for node in cluster.nodes if node.name not in planned)
     nodes = tuple(by_name.get(name) or next(others) for name in plan.nodes)
     return replace(cluster, nodes=nodes)

@@ -21,7 +21,8 @@ def get_micro_batch_count(job: Job, budget_tokens: int) -> int:
     With variable lengths that is the mean step plus two standard deviations, in micro-batches that
     are each left with half a mean sample of unused budget.
     """
-    data, sample_count = job.data, job.global_batch_size
+    data = job.data
+    sample_count = job.global_batch_size
     worst_count = ceil(sample_count / (budget_tokens // data.max_sample_tokens))
     if data.packing == "concatenate":
         return worst_count
@@ -47,7 +48,8 @@ def check_sample_length(job: Job) -> None:
 
 def list_token_budgets(job: Job) -> list[int]:
     """Return the token budgets worth trying, in ascending order."""
-    longest, sample_count = job.data.max_sample_tokens, job.global_batch_size
+    longest = job.data.max_sample_tokens
+    sample_count = job.global_batch_size
     multiples = range(1, min(sample_count, max(1, _MAX_BUDGET_TOKENS // longest)) + 1)
     if job.data.packing == "concatenate":
         return [count * longest for count in multiples if sample_count % count == 0]

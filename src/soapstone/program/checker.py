@@ -12,7 +12,8 @@ from soapstone.spec.plan import Schedule, Split, Strategy
 
 def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) -> None:
     """Raise InputError unless `strategy` can be lowered for `job` on `node_count` nodes."""
-    tokens, longest = strategy.micro_batch_tokens, job.max_sample_tokens
+    tokens = strategy.micro_batch_tokens
+    longest = job.max_sample_tokens
     if tokens < longest or (job.data.packing == "concatenate" and tokens % longest):
         raise InputError(f"micro_batch_tokens={tokens} does not fit samples of {longest} tokens")
     if strategy.gradient_exchange == "rack" and len(strategy.racks) != node_count:
@@ -23,7 +24,8 @@ def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) 
     split_count = sum(len(stage.splits) for stage in strategy.stages)
     if split_count != len(graph.operators):
         raise InputError(f"the plan has {split_count} splits for {len(graph.operators)} operators")
-    budget, operators = TokenBudget(job, tokens), iter(graph.operators)
+    budget = TokenBudget(job, tokens)
+    operators = iter(graph.operators)
     for index, stage in enumerate(strategy.stages):
         nodes = [node for replica in stage.replicas for node in replica]
         if not nodes or any(len(replica) != stage.width for replica in stage.replicas):

@@ -56,7 +56,9 @@ class Dataflow:
     """Tracks where each tensor's pieces are, and appends the instructions that move them."""
 
     def __init__(self, graph: Graph, templates: list[list[Template]], budget: TokenBudget) -> None:
-        self._graph, self._templates, self._budget = graph, templates, budget
+        self._graph = graph
+        self._templates = templates
+        self._budget = budget
         self._pieces: dict[Tensor, list[_Piece]] = defaultdict(list)
         self._complete: dict[Tensor, dict[Location, list[View]]] = defaultdict(dict)
         self._channels = count()
@@ -106,7 +108,8 @@ class Dataflow:
         pending: dict[int, PendingInstructions],
     ) -> View:
         """Return a local view of complete values. Transfers are posted; waits go to `pending`."""
-        tensor, region = access.tensor, access.region
+        tensor = access.tensor
+        region = access.region
         complete = self._complete[tensor].setdefault(location, [])
         for view in complete:
             if view.region.contains(region):
@@ -119,7 +122,8 @@ class Dataflow:
         if len(pieces) == 1 and pieces[0].view.region == region and not pieces[0].path:
             result = self._fetch_piece(tensor, pieces[0], None, location, phase, pending)
         else:
-            result, sources = self.allocate_view(region, tensor.encoding), []
+            result = self.allocate_view(region, tensor.encoding)
+            sources = []
             _check_coverage(access, pieces)
             for piece in pieces:
                 target = View(result.buffer, piece.view.region)
@@ -161,8 +165,10 @@ class Dataflow:
         phase: Phase,
         pending: dict[int, PendingInstructions],
     ) -> View:
-        sender, receiver = self._get_template(piece.location), self._get_template(location)
-        channel, source = next(self._channels), piece.view
+        sender = self._get_template(piece.location)
+        receiver = self._get_template(location)
+        channel = next(self._channels)
+        source = piece.view
         if piece.location.stage == location.stage:
             if not source.is_contiguous or encoding is not source.buffer.encoding:
                 source = self._copy_view(source, Pool.SCRATCH, encoding, sender.phases[phase])

@@ -97,7 +97,10 @@ class ExchangeRoutes:
 
 
 def _build_neighborhoods(nodes: list[int], levels: list[Domains]) -> dict[int, list[Neighborhood]]:
-    """A leader's children are those of the level below, and the other subdomains' leaders."""
+    """Return each node's neighborhood at each of `levels`.
+
+    A leader's children are its children at the level below, and the other subdomains' leaders.
+    """
     neighborhoods: dict[int, list[Neighborhood]] = {node: [] for node in nodes}
     for level, domains in enumerate(levels):
         members_by_domain = defaultdict(list)

@@ -217,9 +217,11 @@ def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]
     """Return the (written, read) buffers for which `instruction` may be given the same memory."""
     match instruction:
         case Compute() if instruction.work.allows_in_place:
-            writes, reads = instruction.writes, instruction.reads
+            writes = instruction.writes
+            reads = instruction.reads
         case Combine():
-            writes, reads = (instruction.output,), instruction.sources
+            writes = (instruction.output,)
+            reads = instruction.sources
         case _:
             return []
     return [
@@ -329,7 +331,10 @@ def split_instructions(instructions: Iterable[Instruction]) -> list[list[Instruc
 
 
 def _can_interleave(instructions: list[Instruction]) -> bool:
-    """A lane has one scratch, and all ranks must post their transfers in the same order."""
+    """Return whether `instructions` use neither the scratch pool nor a transfer.
+
+    A lane has one scratch pool, and all ranks must post their transfers in the same order.
+    """
     pools = {buffer.pool for item in instructions for buffer in list_buffers(item)}
     return Pool.SCRATCH not in pools and not any(type(i) in (Send, Receive) for i in instructions)
 

@@ -34,7 +34,8 @@ def assign_offsets(lifetimes: Sequence[Lifetime]) -> tuple[list[int], int]:
     """Return best-fit offsets at which no two live blocks overlap, and the total size."""
     events = [(block.first, False, index) for index, block in enumerate(lifetimes)]
     events += [(block.last, True, index) for index, block in enumerate(lifetimes)]
-    offsets, total_bytes = [0] * len(lifetimes), 0
+    offsets = [0] * len(lifetimes)
+    total_bytes = 0
     gaps: list[tuple[int, int]] = []  # Disjoint (start, stop) ranges, sorted.
     for _, is_release, index in sorted(events):
         size = align_size(lifetimes[index].size_bytes)
@@ -88,7 +89,8 @@ def lay_out_template(template: Template) -> None:
     for buffer, (first_piece, first) in first_uses.items():
         last_piece, last = last_uses[buffer]
         if buffer.pool != Pool.SCRATCH:
-            first, last = 0, position
+            first = 0
+            last = position
         elif first_piece != last_piece:
             buffer.pool = Pool.FRAME
         pools[buffer.pool][buffer] = Lifetime(first, last, buffer.size_bytes)
@@ -97,7 +99,8 @@ def lay_out_template(template: Template) -> None:
         for buffer, offset in zip(lifetimes, offsets, strict=True):
             buffer.offset = offset
     for alias, buffer in aliases.items():
-        alias.pool, alias.offset = buffer.pool, buffer.offset
+        alias.pool = buffer.pool
+        alias.offset = buffer.offset
 
 
 def _merge_in_place_buffers(
@@ -117,6 +120,7 @@ def _merge_in_place_buffers(
                 and first_uses[written][1] == position == last_uses[buffer][1]
                 and last_uses[written][1] > position
             ):
-                aliases[written], last_uses[buffer] = buffer, last_uses[written]
+                aliases[written] = buffer
+                last_uses[buffer] = last_uses[written]
                 del first_uses[written]
     return aliases

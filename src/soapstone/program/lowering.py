@@ -153,7 +153,9 @@ class _Lowerer:
         templates: list[list[Template]],
         defers_sums: bool,
     ) -> None:
-        self._graph, self._stages, self._templates = graph, strategy.stages, templates
+        self._graph = graph
+        self._stages = strategy.stages
+        self._templates = templates
         self._budget = budget
         self._dataflow = Dataflow(graph, templates, budget)
         self._splits = [split for stage in strategy.stages for split in stage.splits]
@@ -230,7 +232,8 @@ class _Lowerer:
 
     def _emit_operator(self, stage: int, operator: int, rounds: list[_Round], phase: Phase) -> None:
         self._emit_recomputation(stage, rounds, phase)
-        templates, options = self._templates[stage], self._stages[stage]
+        templates = self._templates[stage]
+        options = self._stages[stage]
         work = [(placed.rank, work) for shards in rounds for placed, work in shards]
         weights = _build_uses(
             ((rank, shard) for rank, w in work for shard in w.weights),
@@ -268,10 +271,8 @@ class _Lowerer:
         weights: dict[tuple[int, ParameterShard], ParameterUse],
         accumulators: dict[tuple[int, ParameterShard], ParameterUse],
     ) -> None:
-        dataflow, pending = (
-            self._dataflow,
-            defaultdict[int, PendingInstructions](PendingInstructions),
-        )
+        dataflow = self._dataflow
+        pending = defaultdict[int, PendingInstructions](PendingInstructions)
         results = []
         for (shard, rank), work in shards:
             location = Location(stage, rank)

@@ -100,7 +100,10 @@ def _list_weight_shards(template: Template) -> dict[ParameterShard, bool]:
 def _build_users(
     lowering: Lowering, roles: dict[tuple[int, int], _Role], owner_bytes: int, node_count: int
 ) -> ChunkUsers:
-    """Weights and sums that lie inside a resident shard cost their owner nothing more."""
+    """Return the users of a chunk that the (stage, rank) keys of `roles` compute with.
+
+    Weights and sums that lie inside a resident shard cost their owner no further memory.
+    """
     element_bytes = np.full(node_count, owner_bytes)
     is_user = np.zeros(node_count, bool)
     has_whole_user = any(role.is_whole for role in roles.values())
@@ -134,14 +137,17 @@ def assign_owners(
     for chunk, node in previous_owners.items():
         if loads.elements[node] <= kept_limits[node] and loads.has_space(chunk, node):
             loads.add_chunk(chunk, node)
-    stripe_elements, run_elements, owner = sum(sizes) // (_RUNS_PER_NODE * len(fair_loads)), 0, None
+    stripe_elements = sum(sizes) // (_RUNS_PER_NODE * len(fair_loads))
+    run_elements = 0
+    owner = None
     for chunk, size in enumerate(sizes):
         if chunk in loads.owners:
             continue
         run_elements += size
         continues_run = run_elements <= stripe_elements and users[chunk] is users[chunk - 1]
         if owner is None or not continues_run or not loads.has_space(chunk, owner):
-            run_elements, owner = size, loads.find_least_loaded(chunk, users[chunk].nodes)
+            run_elements = size
+            owner = loads.find_least_loaded(chunk, users[chunk].nodes)
         if owner is not None:
             loads.add_chunk(chunk, owner)
     spilled = [chunk for chunk in range(len(sizes)) if chunk not in loads.owners]
@@ -162,7 +168,9 @@ class _Loads:
     def __init__(
         self, sizes: Sequence[int], users: Sequence[ChunkUsers], limits: OwnerLimits
     ) -> None:
-        self._sizes, self._users, self._limits = sizes, users, limits
+        self._sizes = sizes
+        self._users = users
+        self._limits = limits
         self._free_bytes = limits.memory_bytes.copy()
         self.elements = np.zeros(len(limits.speeds), np.int64)
         self.owners: dict[int, int] = {}

@@ -45,7 +45,8 @@ def pack_samples(
         batches: list[list[int]] = [[] for _ in range(round_count * micro_batch_count)]
         loads = [(0.0, index, 0) for index in range(len(batches))]
         for position in longest_first:
-            length, full = lengths[position], []
+            length = lengths[position]
+            full = []
             while loads and loads[0][2] + length > token_budget:
                 full.append(heapq.heappop(loads))
             if not loads:

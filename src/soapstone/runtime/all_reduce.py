@@ -25,7 +25,9 @@ class AllReduce:
     """Sums over a tree of nodes, so that no node's work grows with `node_count`."""
 
     def __init__(self, peers: Peers, monitor: Monitor, node_count: int) -> None:
-        self._peers, self._monitor, self._sequence = peers, monitor, 0
+        self._peers = peers
+        self._monitor = monitor
+        self._sequence = 0
         self._children = list_children(peers.node, node_count)
         self._received: dict[tuple[type, int], list[list[int]]] = defaultdict(list)
         self._parents = list_parents(peers.node)

@@ -50,11 +50,13 @@ class BatchCoverage:
     """The coverage of any rows of one micro-batch, from the tokens that were really read."""
 
     def __init__(self, batch: MicroBatch) -> None:
-        self._batch, starts = batch, batch.block_boundaries[:-1]
+        self._batch = batch
+        starts = batch.block_boundaries[:-1]
         identities = (batch.epochs[starts], batch.sample_indices[starts], batch.positions[starts])
         self._hash_sums = [0, *np.cumsum(_hash_blocks(*identities)).tolist()]
 
     def get_coverage(self, tokens: range) -> Coverage:
         """Return the blocks in the budget rows `tokens`."""
-        first, last = self._batch.get_block(tokens.start), self._batch.get_block(tokens.stop)
+        first = self._batch.get_block(tokens.start)
+        last = self._batch.get_block(tokens.stop)
         return Coverage(last - first, (self._hash_sums[last] - self._hash_sums[first]) & _HASH_MASK)

@@ -74,8 +74,12 @@ class GradientCollector:
         unpacker: BackgroundQueue,
     ) -> None:
         self._check = check
-        self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
-        self._buffers, self._free_slots = buffers, list(range(len(buffers)))
+        self._peers = peers
+        self._monitor = monitor
+        self._ownership = ownership
+        self._owned = owned
+        self._buffers = buffers
+        self._free_slots = list(range(len(buffers)))
         self._offers: deque[tuple[int, GradientOffer, int]] = deque()
         self._granted: dict[int, tuple[GradientOffer, int]] = {}
         self._received_bytes: dict[int, int] = {}
@@ -110,7 +114,8 @@ class GradientCollector:
 
     def wait_for_chunk(self, step: int, chunk: int, step_coverage: Coverage) -> Accumulator:
         """Return the complete sum of `chunk`, which the caller must zero before the next step."""
-        owned, key = self._owned[chunk], (step, chunk)
+        owned = self._owned[chunk]
+        key = (step, chunk)
         expected = Coverage().add(step_coverage, owned.matrix.size * owned.term_count)
         self._monitor.wait_until(
             lambda: self._coverage.get(key, Coverage()).block_count >= expected.block_count,
@@ -147,7 +152,8 @@ class GradientCollector:
 
     def _grant_slots(self) -> None:
         while self._offers and self._free_slots:
-            (peer, offer, chunk), slot = self._offers.popleft(), self._free_slots.pop()
+            peer, offer, chunk = self._offers.popleft()
+            slot = self._free_slots.pop()
             self._granted[slot] = (offer, chunk)
             self._peers.send(peer, GradientCredit(offer.offer, chunk, slot))
 

@@ -76,8 +76,11 @@ class GradientSender:
         packer: BackgroundQueue,
     ) -> None:
         self._check = check
-        self._peers, self._monitor, self._ownership = peers, monitor, ownership
-        self._routes, self._collector = routes, collector
+        self._peers = peers
+        self._monitor = monitor
+        self._ownership = ownership
+        self._routes = routes
+        self._collector = collector
         self._free_buffers: SimpleQueue[NDArray[np.uint8] | None] = SimpleQueue()
         for buffer in buffers:
             self._free_buffers.put(buffer)
@@ -114,8 +117,11 @@ class GradientSender:
         With `is_used`, only those rows can be nonzero, and they go directly to their owners.
         Unless `matrix` `is_retained`, each piece is zeroed as it is sent.
         """
-        flush, shard = next(self._flush_ids), use.shard
-        pieces, relayed, chunks_by_target = {}, [], defaultdict(list)
+        flush = next(self._flush_ids)
+        shard = use.shard
+        pieces = {}
+        relayed = []
+        chunks_by_target = defaultdict(list)
         for owner, owned_pieces in self._ownership.get_pieces(shard).items():
             for chunk, _, index in owned_pieces:
                 target = owner if use.buffer else self._targets[chunk, shard.region]
@@ -191,10 +197,13 @@ class GradientSender:
         """Send a relayed piece on once it has this node's term and those of all children."""
         relay = self._relays[chunk, region]
         with self._monitor.lock:
-            relay.term_count, relay.coverage = relay.term_count + 1, relay.coverage.add(term)
+            relay.term_count += 1
+            relay.coverage = relay.coverage.add(term)
             if relay.term_count <= relay.hop.child_count:
                 return
-            coverage, relay.term_count, relay.coverage = relay.coverage, 0, Coverage()
+            coverage = relay.coverage
+            relay.term_count = 0
+            relay.coverage = Coverage()
         if coverage.block_count or relay.hop.target != relay.owner:
             offer = GradientOffer(relay.flush, step, [chunk], region, *coverage)
             self._peers.send(relay.hop.target, offer)

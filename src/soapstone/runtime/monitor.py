@@ -81,7 +81,8 @@ class Monitor:
         with self.lock:
             is_met = has_ended()
             if not is_met:
-                start_time, self.is_waiting = time.perf_counter(), True
+                start_time = time.perf_counter()
+                self.is_waiting = True
                 with self.waits.record_wait(reason):
                     self._block_until(lambda: self._is_suspended or has_ended(), idle_seconds)
                     is_met = not self._is_suspended or self.lock.wait_for(has_ended, grace_seconds)

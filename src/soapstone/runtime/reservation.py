@@ -13,7 +13,9 @@ from soapstone.kernels.threadpool.pool import allocate_huge_pages
 
 _HUGE_PAGE_BYTES = 2 << 20
 _PIECE_BYTES = 32 << 20
-_MREMAP_MAYMOVE, _MREMAP_FIXED, _MREMAP_DONTUNMAP = 1, 2, 4
+_MREMAP_MAYMOVE = 1
+_MREMAP_FIXED = 2
+_MREMAP_DONTUNMAP = 4
 
 
 class Reservation:
@@ -49,12 +51,16 @@ class Reservation:
 
 
 def _remap_pages(source_address: int, target_address: int, byte_count: int) -> None:
-    """The source stays mapped, or else its owner would later unmap whatever took its addresses."""
+    """Move `byte_count` bytes of pages from `source_address` to `target_address`.
+
+    The source stays mapped. Otherwise its owner would later unmap whatever took its addresses.
+    """
     size = ctypes.c_size_t(byte_count)
     flags = _MREMAP_MAYMOVE | _MREMAP_FIXED | _MREMAP_DONTUNMAP
     mremap = ctypes.CDLL(None, use_errno=True).mremap
     mremap.restype = ctypes.c_void_p
-    source, target = ctypes.c_void_p(source_address), ctypes.c_void_p(target_address)
+    source = ctypes.c_void_p(source_address)
+    target = ctypes.c_void_p(target_address)
     is_moved = mremap(source, size, size, flags, target) == target_address
     # Any error but that for an unknown flag may leave the target unmapped.
     if not is_moved and (code := ctypes.get_errno()) != errno.EINVAL:

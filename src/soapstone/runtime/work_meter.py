@@ -45,7 +45,8 @@ class WorkMeter:
     ) -> None:
         self._monitor = monitor
         self._sent_bytes: Counter[str] = Counter()
-        self._last_step, self._step_count = job.last_step, 0
+        self._last_step = job.last_step
+        self._step_count = 0
         self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
         self._totals = _read_totals(threading.get_native_id())
         self._precision = job.precision
@@ -88,7 +89,8 @@ class WorkMeter:
             self._cpu_share = cpu_seconds / max(cpu_seconds, sum(t.busy_seconds for t in timings))
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
-        previous, self._totals = self._totals, _read_totals(threading.get_native_id())
+        previous = self._totals
+        self._totals = _read_totals(threading.get_native_id())
         intervals = self._monitor.waits.pop_intervals()
         waits = attribute_waits([w for w in intervals if w.start_time >= start_time], timings)
         wait_seconds: dict[WaitReason, float] = defaultdict(float)
@@ -142,7 +144,8 @@ class WorkMeter:
         spans = [TaskSpan(start_time - stop_time, 0.0)]
         size = max(1, ceil(len(timings) / self._max_span_count))
         for group in (timings[index : index + size] for index in range(0, len(timings), size)):
-            start, stop = group[0].start_time - stop_time, group[-1].stop_time - stop_time
+            start = group[0].start_time - stop_time
+            stop = group[-1].stop_time - stop_time
             wait_seconds = sum(timing.wait_seconds for timing in group)
             spans.append(TaskSpan(start, stop, wait_seconds, group[0].task, len(group)))
         return tuple(spans)
@@ -177,7 +180,8 @@ def _count_model_gflop(template: Template, phase: Phase) -> float:
 
 
 def _measure_cpu_share(seconds: float) -> float:
-    start_time, start_cpu_seconds = time.perf_counter(), time.process_time()
+    start_time = time.perf_counter()
+    start_cpu_seconds = time.process_time()
     peak.measure_fma_peak(seconds)
     cpu_seconds = (time.process_time() - start_cpu_seconds) / pool.get_thread_count()
     return cpu_seconds / (time.perf_counter() - start_time)
@@ -186,7 +190,8 @@ def _measure_cpu_share(seconds: float) -> float:
 def _read_totals(executor_id: int) -> _Totals:
     kernel_ids = {t.native_id for t in threading.enumerate() if t.name.startswith("kernel-")}
     kernel_ids.add(executor_id)
-    threads, cpu = psutil.Process().threads(), psutil.cpu_times()
+    threads = psutil.Process().threads()
+    cpu = psutil.cpu_times()
     seconds = sum(t.user_time + t.system_time for t in threads if t.id not in kernel_ids)
     executor_seconds = sum(t.user_time + t.system_time for t in threads if t.id == executor_id)
     host_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq + cpu.steal

@@ -217,9 +217,9 @@ class _Worker:
         self._report_failure(error)
 
     def _count_progress(self) -> int:
-        """Set-up has no instructions to count, so the main thread's CPU time stands for them.
+        """Return a counter that rises while the worker makes progress.
 
-        Only whole seconds count, so a thread that merely polls makes no progress.
+        During set-up, which runs no instructions, it counts whole CPU seconds of the main thread.
         """
         if self._writer is None:
             cpu_seconds = time.clock_gettime(self._set_up_clock)

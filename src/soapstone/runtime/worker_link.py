@@ -107,7 +107,8 @@ class GenerationLink:
 
     def send_report(self, message_type: type[messages.JobMessage], **fields: Any) -> None:
         """Send a message about this job and generation."""
-        job_id, generation = self.start.job_id, self.start.generation
+        job_id = self.start.job_id
+        generation = self.start.generation
         self._agent.send_message(message_type(job_id=job_id, generation=generation, **fields))
 
     def report_failure(self, error: Exception, mesh_peer: str | None = None) -> None:
@@ -126,7 +127,8 @@ class GenerationLink:
         reason = repr(error) if kind == "internal" else str(error) or repr(error)
         peer = error.holder if isinstance(error, StoreWriteError) else None
         if kind in ("peer", "corruption") and mesh_peer is not None:
-            peer, reason = mesh_peer, f"{reason} (node {mesh_peer})"
+            peer = mesh_peer
+            reason = f"{reason} (node {mesh_peer})"
         if is_own or not self.is_suspended:
             exc_info = error if kind == "internal" else None
             logger.warning("the worker failed (%s): %s", kind, reason, exc_info=exc_info)

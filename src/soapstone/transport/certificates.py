@@ -103,7 +103,10 @@ def _load_key(authority: KeyPair) -> ec.EllipticCurvePrivateKey:
 def _list_permitted_names(
     addresses: Sequence[str], dns_names: Sequence[str]
 ) -> list[x509.GeneralName]:
-    """A constraint without any DNS name would permit all of them, so "invalid" is one."""
+    """Return the names of an authority's name constraint.
+
+    A constraint without any DNS name would permit all DNS names, so "invalid" is always listed.
+    """
     networks = [ipaddress.ip_network(text) for text in PRIVATE_NETWORKS]
     networks += [
         ipaddress.ip_network(text)
@@ -121,7 +124,7 @@ def _sign_authority(key: ec.EllipticCurvePrivateKey, names: list[x509.GeneralNam
 
 
 def _build_name(text: str) -> x509.Name:
-    """There is no common name, which etcd would take for a user name."""
+    """Return a subject without a common name, which etcd would take for a user name."""
     return x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, text)])
 
 
@@ -158,7 +161,8 @@ def _sign_certificate(
     key: ec.EllipticCurvePrivateKey,
     signing_key: ec.EllipticCurvePrivateKey,
 ) -> KeyPair:
-    pem, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    pem = serialization.Encoding.PEM
+    key_format = serialization.PrivateFormat.PKCS8
     return KeyPair(
         builder.sign(signing_key, hashes.SHA256()).public_bytes(pem),
         key.private_bytes(pem, key_format, serialization.NoEncryption()),

@@ -29,7 +29,8 @@ class Channel:
     def __init__(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, message_type: Any
     ) -> None:
-        self._reader, self._writer = reader, writer
+        self._reader = reader
+        self._writer = writer
         self._decoder = msgspec.msgpack.Decoder(message_type)
         self._ciphers: Ciphers | None = None  # None on a socket pair.
 

@@ -35,7 +35,8 @@ class ClientHandshake:
     """Set by `answer_challenge`."""
 
     def __init__(self, secret: str, label: str, identity: int = 0) -> None:
-        self._secret, self._label = secret, label
+        self._secret = secret
+        self._label = label
         self.hello = _HELLO.pack(_MAGIC, TRANSPORT_VERSION, os.urandom(_NONCE_BYTES), identity)
 
     def answer_challenge(self, challenge: bytes) -> bytes:

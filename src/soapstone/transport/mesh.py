@@ -52,8 +52,12 @@ class Mesh:
         timeout_seconds: float = 60.0,
     ) -> None:
         self._timeout_milliseconds = int(1000 * timeout_seconds)
-        self._listener, self._addresses, self._node_index = listener, addresses, node_index
-        self._secret, self._label, self._handler = secret, label, handler
+        self._listener = listener
+        self._addresses = addresses
+        self._node_index = node_index
+        self._secret = secret
+        self._label = label
+        self._handler = handler
         self._outbound: dict[tuple[int, int], OutboundStream] = {}
         self._streams: dict[int, Stream] = {}
         self._waiting_for_write: set[OutboundStream] = set()

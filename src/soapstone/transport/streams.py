@@ -51,7 +51,8 @@ class OutboundStream:
     """The queue and socket for one (peer, lane). `lock` guards all of its state."""
 
     def __init__(self, peer: int, lane: int, client: handshake.ClientHandshake) -> None:
-        self.peer, self.lane = peer, lane
+        self.peer = peer
+        self.lane = lane
         self.lock = threading.Lock()
         self.socket: socket.socket | None = None
         self.is_authenticated = False
@@ -150,7 +151,9 @@ class InboundStream:
         self.peer: int | None = None
         self.lane = 0
         self._deadline = time.monotonic() + handshake.HANDSHAKE_TIMEOUT_SECONDS
-        self._secret, self._label, self._handler = secret, label, handler
+        self._secret = secret
+        self._label = label
+        self._handler = handler
         self._prefix = frames.Prefix(0, 0, 0, 0)
         self._header = b""
         self._payload: list[memoryview] = []

@@ -162,7 +162,7 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
 
 
 def _read_or_exit(byte_count: int) -> bytes:
-    """A killed controller's pipe may end in the middle of a request."""
+    """Return `byte_count` bytes of standard input, or exit if it ends before them."""
     if len(data := sys.stdin.buffer.read(byte_count)) < byte_count:
         sys.exit()
     return data

@@ -6,9 +6,12 @@ from math import log
 from soapstone.controller.nodes.speeds import get_max_departure
 from soapstone.protocol.speed import Speed, Speeds
 
-MIN_RELATIVE_GAIN, MAX_GAIN_MARGIN = 0.05, 0.25
+MIN_RELATIVE_GAIN = 0.05
+MAX_GAIN_MARGIN = 0.25
 MIN_SEARCH_DEPARTURE = 1.25
-MIN_SEARCH_INTERVAL_SECONDS, SEARCH_INTERVAL_STARTS, MAX_SEARCH_DOUBLINGS = 30.0, 10, 6
+MIN_SEARCH_INTERVAL_SECONDS = 30.0
+SEARCH_INTERVAL_STARTS = 10
+MAX_SEARCH_DOUBLINGS = 6
 
 
 def compute_min_gain(predicted_seconds: float, measured_seconds: float, jitter: float) -> float:
@@ -23,7 +26,9 @@ def compute_min_gain(predicted_seconds: float, measured_seconds: float, jitter: 
 
 def have_stragglers_recovered(planned: Speeds, speeds: Speeds) -> bool:
     """Return whether the nodes that are outliers in `planned` are over halfway back to normal."""
-    normal, before, after = Speed(), 0.0, 0.0
+    normal = Speed()
+    before = 0.0
+    after = 0.0
     for name, speed in planned.items():
         if (departure := speed.get_departure(normal)) > MIN_SEARCH_DEPARTURE:
             before += log(departure)
@@ -59,5 +64,6 @@ class SearchTrigger:
         self._departed_at = now
         if now - self._searched_at < seconds:
             return False
-        self._searched_at, self._doublings = now, min(self._doublings + 1, MAX_SEARCH_DOUBLINGS)
+        self._searched_at = now
+        self._doublings = min(self._doublings + 1, MAX_SEARCH_DOUBLINGS)
         return True

@@ -48,7 +48,8 @@ class SlowDiskDetector:
         return fractions
 
     def _start_window(self) -> None:
-        self._seconds, self._step_count = 0.0, 0
+        self._seconds = 0.0
+        self._step_count = 0
         self._delay_seconds: dict[str, float] = {}
         self._delay_counts: Counter[str] = Counter()
 

@@ -24,7 +24,8 @@ def compute_lower_bound(problem: Problem) -> LowerBound:
     All cores share the kernels. A sample passes the operators one after the other, each cut as far
     as it can be. Two disks write each step, and one copy of it leaves its host.
     """
-    job, hardware = problem.job, problem.hardware
+    job = problem.job
+    hardware = problem.hardware
     sample_count = get_step_tokens(job) / job.data.max_sample_tokens
     sample_seconds = hardware.get_seconds(problem.reference_node, problem.sample_work)
     speeds = sorted(problem.node_speeds, reverse=True)

@@ -34,7 +34,8 @@ def get_drift_seconds(
     The replicas of a stage take each other's micro-batches, so only the mean of their speeds
     counts, and a part of one micro-batch.
     """
-    deviation, schedule = hardware.speed_deviation, assembly.schedule
+    deviation = hardware.speed_deviation
+    schedule = assembly.schedule
     core_seconds = np.array([busy_seconds[node.cores] for node in hardware.node_resources])
     unrouted_rise = compute_expected_rise(core_seconds, deviation)
     if schedule.micro_batch_count <= min(map(len, schedule.slots)):

@@ -113,7 +113,7 @@ def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> lis
 
 
 def _estimate_step_seconds(work: ModelWork, hardware: Hardware) -> float:
-    """The choice precedes the search, so the step time is that of matrix products alone."""
+    """Return the time of a step's matrix products, since no plan exists yet."""
     gflops = sum(map(hardware.get_gflops, range(len(hardware))))
     return work.step_flops / (gflops * 1e9)
 

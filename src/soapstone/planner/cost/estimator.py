@@ -97,7 +97,10 @@ class _Estimator:
         self._work_seconds = self._shares * loads.busy_seconds.sum(axis=0)
 
     def estimate_step(self) -> Estimate:
-        problem, loads, members, groups = self._problem, self._loads, self._members, self._groups
+        problem = self._problem
+        loads = self._loads
+        members = self._members
+        groups = self._groups
         node_counts = groups.replica_count * groups.width
         owned_bytes = loads.owned_bytes @ members
         least_bytes = (loads.resident_bytes + loads.slot_bytes) @ members + owned_bytes
@@ -144,7 +147,8 @@ class _Estimator:
 
         A node also stores the state of its partner, which is half of the cluster away.
         """
-        problem, hardware = self._problem, self._problem.hardware
+        problem = self._problem
+        hardware = self._problem.hardware
         elements = np.zeros(len(hardware))
         groups = self._layout.list_groups()
         for group, element_count in zip(groups, owned, strict=True):
@@ -168,7 +172,8 @@ class _Estimator:
 
     def _count_slots(self, least_bytes: Array) -> tuple[Array, bool]:
         """Return the slots of a replica of each stage, and whether memory limits them."""
-        loads, members = self._loads, self._members
+        loads = self._loads
+        members = self._members
         step_seconds = (self._work_seconds @ members).max()
         path_seconds = loads.busy_seconds[:2].sum(axis=0) + 2 * loads.transfer_seconds
         away_fractions = (path_seconds.sum() - path_seconds) / step_seconds
@@ -191,7 +196,9 @@ class _Estimator:
         The first wave fills the first stage's slots. The rest follow at the pace of the busiest
         group, or of the stage whose slots are scarcest (Little's law).
         """
-        loads, count, shares_head = self._loads, self._count, self._layout.shares_head
+        loads = self._loads
+        count = self._count
+        shares_head = self._layout.shares_head
         total_slots = (slot_counts * loads.groups.replica_count).clip(0, count)
         wave_fraction = total_slots[0] / count
         latencies = self._measure_latencies()
@@ -223,7 +230,8 @@ class _Estimator:
 
     def _measure_latencies(self) -> Array:
         """Return the time of each task, with the wait for a running one that cannot yield."""
-        loads, members = self._loads, self._members
+        loads = self._loads
+        members = self._members
         squares = self._shares * (loads.busy_seconds[:2] ** 2).sum(axis=0)
         remaining_seconds = squares @ members / (self._work_seconds @ members) / 2
         wait_seconds = members @ remaining_seconds / members.sum(axis=1) * (1 - 1 / self._count)
@@ -261,7 +269,9 @@ class _Estimator:
 
     def _choose_slicing(self) -> tuple[list[int], int, float]:
         """Return each phase's sliced micro-batches, their slices, and the factor on their time."""
-        problem, layout, groups = self._problem, self._layout, self._groups
+        problem = self._problem
+        layout = self._layout
+        groups = self._groups
         replica_count = int(groups.replica_count.sum())
         has_laps = len(layout.stages) >= 2 * len(groups.width)
         counts = [count_sliced(self._count, replica_count, has_laps)]
@@ -276,7 +286,8 @@ class _Estimator:
 
     def _get_update_seconds(self, element_count: float) -> float:
         """Return the time of the optimizer and the barrier, which overlap nothing."""
-        problem, hardware = self._problem, self._problem.hardware
+        problem = self._problem
+        hardware = self._problem.hardware
         work = rates.get_memory_work(
             element_count * (rates.CONVERT_BYTES_PER_ELEMENT + rates.UPDATE_BYTES_PER_ELEMENT),
             2 * ceil(element_count / problem.mean_chunk_elements),

@@ -69,7 +69,8 @@ class Hardware:
     """Translates computing, sending and storing into the usage of `resources`."""
 
     def __init__(self, cluster: Cluster, precision: Precision = Precision.FLOAT32) -> None:
-        self.cluster, self.nodes = cluster, cluster.nodes
+        self.cluster = cluster
+        self.nodes = cluster.nodes
         self._indices: dict[Resource, int] = {}
         self.node_resources = [self._add_node(node) for node in self.nodes]
         self.resources = list(self._indices)
@@ -156,7 +157,8 @@ class Hardware:
     ) -> None:
         """Charge `message_count` transfers of `byte_count` bytes in all to both ends and links."""
         if source != target:
-            sender, receiver = self.node_resources[source], self.node_resources[target]
+            sender = self.node_resources[source]
+            receiver = self.node_resources[target]
             host_bytes = byte_count * (sender.nic_out != receiver.nic_out)
             rack_bytes = byte_count * (sender.uplink_out != receiver.uplink_out)
             self._add_end(usage, source, True, byte_count, message_count, host_bytes, rack_bytes)
@@ -173,16 +175,21 @@ class Hardware:
 
         This equals `add_transfer` for every pair, and takes time for each end only.
         """
-        resources, members = self.node_resources, set(nodes)
+        resources = self.node_resources
+        members = set(nodes)
         node_counts = Counter(
             r for n in nodes for r in (resources[n].nic_in, resources[n].uplink_in)
         )
-        local_bytes, total_bytes, total_count = create_usage(), 0.0, 0.0
+        local_bytes = create_usage()
+        total_bytes = 0.0
+        total_count = 0.0
         for peer, (byte_count, count) in transfers.items():
-            host, rack = resources[peer].nic_in, resources[peer].uplink_in
+            host = resources[peer].nic_in
+            rack = resources[peer].uplink_in
             local_bytes[host] += byte_count
             local_bytes[rack] += byte_count
-            total_bytes, total_count = total_bytes + byte_count, total_count + count
+            total_bytes = total_bytes + byte_count
+            total_count = total_count + count
             pair_count = len(nodes) - (peer in members)
             remote = (byte_count * (len(nodes) - node_counts[r]) for r in (host, rack))
             self._add_end(
@@ -190,7 +197,8 @@ class Hardware:
             )
         for node in nodes:
             own_bytes, own_count = transfers.get(node, (0.0, 0.0))
-            host, rack = resources[node].nic_in, resources[node].uplink_in
+            host = resources[node].nic_in
+            rack = resources[node].uplink_in
             remote = (total_bytes - local_bytes[r] for r in (host, rack))
             self._add_end(
                 usage, node, is_outbound, total_bytes - own_bytes, total_count - own_count, *remote
@@ -221,7 +229,8 @@ class Hardware:
             usage[uplink] += rack_bytes * self.uplink_byte_seconds
 
     def _add_node(self, node: Node) -> NodeResources:
-        rack, machine = node.rack or "no rack", "this machine" if node.loopback else node.host
+        rack = node.rack or "no rack"
+        machine = "this machine" if node.loopback else node.host
         resources = [
             Resource("cores", node.name),
             Resource("I/O thread", node.name),

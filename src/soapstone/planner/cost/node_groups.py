@@ -78,8 +78,11 @@ class NodeGroup:
     """
 
     def __init__(self, groups: NodeGroups, replicas: Replicas) -> None:
-        problem, hardware = groups.problem, groups.problem.hardware
-        self._groups, self.replicas, self.width = groups, replicas, len(replicas[0])
+        problem = groups.problem
+        hardware = groups.problem.hardware
+        self._groups = groups
+        self.replicas = replicas
+        self.width = len(replicas[0])
         self.nodes = nodes = [node for replica in replicas for node in replica]
         self.speeds = [min(problem.node_speeds[node] for node in replica) for replica in replicas]
         self.mean_speed = fmean(self.speeds)

@@ -104,7 +104,9 @@ class OperatorCosts:
         variables: Sequence[int],
         splits: Sequence[Sequence[Split]],
     ) -> None:
-        self._problem, self._width, self._variables = problem, width, variables
+        self._problem = problem
+        self._width = width
+        self._variables = variables
         self._budget = TokenBudget(problem.job, tokens)
         self._fill = get_fill(problem.job, tokens)
         self._options: list[_Options] = []
@@ -128,12 +130,15 @@ class OperatorCosts:
         return factors
 
     def _build_factor(self, index: int, recomputed: Sequence[bool]) -> Factor:
-        structure, variable = self._problem.structure, self._variables[index]
-        operator, consumers = structure.operators[index], structure.consumers[index]
+        structure = self._problem.structure
+        variable = self._variables[index]
+        operator = structure.operators[index]
+        consumers = structure.consumers[index]
         names = tuple(dict.fromkeys(self._variables[i] for i in (index, *consumers)))
         sizes = [len(self._options[name].costs) for name in names]
         grids = dict(zip(names, np.ix_(*map(np.arange, sizes)), strict=True))
-        options, own = self._options[variable], len(operator.inputs)
+        options = self._options[variable]
+        own = len(operator.inputs)
         costs = np.broadcast_to(
             options.costs[grids[variable]], (*sizes, len(StageCost._fields))
         ).copy()
@@ -187,14 +192,16 @@ class OperatorCosts:
         """Return the costs `[writer's split, reader's split]` of bringing `writes` to `reads`."""
         if (key := (id(writes), id(reads), encoding)) in self._transfers:
             return self._transfers[key]
-        source, target = writes[:, None, :, None], reads[None, :, None, :]
+        source = writes[:, None, :, None]
+        target = reads[None, :, None, :]
         rows, columns = (
             np.minimum(source[..., i + 1], target[..., i + 1])
             - np.maximum(source[..., i], target[..., i])
             for i in (0, 2)
         )
         common = rows.clip(0) * columns.clip(0)  # By the splits, the writer and the reader.
-        received, areas = common.sum(axis=2), _get_areas(reads)
+        received = common.sum(axis=2)
+        areas = _get_areas(reads)
         is_partial = (received > areas).any(axis=2)
         combined = ((received + areas) * ((common > 0).sum(axis=2) > 1)).max(axis=2)
         common *= 1 - np.eye(self._width)
@@ -255,7 +262,8 @@ class OperatorCosts:
         edges: dict[Tensor, int],
     ) -> StageCost:
         """Return the cost of `passes`, with the memory of only the tensors outside `edges`."""
-        seconds, round_count = [0.0] * len(Phase), 0
+        seconds = [0.0] * len(Phase)
+        round_count = 0
         written: dict[Tensor, tuple[Phase, int]] = {}
         last_reads = {read.tensor: work.phase for work in passes for read in work.reads}
         for work in passes:

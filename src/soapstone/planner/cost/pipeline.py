@@ -84,7 +84,8 @@ def run_wave(
         last = head_time = max(last + latency, ends.min())
         first += latency
     # Input gradients go first, forward tasks second, and weight gradients fill the gaps.
-    backward_clocks, urgent_clocks = [0.0] * len(clocks), clocks.copy()
+    backward_clocks = [0.0] * len(clocks)
+    urgent_clocks = clocks.copy()
     path_time = 0.0
     for stage in reversed(stages):
         group = stage.group
@@ -99,7 +100,8 @@ def run_wave(
         first = start + stage.backward_latency + stage.transfer_seconds
         last += stage.transfer_seconds
     # A group's later stages end first, and their flushes overlap the work of its earlier ones.
-    tails, backlogs = [0.0] * len(clocks), [0.0] * len(clocks)
+    tails = [0.0] * len(clocks)
+    backlogs = [0.0] * len(clocks)
     for stage in stages:
         backlogs[stage.group] += stage.flush_seconds
         tails[stage.group] = max(tails[stage.group], backlogs[stage.group] - stage.flush_overlap)

@@ -64,7 +64,8 @@ class StageLoads:
         self._measure_uplinks(live_bytes[:-1])
 
     def _measure_tasks(self, input_bytes: Array, output_bytes: Array) -> None:
-        groups, costs = self.groups, self._costs
+        groups = self.groups
+        costs = self._costs
         fill = get_fill(self._problem.job, self._layout.tokens)
         moved_bytes = fill * (input_bytes + output_bytes)
         copy_seconds = rates.MEMORY_SECONDS_PER_BYTE * groups.thread_scale * groups.core_share
@@ -99,12 +100,10 @@ class StageLoads:
 
     def _measure_exchanges(self) -> None:
         """Add the weights and gradients that are not resident to the tasks that move them."""
-        groups, costs, busy, owned = (
-            self.groups,
-            self._costs,
-            self.busy_seconds,
-            self.owned_elements,
-        )
+        groups = self.groups
+        costs = self._costs
+        busy = self.busy_seconds
+        owned = self.owned_elements
         weights = costs[Column.WEIGHT_ELEMENTS]
         remote = costs[Column.EXCHANGED_ELEMENTS] * (1 - owned / weights.clip(1)).clip(0)
         has_weights = self._residency > Residency.NONE
@@ -135,7 +134,8 @@ class StageLoads:
         self, elements: Array, is_resident: NDArray[np.bool_], is_flush: bool
     ) -> Traffic:
         """Return the cost of a fetch or flush of `elements` between each node and their owners."""
-        problem, groups = self._problem, self.groups
+        problem = self._problem
+        groups = self.groups
         names: tuple[ExchangeName, ...] = ("direct", self._layout.exchange)
         table = [
             [
@@ -160,7 +160,8 @@ class StageLoads:
         )
 
     def _measure_memory(self, cut_bytes: Array) -> None:
-        costs, weights = self._costs, self._costs[Column.WEIGHT_ELEMENTS]
+        costs = self._costs
+        weights = self._costs[Column.WEIGHT_ELEMENTS]
         element_sizes = np.cumsum([0, *self._problem.resident_bytes])
         element_bytes = element_sizes[self._residency]
         self.resident_bytes = element_bytes * weights

@@ -56,7 +56,9 @@ class PhaseProfile:
     def __init__(
         self, templates: Sequence[Template], stage: int, phase: Phase, fill: float
     ) -> None:
-        self._stage, self._phase, self._fill = stage, phase, fill
+        self._stage = stage
+        self._phase = phase
+        self._fill = fill
         self.traffic: Traffic = {}
         self.outbound: dict[int, Traffic] = defaultdict(dict)
         self.uses: list[ShardUse] = []
@@ -130,12 +132,14 @@ class PhaseProfile:
 
     def _trace(self, hardware: Hardware, nodes: Sequence[int]) -> float:
         """Run all ranks' steps on clocks of their own, and return the last clock."""
-        clocks, streams = [0.0] * len(nodes), [iter(steps) for steps in self._steps]
+        clocks = [0.0] * len(nodes)
+        streams = [iter(steps) for steps in self._steps]
         posted: dict[int, float] = {}
         completed: dict[int, float] = {}
         waiting: dict[int, int] = {}
         work_seconds: list[dict[Work, float]] = [{} for _ in nodes]
-        link_clocks, runnable = create_usage(), list(range(len(nodes)))
+        link_clocks = create_usage()
+        runnable = list(range(len(nodes)))
         while runnable:
             rank = runnable.pop(0)
             for work, instruction in streams[rank]:
@@ -163,7 +167,8 @@ class PhaseProfile:
     ) -> float:
         """Return when a transfer ends that queues at both ends' I/O threads and interfaces."""
         sender, receiver, byte_count = self._transfers[channel]
-        is_remote, end = not hardware.share_host(nodes[sender], nodes[receiver]), start
+        is_remote = not hardware.share_host(nodes[sender], nodes[receiver])
+        end = start
         for rank, direction in ((sender, 1), (receiver, 2)):
             node = nodes[rank]
             thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local=True)

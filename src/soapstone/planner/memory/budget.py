@@ -19,7 +19,8 @@ from soapstone.spec.checkpoint_steps import count_possible_checkpoints
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES
 from soapstone.spec.commit_streams import count_commit_streams
 
-_INSTRUCTION_BYTES, _PASS_BYTES = 300, 2000
+_INSTRUCTION_BYTES = 300
+_PASS_BYTES = 2000
 
 _PEER_BYTES = 64 << 10
 """A peer's four connections. Half of it fell short on 480 nodes (journal/large-clusters.md)."""
@@ -41,8 +42,10 @@ class MemoryBudget:
     """The memory of all nodes for one strategy. `lowerings` are for training, then validation."""
 
     def __init__(self, problem: Problem, lowerings: Sequence[Lowering]) -> None:
-        self._problem, self._stages = problem, lowerings[0].strategy.stages
-        hardware, nodes = problem.hardware, range(len(problem.hardware))
+        self._problem = problem
+        self._stages = lowerings[0].strategy.stages
+        hardware = problem.hardware
+        nodes = range(len(problem.hardware))
         self._users = list_chunk_users(problem.graph, lowerings[0], len(nodes))
         self._templates: list[dict[int, Template]] = [{} for _ in nodes]
         for index, stage in enumerate(self._stages):
@@ -87,7 +90,8 @@ class MemoryBudget:
         self, task_bytes: NDArray[np.int64], previous_owners: Mapping[int, int]
     ) -> list[int]:
         """Return owners for the memory that `task_bytes` leave. A slow link or disk owns less."""
-        problem, hardware = self._problem, self._problem.hardware
+        problem = self._problem
+        hardware = self._problem.hardware
         disk_bytes = np.array([node.disk_bytes for node in hardware.nodes])
         byte_seconds = np.array([hardware.nic_byte_seconds, hardware.disk_byte_seconds]).T
         # Differences below a factor of 1.5 are within the noise of the nodes' measurements.
@@ -98,7 +102,8 @@ class MemoryBudget:
 
     def measure_nodes(self, task_bytes: NDArray[np.int64], owners: Sequence[int]) -> list[int]:
         """Return each node's memory, with exactly the arena that its worker allocates."""
-        graph, owned = self._problem.graph, defaultdict[int, list[Chunk]](list)
+        graph = self._problem.graph
+        owned = defaultdict[int, list[Chunk]](list)
         for chunk, owner in zip(graph.chunks, owners, strict=True):
             owned[owner].append(chunk)
         max_chunk_count = max(map(len, owned.values()))

@@ -27,7 +27,8 @@ class DoesNotFitError(InputError):
 
 def select_allowed_nodes(job: Job, cluster: Cluster) -> Cluster:
     """Return `cluster` with its largest `resources.max_nodes` nodes, in their original order."""
-    min_nodes, max_nodes = job.resources.min_nodes, job.resources.max_nodes
+    min_nodes = job.resources.min_nodes
+    max_nodes = job.resources.max_nodes
     if min_nodes is not None and min_nodes > len(cluster.nodes):
         raise InputError(
             f"resources.min_nodes = {min_nodes}: the cluster has {len(cluster.nodes)} nodes"
@@ -38,7 +39,8 @@ def select_allowed_nodes(job: Job, cluster: Cluster) -> Cluster:
 
 def check_totals(problem: Problem) -> None:
     """Raise InputError if the state and one sample's activation exceed all nodes together."""
-    hardware, count = problem.hardware, problem.graph.parameter_count
+    hardware = problem.hardware
+    count = problem.graph.parameter_count
     nodes = range(len(hardware))
     if not nodes:
         raise InputError("the cluster has no nodes")

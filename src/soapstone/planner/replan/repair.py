@@ -48,7 +48,8 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
     Variants of `previous` that are much slower than the node count allows compete with a search of
     a quarter of a step. Nothing is simulated, which would triple the time (journal/recovery.md).
     """
-    node_count, sample_count = len(problem.hardware), problem.job.global_batch_size
+    node_count = len(problem.hardware)
+    sample_count = problem.job.global_batch_size
     if name == "fsdp" and problem.job.data.packing == "concatenate":
         # A replica that does not lower the busiest one's sample count only gathers weights.
         node_count = ceil(sample_count / ceil(sample_count / node_count))
@@ -90,7 +91,8 @@ def map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
 
 def _iterate_repairs(builder: LayoutBuilder, previous: Plan) -> Iterator[tuple[Layout, float]]:
     """Yield the previous stages on new groups, with old and new cuts, and their penalties."""
-    strategy, tokens = previous.strategy, previous.strategy.micro_batch_tokens
+    strategy = previous.strategy
+    tokens = previous.strategy.micro_batch_tokens
     *body, head = strategy.stages
     shares_head = len({s.replicas for s in body}) > 1 and set(head.replicas) == {
         nodes for stage in body for nodes in stage.replicas
@@ -142,7 +144,8 @@ def _iterate_groups(builder: LayoutBuilder, previous: Plan) -> Iterator[dict[Rep
 
     A node that was in several groups, which the estimator does not model, stays in the first.
     """
-    indices, used = map_nodes(builder.problem, previous), set[int]()
+    indices = map_nodes(builder.problem, previous)
+    used = set[int]()
     survivors: dict[Replicas, Replicas] = {}
     for old in dict.fromkeys(stage.replicas for stage in previous.strategy.stages):
         whole = (tuple(map(indices.__getitem__, r)) for r in old if indices.keys() >= set(r))

@@ -65,7 +65,10 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
 
 
 def _assemble(problem: Problem, strategy: Strategy, previous: Plan) -> Assembly:
-    """The same micro-batches stay sliced, since kept work names the transfers that it had."""
+    """Assemble `strategy` with the owners, lanes and sliced micro-batches of `previous`.
+
+    Kept work refers to the transfers of its slices, so the slicing must not change.
+    """
     assembler = Assembler(problem, strategy, previous.schedule)
     return assembler.assemble(
         list_remaining_owners(problem, previous), previous.schedule.lane_count
@@ -138,7 +141,10 @@ class _Groups:
         return has_micro_batch and self._widths[role[0]] <= free_count
 
     def _compute_stage_rates(self) -> np.ndarray:
-        """A group divides its time in favour of the slowest of its stages, as routing does."""
+        """Return each stage's micro-batches per second.
+
+        As routing does, a group gives more of its time to the slowest of its stages.
+        """
         counts = Counter(self.roles.values())
         seconds = np.zeros((len(counts), len(self._widths)))
         for row, role in zip(seconds, counts, strict=True):

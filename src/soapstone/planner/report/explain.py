@@ -121,7 +121,8 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
 def explain_plan(simulated: SimulatedPlan) -> Explanation:
     """Return the explanation of `simulated`, which compares it with the baselines."""
     plan, problem, assembly, simulation = simulated
-    job, bound = problem.job, compute_lower_bound(problem)
+    job = problem.job
+    bound = compute_lower_bound(problem)
     return Explanation(
         job_name=job.name,
         parameter_count=problem.graph.parameter_count,
@@ -150,7 +151,8 @@ def measure_time_fractions(
     problem: Problem, assembly: Assembly, simulation: Simulation
 ) -> TimeFractions:
     """Return where the cores' time goes in `simulation`."""
-    hardware, nodes = problem.hardware, range(len(problem.hardware))
+    hardware = problem.hardware
+    nodes = range(len(problem.hardware))
     useful = recomputed = executor = optimizer = 0.0
     fastest = max(nodes, key=hardware.get_gflops)
     for stage, shares, profiles in zip(
@@ -220,7 +222,7 @@ def _describe_split(operator: Operator, split: Split) -> str:
 def _summarize_nodes(
     problem: Problem, assembly: Assembly, step_seconds: float
 ) -> list[NodeSummary]:
-    """Each node writes its own chunks and about as many of a partner's in every step."""
+    """Return each node's memory, disk space and daily writes, which include a partner's chunks."""
     daily_bytes = 2 * problem.written_bytes_per_element * 86400 / step_seconds
     return [
         NodeSummary(

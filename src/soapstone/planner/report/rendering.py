@@ -39,9 +39,11 @@ def render_explanation(
 
 
 def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
-    nodes, link = explanation.nodes, explanation.busiest_link
+    nodes = explanation.nodes
+    link = explanation.busiest_link
     yield "Nodes", f"{explanation.node_count} of {explanation.worker_count} compute"
-    step, rate = format_seconds(explanation.step_seconds), explanation.tokens_per_second
+    step = format_seconds(explanation.step_seconds)
+    rate = explanation.tokens_per_second
     yield "Step", f"{step}, {rate:,.0f} tokens/s"
     ratio = explanation.step_seconds / explanation.lower_bound_seconds
     bound = f"{format_seconds(explanation.lower_bound_seconds)} for {explanation.lower_bound_cause}"
@@ -49,7 +51,8 @@ def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
     if busiest := explanation.busiest_resource:
         yield "Bottleneck", f"{busiest.name}, busy {busiest.utilization:.0%} of a step"
     yield "Job duration", format_seconds(explanation.job_seconds)
-    count, tokens = explanation.micro_batch_count, explanation.micro_batch_tokens
+    count = explanation.micro_batch_count
+    tokens = explanation.micro_batch_tokens
     yield "Micro-batches", f"{count:,} of up to {tokens:,} tokens"
     yield "Gradient exchange", explanation.gradient_exchange
     fractions = msgspec.structs.asdict(explanation.time_fractions)
@@ -68,7 +71,8 @@ def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
 
 def _describe_usage(usages: list[tuple[int, int, str]]) -> str:
     used, limit, name = max(usages, key=lambda usage: usage[0] / max(1, usage[1]))
-    least, most = format_bytes(min(usages)[0]), format_bytes(max(usages)[0])
+    least = format_bytes(min(usages)[0])
+    most = format_bytes(max(usages)[0])
     return f"{least} to {most}; {name} uses {used / max(1, limit):.0%} of {format_bytes(limit)}"
 
 

@@ -13,7 +13,8 @@ def build_predicted_trace(simulated: SimulatedPlan) -> dict[str, Any]:
 
     A node has a track for its executor, and one for each kind of background work.
     """
-    plan, simulation = simulated.plan, simulated.simulation
+    plan = simulated.plan
+    simulation = simulated.simulation
     starts, ends = simulation.timeline
     spans = [(_EXECUTOR, span) for span in simulation.executor_spans]
     spans += [(str(span.label), span) for span in simulation.background_spans]
@@ -26,7 +27,8 @@ def build_predicted_trace(simulated: SimulatedPlan) -> dict[str, Any]:
             for track, number in tracks.items()
         ]
     for track, (label, nodes, first, last) in spans:
-        start, end = round(starts[first] * 1e6), round(ends[last] * 1e6)
+        start = round(starts[first] * 1e6)
+        end = round(ends[last] * 1e6)
         event = {"ph": "X", "tid": tracks[track], "ts": start, "dur": end - start, "name": label}
         if isinstance(label, Task):
             event["name"] = f"{label.phase.name.lower()} {label.micro_batch}"

@@ -30,7 +30,7 @@ _WIDTH_WEIGHT = 0.1
 
 _REBALANCED_RATIO = 1.15
 _FIRST_TURN_SECONDS = 0.03
-_MAX_FUTILE_DRAW_COUNT = 50
+_MAX_FAILED_DRAW_COUNT = 50
 _QUICK_SECONDS_PER_NODE = 1.5e-3
 
 Kind = tuple[int, bool, bool]
@@ -148,7 +148,9 @@ class Explorer:
         """Return the candidate of `layout`, or None if it violates a constraint or is too long."""
         if (candidate := self.candidates.get(layout)) is not None:
             return candidate
-        problem, stages, groups = self.problem, layout.stages, layout.list_groups()
+        problem = self.problem
+        stages = layout.stages
+        groups = layout.list_groups()
         count = get_micro_batch_count(problem.job, layout.tokens)
         task_count = count * (
             sum(2 + stage.is_deferred for stage in stages) + 2 * layout.shares_head
@@ -166,7 +168,8 @@ class Explorer:
             return None
         estimate = estimate_layout(problem, layout)
         self._estimate_effort += 1e-3 + 2e-5 * len(stages)
-        width, residency = max(g.width for g in groups), min(stage.residency for stage in stages)
+        width = max(g.width for g in groups)
+        residency = min(stage.residency for stage in stages)
         is_recomputing = any(stage.style.recomputation for stage in stages)
         node_count = sum(g.width * min(count, len(g.replicas)) for g in groups)
         penalty += _TIE_MARGIN * (
@@ -270,8 +273,10 @@ class Explorer:
 
     def _extend_walk(self) -> bool:
         """Add a neighbor of the best layout of a family: that of rank r with probability 2^-r."""
-        leaders, count, effort = self._ranked_leaders, len(self.candidates), self.effort
-        for _ in range(_MAX_FUTILE_DRAW_COUNT * bool(leaders) * self.has_walk):
+        leaders = self._ranked_leaders
+        count = len(self.candidates)
+        effort = self.effort
+        for _ in range(_MAX_FAILED_DRAW_COUNT * bool(leaders) * self.has_walk):
             self.draw_neighbor(leaders[int(self._random.expovariate(log(2))) % len(leaders)])
             if len(self.candidates) > count:
                 break

@@ -48,7 +48,8 @@ def choose_cuts(
     if len(layout.stages) == 1:
         return 0, stop
     cutter = _Cutter(problem, layout.stages, stop, balance, is_uniform)
-    groups, laps = cutter.groups.tolist(), [0]
+    groups = cutter.groups.tolist()
+    laps = [0]
     for index, group in enumerate(groups):
         laps += [index] * (group in groups[laps[-1] : index])
     for _ in range(stop // _WINDOW + 1):
@@ -75,7 +76,8 @@ class _Cutter:
         balance: Balance,
         is_uniform: bool,
     ) -> None:
-        tokens, lap_counts = stages[0].style.tokens, Counter(stage.group for stage in stages)
+        tokens = stages[0].style.tokens
+        lap_counts = Counter(stage.group for stage in stages)
         numbers = {group: number for number, group in enumerate(lap_counts)}
         self.groups = np.array([numbers[stage.group] for stage in stages])
         count = get_micro_batch_count(problem.job, tokens)
@@ -127,7 +129,8 @@ class _Cutter:
 
     def improve_lap(self, start: int, stop: int) -> None:
         """Find the best nearby cuts between the stages `start` to `stop`, of distinct groups."""
-        cuts, stages = self.cuts, np.arange(len(self.groups))
+        cuts = self.cuts
+        stages = np.arange(len(self.groups))
         times = self._sum_stages(self._seconds)
         times += self._cut_seconds[stages, cuts[1:]] + self._cut_seconds[stages, cuts[:-1]]
         other_times, other_sizes = (
@@ -137,14 +140,18 @@ class _Cutter:
         windows = (cuts[start : stop + 1, None] + np.arange(-_WINDOW, _WINDOW + 1)).clip(
             0, cuts[-1]
         )
-        windows[0], windows[-1] = cuts[start], cuts[stop]
-        lap, first, last = stages[start:stop, None, None], windows[:-1, :, None], windows[1:, None]
+        windows[0] = cuts[start]
+        windows[-1] = cuts[stop]
+        lap = stages[start:stop, None, None]
+        first = windows[:-1, :, None]
+        last = windows[1:, None]
         times = other_times[lap] + self._seconds[lap, last] - self._seconds[lap, first]
         times += self._cut_seconds[lap, last] + self._cut_seconds[lap, first]
         sizes = other_sizes[lap] + self._memory[lap, last] - self._memory[lap, first]
         costs = (times / self._step_seconds).clip(0, 1e4) ** _TIME_POWER
         costs = np.where(first < last, costs + sizes.clip(0, 1e3) ** _MEMORY_POWER, np.inf)
-        totals, choices = np.zeros(2 * _WINDOW + 1), []
+        totals = np.zeros(2 * _WINDOW + 1)
+        choices = []
         for cost in costs:
             choices.append((sums := cost + totals[:, None]).argmin(axis=0))
             totals = sums.min(axis=0)
@@ -164,10 +171,13 @@ class _Cutter:
         A group's earlier stages make up for the rounding of its later ones.
         """
         groups = self.groups.tolist()
-        lap_counts, cuts = Counter(groups), [self._seconds.shape[1] - 1]
+        lap_counts = Counter(groups)
+        cuts = [self._seconds.shape[1] - 1]
         needs = dict(zip(groups, (1 / self._seconds[:, -1]).tolist(), strict=True))
         for stage in range(len(groups) - 1, 0, -1):
-            group, seconds, stop = groups[stage], self._seconds[stage], cuts[-1]
+            group = groups[stage]
+            seconds = self._seconds[stage]
+            stop = cuts[-1]
             total_need = sum(needs.values())
             part = needs[group] / total_need / sum(growth**-lap for lap in range(lap_counts[group]))
             errors = abs(seconds - seconds[stop] * (1 - part)) + 2 * self._cut_seconds[stage]

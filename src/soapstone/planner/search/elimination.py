@@ -22,7 +22,8 @@ def minimize_sum(tables: Sequence[Table]) -> dict[int, int]:
     neighbors = {
         v: {n for variables, _ in tables if v in variables for n in variables} for v in sizes
     }
-    remaining, choices = list(tables), []
+    remaining = list(tables)
+    choices = []
     while neighbors:
         variable = min(neighbors, key=lambda v: prod(map(sizes.__getitem__, neighbors[v])))
         others = tuple(sorted(neighbors.pop(variable) - {variable}))

@@ -24,9 +24,12 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import PlanConstraints
 from soapstone.spec.plan import Phase, Stage, Strategy
 
-MIN_SEARCH_SECONDS, MAX_DEFAULT_SEARCH_SECONDS = 0.3, 45.0
+MIN_SEARCH_SECONDS = 0.3
+MAX_DEFAULT_SEARCH_SECONDS = 45.0
 _BASELINE_SEARCH_SECONDS = 2.0
-_HOPELESS_RATIO = 1.3
+_MAX_COST_RATIO = 1.3
+"""A candidate whose estimate exceeds this multiple of the best simulated step is not simulated."""
+
 _MAX_FAILURE_COUNT = 6
 _NEIGHBOR_COUNT = 20
 _MAX_REGULAR_TASK_COUNT = 30_000
@@ -56,7 +59,8 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
 
     Budgets use this instead of a clock, so that the same inputs always give the same plan.
     """
-    stages, operator_count = candidate.layout.stages, len(problem.graph.operators)
+    stages = candidate.layout.stages
+    operator_count = len(problem.graph.operators)
     width = max(stage.group.width for stage in stages)
     lowering = operator_count * (5e-4 * (len(stages) > 1) + width * (4 + width) * 4e-5)
     task_count = candidate.task_count + candidate.estimate.slice_count * len(stages)
@@ -124,7 +128,8 @@ class _Search:
     """Simulates the candidates of `explorer`, each at most once, and keeps the `best`."""
 
     def __init__(self, explorer: Explorer) -> None:
-        self._explorer, self._problem = explorer, explorer.problem
+        self._explorer = explorer
+        self._problem = explorer.problem
         self.best: Finalist | None = None
         self._best_candidate: Candidate | None = None
         self._best_cost = inf
@@ -133,7 +138,8 @@ class _Search:
         self._tried: set[tuple[float, float]] = set()
 
     def run(self, seconds: float | None) -> None:
-        explorer, problem = self._explorer, self._problem
+        explorer = self._explorer
+        problem = self._problem
         default_seconds = MIN_SEARCH_SECONDS
         while explorer.explore(min(default_seconds / 4, 0.05 + 2 * explorer.effort)):
             first = explorer.list_ranked()[0]
@@ -162,20 +168,22 @@ class _Search:
 
     def _choose_candidate(self) -> Candidate | None:
         """Return the most promising untried candidate. Later, every other one is near the best."""
-        explorer, parent = self._explorer, self._best_candidate
+        explorer = self._explorer
+        parent = self._best_candidate
         pools: list[Iterable[Candidate | None]] = [explorer.candidates.values()]
         if parent and explorer.has_walk and len(self._tried) > 2 and len(self._tried) % 2:
             pools.insert(0, (explorer.draw_neighbor(parent) for _ in range(_NEIGHBOR_COUNT)))
         for pool in pools:
             untried = (c for c in pool if c and c.key not in self._tried)
             best = min(untried, key=explorer.get_cost, default=None)
-            if best and explorer.get_cost(best) <= _HOPELESS_RATIO * self._best_cost:
+            if best and explorer.get_cost(best) <= _MAX_COST_RATIO * self._best_cost:
                 return best
         return None
 
     def _simulate_candidate(self, candidate: Candidate, strategy: Strategy | None = None) -> bool:
         """Return whether `candidate` fits, or `strategy` in its stead."""
-        problem, layout = self._problem, candidate.layout
+        problem = self._problem
+        layout = candidate.layout
         self._tried.add(candidate.key)
         self._effort += get_effort(problem, candidate)
         try:
@@ -222,7 +230,9 @@ class _Search:
         The estimator takes all ranks to be as slow as the slowest. Dimensions are halved, so only
         powers of two give equal shards.
         """
-        problem, speeds, tokens = self._problem, self._problem.node_speeds, candidate.layout.tokens
+        problem = self._problem
+        speeds = self._problem.node_speeds
+        tokens = candidate.layout.tokens
         if problem.job.global_batch_size >= len(speeds) or problem.job.plan != PlanConstraints():
             return
         least_seconds = 1 / (len(speeds) * min(speeds))

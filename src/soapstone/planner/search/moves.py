@@ -22,7 +22,9 @@ class Proposer:
     """
 
     def __init__(self, builder: LayoutBuilder, random: Random) -> None:
-        self._builder, self._problem, self._random = builder, builder.problem, random
+        self._builder = builder
+        self._problem = builder.problem
+        self._random = random
         self.saves_memory = False
         self._moves: list[Callable[[Layout, int], Layout | None]] = [
             self._move_cut,
@@ -56,7 +58,8 @@ class Proposer:
 
     def _move_cut(self, layout: Layout, index: int) -> Layout | None:
         """Move a few consecutive cuts by a few operators. A stage that this empties is removed."""
-        cuts, stop = list(layout.cuts), index + self._random.choice([1, 1, 2, len(layout.stages)])
+        cuts = list(layout.cuts)
+        stop = index + self._random.choice([1, 1, 2, len(layout.stages)])
         shift = self._random.choice([-1, 1]) * self._random.randint(1, 5)
         for number in range(max(1, index), min(stop, len(layout.stages))):
             cuts[number] = min(max(cuts[number] + shift, cuts[number - 1]), layout.cuts[number + 1])
@@ -66,7 +69,8 @@ class Proposer:
 
     def _change_options(self, layout: Layout, index: int) -> Layout:
         """Change the style, residency or deferral of one stage, or of all up to it."""
-        stage, random = layout.stages[index], self._random
+        stage = layout.stages[index]
+        random = self._random
         change: dict[str, Any] = random.choice(
             [
                 {"style": self._draw_style(stage.style, stage.group.width, layout.tokens)},
@@ -89,7 +93,8 @@ class Proposer:
 
     def _move_replica(self, layout: Layout, index: int) -> Layout | None:
         """Give a replica's nodes and the idle ones to another group, or leave the replica idle."""
-        source, target = layout.stages[index].group, self._random.choice(layout.stages).group
+        source = layout.stages[index].group
+        target = self._random.choice(layout.stages).group
         moved = self._random.choice([(), source.replicas[0], source.replicas[-1]])
         groups = {source: tuple(nodes for nodes in source.replicas if nodes != moved)}
         if target is not source:
@@ -99,7 +104,8 @@ class Proposer:
 
     def _swap_nodes(self, layout: Layout, index: int) -> Layout | None:
         """Exchange the roles of two unlike nodes, one of which may be idle."""
-        problem, first = self._problem, self._random.choice(layout.stages[index].group.nodes)
+        problem = self._problem
+        first = self._random.choice(layout.stages[index].group.nodes)
         second = self._random.randrange(len(problem.hardware))
         if (
             len(
@@ -121,7 +127,8 @@ class Proposer:
     def _change_width(self, layout: Layout, index: int) -> Layout | None:
         """Form other replicas from the idle nodes and a group's: often the group of the loss."""
         stage = layout.stages[self._random.choice([index, -1])]
-        nodes, old = stage.group.nodes + self._list_idle_nodes(layout), stage.group.width
+        nodes = stage.group.nodes + self._list_idle_nodes(layout)
+        old = stage.group.width
         width = self._random.choice([old // 2, old - 1, old + 1, 2 * old])
         if self._problem.job.plan.width or not 1 <= width <= min(len(nodes), MAX_WIDTH):
             return None
@@ -136,7 +143,8 @@ class Proposer:
 
     def _divide_stage(self, layout: Layout, index: int) -> Layout | None:
         """Give one end of a stage to another group, or to a part of its replicas."""
-        stage, random = layout.stages[index], self._random
+        stage = layout.stages[index]
+        random = self._random
         start, stop = layout.cuts[index : index + 2]
         if stop - start < 2:
             return None

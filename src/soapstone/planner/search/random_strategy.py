@@ -20,10 +20,12 @@ def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> St
     tokens = longest * random.randint(1, min(4, job.global_batch_size))
     if job.data.packing == "document":
         tokens += random.choice([0, random.randrange(longest)])
-    operator_count, block_count = len(graph.operators), TokenBudget(job, tokens).max_degree
+    operator_count = len(graph.operators)
+    block_count = TokenBudget(job, tokens).max_degree
     stage_count = random.randint(1, min(operator_count, node_count + 2, 12))
     cuts = [0, *sorted(random.sample(range(1, operator_count), stage_count - 1)), operator_count]
-    stages, unused = [], random.sample(range(node_count), node_count)
+    stages = []
+    unused = random.sample(range(node_count), node_count)
     for start, stop in pairwise(cuts):
         width = random.randint(1, min(node_count, _MAX_WIDTH))
         replica_count = random.randint(1, node_count // width)
@@ -62,7 +64,8 @@ def draw_split(
 ) -> Split:
     """Return any degrees for `operator`, on distinct or repeated ranks below `width`."""
     limits = [block_count, *(dimension.max_degree for dimension in operator.dimensions)]
-    degrees, max_shard_count = [1] * len(limits), width + random.choice([0, 0, 1, width + 1])
+    degrees = [1] * len(limits)
+    max_shard_count = width + random.choice([0, 0, 1, width + 1])
     for axis in random.sample(range(len(limits)), len(limits)):
         degrees[axis] = random.randint(1, min(limits[axis], max_shard_count // prod(degrees)))
     shard_count = prod(degrees)

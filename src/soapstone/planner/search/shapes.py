@@ -63,7 +63,9 @@ class LayoutBuilder:
     """
 
     def __init__(self, problem: Problem, is_baseline: bool = False) -> None:
-        self.problem, self.is_baseline, hardware = problem, is_baseline, problem.hardware
+        self.problem = problem
+        self.is_baseline = is_baseline
+        hardware = problem.hardware
         self.groups = NodeGroups(problem)
         self._effort = 0.0
         speeds = [1.0 if is_baseline else speed for speed in problem.node_speeds]
@@ -107,7 +109,8 @@ class LayoutBuilder:
 
     def build_layout(self, shape: Shape, idle_fractions: tuple[float, ...] = ()) -> Layout | None:
         """Return the layout of `shape` for groups with `idle_fractions`, if any style exists."""
-        width, group_count = shape.width, shape.group_count
+        width = shape.width
+        group_count = shape.group_count
         frontier = self.get_styles(width, shape.tokens).get_frontier(shape.recomputation)
         if not frontier:
             return None
@@ -156,7 +159,8 @@ class LayoutBuilder:
 
         Routing then evens out the errors, which add up in a group of only slow or only fast nodes.
         """
-        hardware, mixed = self.problem.hardware, list[tuple[int, ...]]()
+        hardware = self.problem.hardware
+        mixed = list[tuple[int, ...]]()
         has_own_hosts = len(set(hardware.host_numbers)) == len(hardware)
         if self.is_baseline or not (hardware.speed_deviation and has_own_hosts):
             return replicas

@@ -44,7 +44,9 @@ class Space:
 
     def list_seeds(self) -> list[Shape]:
         """Return ladders of group counts, for the widths from which all nodes have work."""
-        name, node_count, tokens = self._name, self._node_count, self._budgets[0]
+        name = self._name
+        node_count = self._node_count
+        tokens = self._budgets[0]
         if not self._widths:
             return []
         least_width = ceil(node_count / get_micro_batch_count(self._problem.job, tokens))
@@ -104,7 +106,9 @@ class Space:
 
     def _iterate_grids(self, shape: Shape, step: int) -> Iterator[dict[str, Any]]:
         """Yield other widths and group counts, and for a search other laps and node counts."""
-        width, groups, stages = shape.width, shape.group_count, shape.stage_count
+        width = shape.width
+        groups = shape.group_count
+        stages = shape.stage_count
         laps = ceil(stages / groups)
         for count in {
             groups + step,
@@ -150,8 +154,10 @@ class Space:
         return shape._replace(lane_count=1, style=0) if shape.width == 1 else shape
 
     def _is_valid(self, shape: Shape) -> bool:
-        job, operator_count = self._problem.job, len(self._problem.graph.operators)
-        groups, stages = shape.group_count, shape.stage_count
+        job = self._problem.job
+        operator_count = len(self._problem.graph.operators)
+        groups = shape.group_count
+        stages = shape.stage_count
         max_stage_count = max(groups, operator_count // _MIN_LAP_OPERATOR_COUNT)
         if not (
             1 <= groups <= shape.node_count // shape.width
@@ -169,7 +175,8 @@ class Space:
 
     def _list_widths(self) -> list[int]:
         """Return the widths to try: small ones, and those that divide the heads or the nodes."""
-        node_count, constraints = self._node_count, self._constraints
+        node_count = self._node_count
+        constraints = self._constraints
         dimensions = {d for op in self._problem.graph.operators for d in op.dimensions}
         limit = min(node_count, MAX_WIDTH, max(dimension.max_degree for dimension in dimensions))
         if self._name == "tensor":

@@ -39,8 +39,11 @@ class StyleSearch:
     def __init__(
         self, problem: Problem, group: NodeGroup, width: int, tokens: int, is_regular: bool
     ) -> None:
-        self._problem, self._width, self._tokens = problem, width, tokens
-        operators, structure = problem.graph.operators, problem.structure
+        self._problem = problem
+        self._width = width
+        self._tokens = tokens
+        operators = problem.graph.operators
+        structure = problem.structure
         block_count = TokenBudget(problem.job, tokens).max_degree
         regular = _list_regular(structure, width)
         required = regular if is_regular else problem.required_degrees
@@ -176,7 +179,8 @@ def _select_recomputed(structure: GraphStructure, recomputation: Recomputation) 
     """Select, among the operators whose results the backward pass needs, those that repeat."""
     recomputed = [False] * len(structure.operators)
     for index in reversed(range(len(recomputed))) if recomputation else ():
-        operator, consumers = structure.operators[index], structure.consumers[index]
+        operator = structure.operators[index]
+        consumers = structure.consumers[index]
         is_needed = structure.reads_own_results[index] or any(
             recomputed[consumer] or operator.output in structure.backward_reads[consumer]
             for consumer in consumers

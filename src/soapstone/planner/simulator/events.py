@@ -76,7 +76,8 @@ class ActivityGraph:
         on_end: Callable[[], None] | None = None,
     ) -> int:
         """Add an activity that takes `scale` times as long as `load`, and return its number."""
-        activity, waiting_count = len(self.loads), 0
+        activity = len(self.loads)
+        waiting_count = 0
         for predecessor in predecessors:
             if predecessor not in self._ended:
                 self._successors[predecessor].append(activity)
@@ -122,8 +123,11 @@ class ActivityGraph:
         Speeds are solved at most once in `solve_interval` seconds. Until then a new activity gets
         an equal share of its most demanded resource. An interval of 0 is exact.
         """
-        self._is_running, self._contention = True, contention
-        events, ends, waiting_counts = self._events, self._ends, self._waiting_counts
+        self._is_running = True
+        self._contention = contention
+        events = self._events
+        ends = self._ends
+        waiting_counts = self._waiting_counts
         for activity in [activity for activity, count in enumerate(waiting_counts) if not count]:
             self._schedule_start(activity)
         next_solve = 0.0
@@ -150,7 +154,8 @@ class ActivityGraph:
             self._start_activity(activity)
 
     def _start_activity(self, activity: int) -> None:
-        demands, demand = self._demands, 1.0
+        demands = self._demands
+        demand = 1.0
         for resource, share in self.loads[activity].shares if self._contention else ():
             demands[resource] += share
             if demands[resource] > demand:
@@ -179,7 +184,8 @@ class ActivityGraph:
         self._are_speeds_stale = False
         if not self._speeds:
             return
-        loads, now = [self.loads[activity] for activity in self._speeds], self.now
+        loads = [self.loads[activity] for activity in self._speeds]
+        now = self.now
         solved = solve_max_min(loads, self.resource_count).tolist()
         for (activity, speed), new_speed in zip(self._speeds.items(), solved, strict=True):
             if abs(new_speed - speed) > 1e-9 * speed:
@@ -196,7 +202,8 @@ def solve_max_min(loads: Sequence[Load], resource_count: int) -> NDArray[np.floa
     resources = np.concatenate([load.resources for load in loads])
     weights = np.concatenate([load.weights for load in loads])
     users = np.repeat(np.arange(len(loads)), [len(load.shares) for load in loads])
-    speeds, capacities = np.ones(len(loads)), np.ones(resource_count)
+    speeds = np.ones(len(loads))
+    capacities = np.ones(resource_count)
     while len(users):
         levels = capacities[resources] / np.bincount(resources, weights, resource_count)[resources]
         speeds[users] = 1.0
@@ -208,5 +215,7 @@ def solve_max_min(loads: Sequence[Load], resource_count: int) -> NDArray[np.floa
         fixed = is_fixed[users]
         used = np.bincount(resources[fixed], (weights * speeds[users])[fixed], resource_count)
         capacities = np.maximum(capacities - used, 1e-12)
-        resources, weights, users = resources[~fixed], weights[~fixed], users[~fixed]
+        resources = resources[~fixed]
+        weights = weights[~fixed]
+        users = users[~fixed]
     return speeds

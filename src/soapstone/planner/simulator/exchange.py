@@ -23,9 +23,12 @@ class ExchangeModel:
     """Turns uses of parameter shards into one aggregate flow over all links that they cross."""
 
     def __init__(self, problem: Problem, owners: Sequence[int], lowering: Lowering) -> None:
-        self._graph, self._hardware, self._owners = problem.graph, problem.hardware, owners
+        self._graph = problem.graph
+        self._hardware = problem.hardware
+        self._owners = owners
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
-        self._routes, self._topology = ExchangeRoutes(lowering), lowering.strategy.gradient_exchange
+        self._routes = ExchangeRoutes(lowering)
+        self._topology = lowering.strategy.gradient_exchange
         self._format = rates.get_gradient_format(self._routes.is_packed, problem.job.precision)
         self._has_deltas = lowering.strategy.has_weight_deltas
         self._written_bytes_per_element = problem.written_bytes_per_element
@@ -47,7 +50,9 @@ class ExchangeModel:
         groups: dict[tuple[UseKind, int, bool], list[ParameterShard]] = defaultdict(list)
         for use in uses:
             groups[use.kind, use.rank, self._is_by_row(use, replicas[0])].append(use.shard)
-        usage, hardware, blocking_counts = create_usage(), self._hardware, Counter[int]()
+        usage = create_usage()
+        hardware = self._hardware
+        blocking_counts = Counter[int]()
         for (kind, rank, is_by_row), shards in groups.items():
             nodes = [replica[rank] for replica in replicas]
             parts = [(nodes, self._sum_rows(shards, tokens))] if is_by_row else None
@@ -71,7 +76,8 @@ class ExchangeModel:
     def get_relay_seconds(self, replica_count: int) -> float:
         """Return how long the last piece of a flush spends on the hops after its first."""
         hop_counts = {"direct": 0, "host": 1, "rack": 1, "ring": max(0, replica_count - 2)}
-        elements, usage = self._graph.parameter_count / len(self._graph.chunks), create_usage()
+        elements = self._graph.parameter_count / len(self._graph.chunks)
+        usage = create_usage()
         last_node = len(self._hardware) - 1
         self._hardware.add_transfer(usage, 0, last_node, elements * self._format.element_bytes, 2)
         hop_seconds = max(usage.values(), default=0.0) + 1.5 * self._hardware.round_trip_seconds
@@ -84,13 +90,15 @@ class ExchangeModel:
 
     def build_store_load(self, node: int, element_count: int) -> Load:
         """Return the storing of `node`'s chunks on its own disk and on a distant partner's."""
-        hardware, usage = self._hardware, create_usage()
+        hardware = self._hardware
+        usage = create_usage()
         byte_count = element_count * self._written_bytes_per_element
         partner = self.get_partner(node)
         hardware.add_transfer(usage, node, partner, byte_count, 1)
         thread_seconds = 0.0
         for holder in {node, partner}:
-            resources, spec = hardware.node_resources[holder], hardware.nodes[holder]
+            resources = hardware.node_resources[holder]
+            spec = hardware.nodes[holder]
             disk_bytes = byte_count
             if holder == partner:
                 disk_bytes += element_count * self._replayed_bytes_per_element
@@ -127,7 +135,8 @@ class ExchangeModel:
         elif self._topology in ("direct", "ring") or kind in (UseKind.GATHER, UseKind.FLUSH):
             yield nodes, self._sum_pieces(shards)
         else:
-            totals, parts = self._sum_pieces(shards), defaultdict(list)
+            totals = self._sum_pieces(shards)
+            parts = defaultdict(list)
             neighborhoods = self._routes.get_neighborhoods(shards[0], is_flush)
             for node in nodes:
                 parts[neighborhoods[node][0].domains[node]].append(node)
@@ -224,7 +233,8 @@ def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int)
     def add_total(peer: int, total: Sequence[float], fraction: float) -> None:
         relayed[peer] = [a + fraction * b for a, b in zip(relayed[peer], total, strict=True)]
 
-    led_fraction, outside = 1.0, dict(totals)
+    led_fraction = 1.0
+    outside = dict(totals)
     for domains, members, _ in neighborhoods:
         for owner in [owner for owner in outside if domains[owner] == domains[node]]:
             add_total(owner, outside.pop(owner), led_fraction)

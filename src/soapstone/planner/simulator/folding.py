@@ -54,8 +54,10 @@ class Folding:
     """
 
     def __init__(self, hardware: Hardware, assembly: Assembly) -> None:
-        stages, schedule = assembly.strategy.stages, assembly.schedule
-        count, groups = schedule.micro_batch_count, [stage.replicas for stage in stages]
+        stages = assembly.strategy.stages
+        schedule = assembly.schedule
+        count = schedule.micro_batch_count
+        groups = [stage.replicas for stage in stages]
         task_count = count * sum(2 + stage.defer_weight_gradients for stage in stages)
         self.factor = factor = get_fold_factor(hardware, set(groups), task_count)
         self.classes = [

@@ -69,7 +69,8 @@ class ResidentFlows:
 
     def _count_segments(self, stage: int, phase: Phase) -> int:
         """Give each segment a few chunks of every owner, since all owners send at once."""
-        graph, options = self._problem.graph, self._stages[stage]
+        graph = self._problem.graph
+        options = self._stages[stage]
         if len(options.replicas) == 1:
             return 2
         element_count = sum(u.shard.region.element_count for u in self._profiles[stage][phase].uses)
@@ -98,8 +99,10 @@ class ResidentFlows:
     def _add_flow(
         self, stage: int, phase: Phase, segment: int, uses: tuple[ShardUse, ...], bundle: list[int]
     ) -> None:
-        """A node's fetches run in order."""
-        graph, options, round_trip = self._graph, self._stages[stage], self.round_trips[stage]
+        """Add one fetch or flush of `uses` by the replicas in `bundle`. Fetches run in order."""
+        graph = self._graph
+        options = self._stages[stage]
+        round_trip = self.round_trips[stage]
         replicas = [
             options.replicas[member] for index in bundle for member in self._classes[stage][index]
         ]

@@ -49,7 +49,8 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     Turn `contention` off only for comparison: it gives each activity all its resources alone,
     which underestimates all-to-all traffic (journal/simulator.md).
     """
-    hardware, schedule = problem.hardware, assembly.schedule
+    hardware = problem.hardware
+    schedule = assembly.schedule
     graph = ActivityGraph(len(hardware.resources))
     exchange = ExchangeModel(problem, assembly.owners, assembly.lowering)
     folding = Folding(hardware, assembly)
@@ -79,7 +80,8 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     least_seconds = float(max(task_seconds.max(), graph.sum_busy_seconds().max()))
     solve_count = min(1000, 100 + len(graph.loads) // 4 + count * len(assembly.profiles))
     timeline = graph.run(least_seconds / solve_count, contention)
-    busy_seconds, shares = graph.sum_busy_seconds().tolist(), list[list[float]]()
+    busy_seconds = graph.sum_busy_seconds().tolist()
+    shares = list[list[float]]()
     stages = zip(assembly.strategy.stages, folding.classes, tasks.list_shares(), strict=True)
     for stage, classes, counts in stages:
         repeated = np.repeat(counts, [len(members) for members in classes])
@@ -107,7 +109,8 @@ def _add_owner_work(
     predecessors: list[int] | None = None,
 ) -> list[int]:
     """Return an activity for each node that moves `element_bytes` for each element it owns."""
-    hardware, activities = problem.hardware, []
+    hardware = problem.hardware
+    activities = []
     for node, element_count in enumerate(assembly.owned_elements):
         chunk_count = ceil(
             element_count * len(problem.graph.chunks) / problem.graph.parameter_count
@@ -121,7 +124,8 @@ def _add_owner_work(
 
 def _get_barrier_seconds(problem: Problem, assembly: Assembly, exchange: ExchangeModel) -> float:
     """Return the time of the last relays, and of the sum of the gradient norm over a tree."""
-    hardware, stages = problem.hardware, assembly.strategy.stages
+    hardware = problem.hardware
+    stages = assembly.strategy.stages
     level_seconds = hardware.get_round_trip_seconds(range(len(hardware)))
     level_seconds += 2 * max(hardware.message_seconds)
     replica_count = max(len(stage.replicas) * stage.resident_accumulators for stage in stages)

@@ -171,8 +171,9 @@ class TaskSimulation:
         self._deliver_messages()
 
     def _deliver_messages(self) -> None:
-        """Messages take no time. Most are sent a task ahead of their need."""
-        queue, now = self._queue, self._graph.now
+        """Deliver all queued policy messages without delay: most are sent a task ahead."""
+        queue = self._queue
+        now = self._graph.now
         while queue:
             receivers = {}
             while queue:
@@ -209,8 +210,11 @@ class TaskSimulation:
 
     def _start_piece(self, command: RunPiece) -> None:
         unit = self._units[command.stage, command.micro_batches[0]]
-        graph, replica, part = self._graph, unit.replica, unit.parts[command.piece]
-        nodes, (load, exchange_load) = replica.nodes, self._get_loads(replica, part.phase)
+        graph = self._graph
+        replica = unit.replica
+        part = unit.parts[command.piece]
+        nodes = replica.nodes
+        (load, exchange_load) = self._get_loads(replica, part.phase)
         self._task_counts[nodes[0]] = count = self._task_counts[nodes[0]] + 1
         scale = _list_jitter(len(nodes))[(nodes[0] * 131 + count) % _JITTER_COUNT]
         scale *= part.fraction * self._folding.scales[replica.stage]
@@ -224,7 +228,8 @@ class TaskSimulation:
         else:
             first = graph.add_activity(Load({}), earlier)
             last = self._add_segments(replica, part, load, scale, first, is_last)
-            earlier, exposed_seconds = [last], 0.0
+            earlier = [last]
+            exposed_seconds = 0.0
             if exchange_load:
                 round_trip = self._flows.round_trips[replica.stage]
                 fraction = 1 / part.piece_count
@@ -240,9 +245,11 @@ class TaskSimulation:
         self, replica: _Replica, part: _Part, load: Load, scale: float, last: int, is_last: bool
     ) -> int:
         """Add the piece in segments, each after the fetch and before the flush of its shards."""
-        flows, key = self._flows, (replica.stage, replica.index)
+        flows = self._flows
+        key = (replica.stage, replica.index)
         count = flows.segment_counts[replica.stage][part.phase]
-        start, stop = 0, count
+        start = 0
+        stop = count
         if part.phase == Phase.WEIGHT_GRADIENT:
             start, stop = (count * (part.piece + n) // part.piece_count for n in (0, 1))
         fetches = flows.fetches[key] if part.phase == Phase.FORWARD else {}
@@ -284,7 +291,9 @@ class TaskSimulation:
         self._deliver_messages()
 
     def _start_transfer(self, sender: _Unit, part: _Part, receiver: _Unit) -> None:
-        source, target, hardware = sender.replica, receiver.replica, self._hardware
+        source = sender.replica
+        target = receiver.replica
+        hardware = self._hardware
         if (key := (source, part.phase, target)) not in self._transfer_loads:
             traffic = self._profiles[source.stage][part.phase].outbound[target.stage]
             usage = self._get_usage(traffic, source.nodes, target.nodes)
@@ -331,7 +340,8 @@ class TaskSimulation:
         Two such tasks that share cores thus overlap one's transfers with the other's compute.
         """
         if phase not in replica.loads:
-            hardware, nodes = self._hardware, replica.nodes
+            hardware = self._hardware
+            nodes = replica.nodes
             profile = self._profiles[replica.stage][phase]
             usage = self._get_usage(profile.traffic, nodes, nodes)
             for node, work in zip(nodes, profile.work, strict=True):

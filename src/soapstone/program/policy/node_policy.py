@@ -197,7 +197,10 @@ class _Group:
         self._share_time = now
 
     def _record_piece(self, lane: int, planned_seconds: float) -> None:
-        """Lanes share the cores unequally, so overlapping pieces count as one, up to a limit."""
+        """Add the piece that has ended in `lane` to the group's measured speed.
+
+        Lanes share the cores unequally, so overlapping pieces count as one, up to a micro-batch.
+        """
         self._pooled_seconds += self._lane_seconds[lane]
         self._pooled_planned_seconds += planned_seconds
         total_seconds = sum(replica.planned_seconds for replica in self.replicas.values())

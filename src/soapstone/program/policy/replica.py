@@ -222,9 +222,10 @@ class Replica:
             heapq.heappush(self._ready[unit.pieces[unit.piece].phase], self._get_key(unit))
 
     def _may_run(self, unit: Unit) -> bool:
-        """A suspended rank waits for further pieces only while it has partial sums.
+        """Return whether the next piece of `unit` may be ordered.
 
-        Input gradients leave those, and so may the last stage's forward task.
+        After `suspend`, a rank waits for further pieces only while it has partial sums. Input
+        gradients leave partial sums, and so may the last stage's forward task.
         """
         if not self._is_suspended or unit.pieces[unit.piece].phase == Phase.WEIGHT_GRADIENT:
             return True
@@ -239,6 +240,9 @@ class Replica:
         return None
 
     def _get_key(self, unit: Unit) -> tuple[int, int]:
-        """Once no slot is needed, weight gradients go by matrix, so that each is sent early."""
+        """Return the sort key of `unit` in its phase's heap of ready pieces.
+
+        Once the stage is closed, weight gradients run by matrix, so that each is sent early.
+        """
         is_by_matrix = self._is_closed and unit.pieces[unit.piece].phase == Phase.WEIGHT_GRADIENT
         return unit.piece - len(unit.pieces) if is_by_matrix else 0, unit.micro_batch
