@@ -38,6 +38,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [task-policy](task-policy.md) | The first interface between task policies, the executor and the simulator |
 | [routing](routing.md) | Slots, priorities, lanes and routing at run time, which replaced stored orders |
 | [token-slices](token-slices.md) | Tasks in slices of rows, to shorten a pipeline's fill and drain |
+| [large-sparse-plans](large-sparse-plans.md) | Qwen3-30B-A3B on 480 small machines: scarce slots, slices of experts, and the first stage |
 | [staggering](staggering.md) | Moving work between stages: overlapping groups, and what else was ranked |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | Dynamic programming, enumeration and a random walk, and what each adds |
@@ -53,6 +54,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [link-measurement](link-measurement.md) | Measuring link rates and their CPU cost when nodes join |
 | [saturated-uplinks](saturated-uplinks.md) | The window of weights behind a limited uplink |
 | [join-speeds](join-speeds.md) | Which measured differences in speed a plan relies on |
+| [slow-links](slow-links.md) | Telling which node's link is slow, from the rate at which payloads arrive |
 | [stragglers](stragglers.md) | Following each node's speed: new schedules, reassignment and new plans |
 | [planner-rules](planner-rules.md) | Each rule and threshold of the search, the simulator and the reactions to stragglers |
 

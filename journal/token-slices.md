@@ -13,7 +13,7 @@ A pipeline's last stage starts after one micro-batch has passed all the others. 
 | Run the whole template's instructions on fewer rows | Buffers share memory by their lifetimes, so a slice overwrites rows that a later slice still needs. |
 | **A second template, rewritten before its layout** | Chosen. Each pass is listed again for the slice's rows. Buffers that another slice or the backward pass reads stay whole, and the others shrink. |
 
-The loss sums over tokens, so it runs whole after the last slice. An operator must declare `allows_row_slices`. Experts cannot: their private tensors are sorted by expert.
+The loss sums over tokens, so it runs whole after the last slice. An operator must declare `allows_row_slices`. Experts [declared it much later](#experts).
 Slices end at exact rows, so the receiver knows each offset without the tokens. All 18 random pipelines in float32, bfloat16 and int8 gave the reference's digests at the first attempt,
 because the check of recomputed slices had already made each pass independent of its row range.
 Those pipelines had no tiled loss, and a real plan then crashed: a stage with only the loss receives tiles. Such plans are not sliced. 160 further pipelines with tiles found nothing more.
@@ -79,6 +79,22 @@ The 3B model on 128 two-core machines took 59.8 s with sliced input gradients, a
 On six one-core nodes of the busy machine, with one stage each and four micro-batches, steps took 9.1 s with sliced input gradients and 9.3 s without, and had the reference's digests. The waits fell from 2.9 to 2.5 s.
 The machine's speed differed by 20% between the two runs, so they show no more than that it works.
 
+## Experts
+
+I had assumed that experts cannot be sliced, because their private tensors are sorted by expert. They are not: each has [a row for each token](experts.md#slots). The gates and the selection counts are row-wise too,
+and their totals are sums of one integer for each row. Only the balancing loss reads a whole sample, and it runs after the last slice, as the loss does. So the three operators needed only the declaration.
+Sixty random pipelines of the three sparse families, in all precisions, then gave the reference's digests. [Large sparse plans](large-sparse-plans.md) has the gain.
+
+Each slice reads all experts' weights for few rows, so a slice must give the mean expert 32 rows. **Measured** on one layer of Qwen3-30B-A3B in int8, with 2,048 tokens, on two cores of a busy Zen 4.
+Whole and sliced micro-batches alternated, and the figures are the executor's CPU milliseconds in each of three steps:
+
+| | Forward, whole | Sliced | Input gradient, whole | Sliced |
+|---|---|---|---|---|
+| 4 slices | 663, 699, 763 | 737, 699, 773 | 751, 853, 819 | 1,003, 945, 941 |
+| 2 slices | 702, 644, 639 | 763, 688, 696 | 836, 820, 817 | 973, 888, 888 |
+
+Four slices cost 12% in all, and two cost 10%. The model charges 15% for four. Its figure for float32 and bfloat16 is an estimate: the dense 26 rows for each expert, on the experts' 60% of a layer.
+
 ## Not built
 
-Slices of wide replicas, of experts and of the head. The sparse 3B model on 128 nodes spends 1.3 s of a simulated 17 s on the way of its first micro-batch, at four samples of 512 tokens a node.
+Slices of wide replicas and of the head.

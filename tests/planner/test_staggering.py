@@ -50,6 +50,15 @@ def test_each_node_takes_consecutive_stages(node_count, windows):
         assert max(row[-1] - row[0] + 1 for row in stages.values()) == window
 
 
+def test_the_embedding_of_a_memory_bound_pipeline_shares_its_nodes_only_with_attention():
+    problem = Problem(describe_job(layer_count=10), describe_cluster(60))
+    (strategy,) = iterate_regular_pipelines(problem, build_groups(problem, 2), is_memory_bound=True)
+    check_strategy(problem.job, problem.graph, strategy, 60)
+    assert len(strategy.stages) == 12
+    last_operator = problem.graph.operators[len(strategy.stages[0].splits) - 1]
+    assert last_operator.name == "layers.0.attention.residual"
+
+
 def test_a_fast_node_takes_more_stages_and_a_slow_one_fewer():
     cores = [2] * 5 + [6, 2, 1] + [2] * 6
     problem = Problem(describe_job(layer_count=10), describe_cluster(14, cores=cores))

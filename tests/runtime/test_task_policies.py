@@ -105,12 +105,14 @@ def draw_pipeline(job, random, deferred_fraction):
     return Strategy(tuple(stages), job.max_sample_tokens * random.randint(1, 2))
 
 
-@pytest.mark.parametrize("seed", range(15))
+@pytest.mark.parametrize("seed", range(24))
 @pytest.mark.parametrize("phase", [Phase.FORWARD, Phase.INPUT_GRADIENT], ids=["forward", "both"])
 def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, phase, seed):
     random = Random(seed)
     monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", random.choice([5, 11, 16]))
-    family = random.choice(["gpt2", "llama", "mistral", "qwen2", "qwen3"])
+    monkeypatch.setattr(slicing, "_MIN_EXPERT_ROW_FRACTION", 1e-3)
+    dense_families = ["gpt2", "llama", "mistral", "qwen2", "qwen3"]
+    family = random.choice(dense_families if seed < 15 else SPARSE_FAMILIES)
     job = build_tiny_job(
         tmp_path,
         family,

@@ -76,6 +76,11 @@ class Graph:
         return self.narrowed_encodings.get(value, value.encoding)
 
     @cached_property
+    def sparsity(self) -> float:
+        """The largest `Operator.sparsity`, which is 1 in a dense model."""
+        return max(operator.sparsity for operator in self.operators)
+
+    @cached_property
     def chunks(self) -> tuple[Chunk, ...]:
         """All chunks, in parameter order. They depend only on the model and `feature_block`."""
         total = self.parameter_count

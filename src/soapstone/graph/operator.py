@@ -143,7 +143,8 @@ class Operator(ABC):
 
     With `allows_row_slices`, the forward passes may run on consecutive ranges of any rows, and
     leave the tensors that the whole shard's backward passes expect. So may the input-gradient
-    passes without accumulators, from the last range to the first.
+    passes without accumulators, from the last range to the first. One in `sparsity` rows uses
+    each weight.
 
     The operator uses each key of `read_encodings` only after rounding it to that encoding. A tensor
     or parameter that all its readers round alike travels between nodes in that encoding.
@@ -162,6 +163,7 @@ class Operator(ABC):
     dimensions: tuple[Dimension, ...] = ()
     tile_tokens: int | None = None
     allows_row_slices: bool = False
+    sparsity: float = 1.0
     term_count: int = 1
     totals: tuple[Total, ...] = ()
     read_encodings: Mapping[Tensor | Parameter, Encoding] = MappingProxyType({})

@@ -35,6 +35,9 @@ from soapstone.spec.precision import Precision
 
 MIN_SLICE_ROWS = 128
 MAX_SLICE_COUNT = 8
+_MIN_EXPERT_ROW_FRACTION = 0.25
+"""The mean expert gets at least this part of `MIN_SLICE_ROWS` from each slice."""
+
 _CHANNEL_STRIDE = 1 << 24
 _Transfer = TypeVar("_Transfer", Send, Receive)
 
@@ -49,17 +52,18 @@ def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
     tokens = strategy.micro_batch_tokens
     stages = strategy.stages
     count = min(MAX_SLICE_COUNT, tokens // MIN_SLICE_ROWS)
+    if job.precision == Precision.INT8 and count > 2:  # Each slice quantizes weights again.
+        count = max(2, count // 2)
+    count = min(count, int(tokens / graph.sparsity / _MIN_EXPERT_ROW_FRACTION) // MIN_SLICE_ROWS)
     has_tiles = any(tokens > (operator.tile_tokens or tokens) for operator in graph.operators)
     if (
         min(count, len(stages)) < 2
         or any(stage.width > 1 or not stage.resident_weights for stage in stages)
         or any(split.token_degree > 1 for stage in stages for split in stage.splits)
-        or not all(operator.allows_row_slices for operator in graph.operators[:-1])
+        or not all(operator.allows_row_slices for operator in graph.operators if operator.output)
         or (has_tiles and (job.data.packing != "concatenate" or len(stages[-1].splits) == 1))
     ):
         return []
-    if job.precision == Precision.INT8:  # Each slice quantizes weights again.
-        count = max(2, count // 2)
     return [range(*ends) for ends in pairwise(tokens * n // count for n in range(count + 1))]
 
 

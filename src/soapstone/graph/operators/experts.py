@@ -105,6 +105,7 @@ class Experts(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
     result_encoding = FLOAT32
     """The encoding of the output, and of the products' results."""
 
@@ -131,6 +132,7 @@ class Experts(Operator):
         operands = (source, self.output.gradient, *weights)
         self.read_encodings = dict.fromkeys(operands, OPERAND_ENCODINGS[precision])
         self.expert_count = gates.features.size
+        self.sparsity = self.expert_count / top_k
         self._expert_size = weights.gate.rows.size // self.expert_count
         self.weights = weights
         self._top_k = top_k

@@ -51,6 +51,7 @@ class ExpertGates(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
 
     def __init__(self, name: str, logits: Tensor, top_k: int, renormalize: bool) -> None:
         self.name = name
@@ -93,6 +94,7 @@ class SelectionCounts(Operator):
     """
 
     output: Tensor
+    allows_row_slices = True
     totals = (BALANCING_LOSS,)
 
     def __init__(

@@ -281,7 +281,9 @@ class _Estimator:
             counts.append(count_backward_sliced(self._count, replica_count))
         slices = list_slices(problem.job, problem.graph, layout.build_strategy(problem.hardware))
         rows = layout.tokens * get_fill(problem.job, layout.tokens)
-        slowdown = rates.get_slice_slowdown(problem.job.precision, rows, len(slices))
+        slowdown = rates.get_slice_slowdown(
+            problem.job.precision, problem.graph.sparsity, rows, len(slices)
+        )
         return counts * bool(slices), len(slices), slowdown
 
     def _get_update_seconds(self, element_count: float) -> float:

@@ -83,6 +83,10 @@ TASK_ROWS = 26
 INT8_TASK_ROWS = 75
 """A task takes as long as this many further rows, because it reads or quantizes all its weights."""
 
+EXPERT_TASK_ROWS = 15
+INT8_EXPERT_TASK_ROWS = 2
+"""The further rows for each unit of `Graph.sparsity` above 1 (journal/token-slices.md)."""
+
 JOINT_COUNT = 4
 """The mean number of micro-batches whose deferred weight gradients an expert adds in one pass."""
 
@@ -198,9 +202,13 @@ def get_pass_work(work: Pass, fill: float = 1.0) -> Work:
     )
 
 
-def get_slice_slowdown(precision: Precision, row_count: float, slice_count: int) -> float:
+def get_slice_slowdown(
+    precision: Precision, sparsity: float, row_count: float, slice_count: int
+) -> float:
     """Return the time of a task of `row_count` rows in `slice_count` slices, over its usual one."""
-    rows = INT8_TASK_ROWS if precision == Precision.INT8 else TASK_ROWS
+    is_int8 = precision == Precision.INT8
+    rows = (INT8_EXPERT_TASK_ROWS if is_int8 else EXPERT_TASK_ROWS) * (sparsity - 1)
+    rows += INT8_TASK_ROWS if is_int8 else TASK_ROWS
     return (row_count + slice_count * rows) / (row_count + rows)
 
 

@@ -17,7 +17,7 @@ from soapstone.planner.search.candidates import Candidate, Explorer
 from soapstone.planner.search.space import BASELINE_NAMES, SearchName
 from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.planner.search.styles import StyleSearch
-from soapstone.planner.simulator.folding import get_fold_factor
+from soapstone.planner.simulator.folding import MAX_TASK_COUNT, get_fold_factor
 from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.planner.workload import get_micro_batch_count
 from soapstone.spec.errors import InputError
@@ -33,6 +33,7 @@ _MAX_COST_RATIO = 1.3
 _MAX_FAILURE_COUNT = 6
 _NEIGHBOR_COUNT = 20
 _MAX_REGULAR_TASK_COUNT = 30_000
+"""Longer regular pipelines are simulated only if slots are scarce, where estimates err most."""
 
 
 class Finalist(NamedTuple):
@@ -212,12 +213,14 @@ class _Search:
         micro_batch_count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
         # The best of many other finalists has partly been lucky with the assumed speeds.
         penalty = candidate.penalty - problem.hardware.speed_deviation / 6
-        for pipeline in iterate_regular_pipelines(problem, strategy):
+        is_memory_bound = candidate.estimate.is_memory_bound
+        max_task_count = MAX_TASK_COUNT if is_memory_bound else _MAX_REGULAR_TASK_COUNT
+        for pipeline in iterate_regular_pipelines(problem, strategy, is_memory_bound):
             task_count = len(Phase) * micro_batch_count * len(pipeline.stages)
             groups = {stage.replicas for stage in pipeline.stages}
             task_count //= get_fold_factor(problem.hardware, groups, task_count)
             resized = candidate._replace(task_count=task_count, penalty=penalty)
-            if task_count > _MAX_REGULAR_TASK_COUNT:
+            if task_count > max_task_count:
                 continue
             if self._explorer.effort + self._effort + get_effort(problem, resized) > seconds:
                 return False

@@ -33,10 +33,14 @@ _COPY_COUNT = 3.0
 """About the best number of nodes for each weight: more cost bytes, and fewer cannot balance."""
 
 
-def iterate_regular_pipelines(problem: Problem, strategy: Strategy) -> Iterator[Strategy]:
+def iterate_regular_pipelines(
+    problem: Problem, strategy: Strategy, is_memory_bound: bool = False
+) -> Iterator[Strategy]:
     """Yield pipelines of equal stages with the nodes and splits of `strategy`, if it has width 1.
 
     Nodes take two stages each where stages have few nodes, and one where they have many.
+    If `strategy` `is_memory_bound`, stages of one layer start at its MLP. The first stage needs the
+    most slots, and then has only attention beside the embedding (journal/large-sparse-plans.md).
     """
     stages = strategy.stages
     if len(stages) < 2 or not all(s.width == 1 and s.resident_accumulators for s in stages):
@@ -55,6 +59,8 @@ def iterate_regular_pipelines(problem: Problem, strategy: Strategy) -> Iterator[
     for window in windows:
         count = max(1, round(layer_count / max(1, round(layer_count / group_count / window))))
         cuts = [layer_starts[layer_count * index // count] for index in range(count)]
+        if is_memory_bound and window == 1 and count == layer_count:
+            cuts = [0, *starts[1::2]]
         cuts += [head_start, len(positions) - 1]
         is_member = _choose_members(positions[cuts], speeds / speeds.sum(), window)
         groups = [tuple((nodes[index],) for index in np.flatnonzero(row)) for row in is_member]

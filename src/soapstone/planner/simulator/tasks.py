@@ -33,7 +33,6 @@ from soapstone.program.policy.speeds import Speeds
 from soapstone.program.slots import Group, count_lanes
 from soapstone.spec.cluster import BACKGROUND_COST_RATIO
 from soapstone.spec.plan import Phase, Slicing, Task
-from soapstone.spec.precision import Precision
 
 _WEIGHT_PIECE_BUDGET = 16_000
 _MAX_WEIGHT_PIECE_COUNT = 6
@@ -124,7 +123,7 @@ class TaskSimulation:
             for target in profile.outbound
         )
         self._parts = [
-            _list_parts(assembly, stage, problem.job.precision, self._batch_tokens)
+            _list_parts(problem, assembly, stage, self._batch_tokens)
             for stage in range(len(stages))
         ]
         shapes = []
@@ -358,7 +357,7 @@ class TaskSimulation:
 
 
 def _list_parts(
-    assembly: Assembly, stage: int, precision: Precision, row_count: float
+    problem: Problem, assembly: Assembly, stage: int, row_count: float
 ) -> dict[Slicing, list[_Part]]:
     """Return the parts of a micro-batch of `row_count` rows in `stage`, for each slicing."""
     unit_count = assembly.schedule.micro_batch_count * len(assembly.profiles)
@@ -373,7 +372,9 @@ def _list_parts(
             template = whole if is_weight else variants.get(slicing, whole)
             fractions = [piece.fraction for piece in template.pieces if piece.phase == phase]
             count = min(max_count, len(fractions)) if is_weight else len(fractions)
-            factor = rates.get_slice_slowdown(precision, row_count, count)
+            factor = rates.get_slice_slowdown(
+                problem.job.precision, problem.graph.sparsity, row_count, count
+            )
             parts[slicing] += [
                 _Part(phase, index, count, 1 / count if is_weight else factor * fractions[index])
                 for index in range(count)

@@ -1,0 +1,44 @@
+# Qwen3-30B-A3B on 480 small machines
+
+All step times here are **simulated**, for 480 machines with 4 cores and 14.1 GiB, in int8, with samples of 2,048 tokens. The lower bound at batch 512 is 36.7 s.
+
+## Problem
+
+The search returned a step of 112 s, in which cores were idle for 60% of the time.
+
+One layer's weights, their quantized copies and their accumulators take 5 GB, so a node holds one layer, and the pipeline has about 50 stages of 9 nodes. A micro-batch needs about 30 s to cross it and return.
+A replica gets 57 micro-batches, and has memory for 28 slots of 236 MiB. So the step ran in three waves, each of which waited for the previous one's gradients.
+The first stage also holds the embedding's 2.9 GB, and had only 17 slots. The search avoided that with 63 stages, which made the pipeline longer still.
+
+## Options
+
+Each row is a hand-made plan with one layer a stage, and with the embedding on three nodes of its own.
+
+| Plan, at batch 512 | Slots | Step, s |
+|---|---|---|
+| Deferred weight gradients | 28 | 103.6 |
+| No deferral, and the first 240 micro-batches forward in slices | 40 | 110.1 |
+| The same, with deferral from layer 20 on | 40 and 28 | 91.9 |
+| Deferral, and all micro-batches in 2 slices, in both directions | 21 | 85.6 |
+| **The same in 4 slices** | 21 | 73.9 |
+| The same, but each stage starts at an MLP, and the embedding shares its nodes with the first attention block | 21 | 72.8 |
+
+The last three rows charge 20% for four slices; [12% were measured](token-slices.md#experts) afterwards. Slices make each slot 39% larger, but a micro-batch returns in a third of the time.
+
+The estimator put replicas of two nodes at 1.5 to 1.6 times the best plan of single nodes, because the partial sums of the experts cost too many bytes. They were not simulated.
+
+## What changed
+
+- Experts, gates and selection counts [run in slices](token-slices.md#experts). With only this change, the search found 105 s.
+- If its first candidate is bound by memory, the search also simulates the last row's plan, which is a [regular pipeline](staggering.md) with shifted cuts. It needs no rule for the number of the embedding's nodes.
+  The search then found 73.6 s, in 58 CPU seconds on a busy Zen 4 and 511 MB.
+
+The estimator cannot rank these plans. It had 80 s for the 63 stages that simulate at 105 s.
+
+A repair after the loss of two nodes takes 3 CPU seconds, keeps the stages, and moves 23 of 5,265 chunks. The compressed plan has 2.5 kB.
+
+## What remains
+
+- At batch 1,024, no plan is more efficient: 158 s with all micro-batches in slices, 173 s with only the first forward tasks, and 152 s with recomputation in the first ten layers instead.
+  The search slices input gradients only up to 1.25 micro-batches a node, and finds 174 s.
+- With 7 GiB a node, one layer leaves no memory for slots, and the search finds nothing below 14 times the bound.
