@@ -59,7 +59,7 @@ class Profile:
         Interpreter._execute = execute_timed
 
     def reset(self, graph: Graph) -> None:
-        """Forget all figures, and profile an engine of `graph` from now on."""
+        """Reset all figures, and profile an engine of `graph` from now on."""
         self.seconds: dict[str, float] = defaultdict(float)
         self.flops: dict[str, float] = defaultdict(float)
         self.works: dict[str, list[rates.Work]] = defaultdict(list)

@@ -61,7 +61,7 @@ def _list_directories(controller: str) -> list[Path]:
 
 
 def _read_numbers(path: Path) -> list[int]:
-    """Return the numbers in `path`, without "max" and -1, which stand for no limit."""
+    """Return the numbers in `path`, without "max" and -1, which mean no limit."""
     with suppress(OSError):
         return [int(word) for word in path.read_text().split() if word.isdecimal()]
     return []

@@ -1,4 +1,4 @@
-"""A metadata value that its checksum cannot correct is not taken for an absent one."""
+"""A metadata value that its checksum cannot correct is not treated as absent."""
 
 import contextlib
 import sqlite3

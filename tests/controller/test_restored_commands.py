@@ -321,7 +321,7 @@ def test_a_quarantined_host_is_expected_to_store_a_command(tmp_path):
 
 @pytest.fixture
 def late_failure(cluster, monkeypatch):
-    """The witnesses fail as a command is written, and the client gives up at its first 503."""
+    """The witnesses fail as a command is written, and the client fails at its first 503."""
 
     def fetch_response(url, method, *arguments):
         if method == "GET" or cluster.failing_prefix is None:

@@ -1,4 +1,4 @@
-"""A server's maintenance page is never taken for an input file."""
+"""A server's maintenance page is never read as an input file."""
 
 import itertools
 

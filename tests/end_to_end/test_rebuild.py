@@ -1,4 +1,4 @@
-"""`soapstone rebuild`, after both copies of chunks of the committed step are gone for good."""
+"""`soapstone rebuild`, after both copies of chunks of the committed step are permanently lost."""
 
 import json
 

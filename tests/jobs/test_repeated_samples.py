@@ -65,7 +65,7 @@ def test_any_edit_of_a_begun_file_needs_an_option(corpus, name):
 
 
 def resolve_chain(corpus, recipes):
-    """Return the last job and a step of it. A `!` in a recipe stands for `--continue-epoch`."""
+    """Return the last job and a step of it. A `!` in a recipe means `--continue-epoch`."""
     options = {}
     for index, recipe in enumerate(recipes):
         files = recipe.removesuffix("!")

@@ -20,7 +20,7 @@ MAX_PIN_COUNT = 3
 
 @contextmanager
 def start_replay_thread():
-    """Stand in for the child process, whose start takes a second."""
+    """Replace the child process, whose start takes a second."""
     parent, child = map(Connection, socket.socketpair())
     with closing(child):
         thread = threading.Thread(target=replay_check._serve_store, args=[child])

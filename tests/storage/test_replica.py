@@ -183,7 +183,7 @@ def test_an_unreadable_replica_neither_answers_nor_changes_its_id(files, monkeyp
 
 
 def test_the_reserve_takes_writes_on_a_full_disk_until_it_is_used_up(files, directory, monkeypatch):
-    """SQLite's page limit stands for a disk that has no space beside the reserve."""
+    """SQLite's page limit emulates a disk that has no space beside the reserve."""
 
     def write_within_capacity(replica, *arguments):
         page_count = 1 + (capacity_bytes - reserve_path.stat().st_size) // 4096

@@ -17,7 +17,7 @@ from tests.support.planning import describe_cluster
 
 
 def build_cluster(node_count):
-    """Return `node_count` like nodes on separate hosts, with ample memory and disk."""
+    """Return `node_count` equal nodes on separate hosts, with enough memory and disk."""
     indices = range(node_count)
     return describe_cluster(
         node_count,

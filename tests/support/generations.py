@@ -38,7 +38,7 @@ def build_pipeline(directory, stage_count, replica_count, retains_gradients=True
 
 
 class Generations:
-    """Stands for the controller and the stores of `job`.
+    """Replaces the controller and the stores of `job`.
 
     `history` has (metrics, digest) of each committed step, and `kept_counts` the number of units
     that it took from earlier generations. `engines` has the last engine of each node, by name.

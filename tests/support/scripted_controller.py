@@ -116,7 +116,7 @@ class ScriptedController:
             connection = Connection(self._listener.accept()[0])
             self._connections.append(connection)
             connection.socket.settimeout(TIMEOUT_SECONDS)
-            with suppress(ConnectionError):  # The node has given up on this connection.
+            with suppress(ConnectionError):  # The node has closed this connection.
                 connection.authenticate_as_server(lambda _: SECRET, messages.CHANNEL_LABEL)
                 message = connection.receive(messages.Join | WitnessHello)
                 self._waiting[type(message)].append((connection, message))

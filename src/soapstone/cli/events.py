@@ -78,7 +78,7 @@ def run_events(
 
 
 def _check_names(client: Client, job_id: str | None, node: str | None) -> None:
-    """Refuse a job or a node that neither the cluster nor its event log knows."""
+    """Raise InputError for a job or node that is neither in the cluster nor in its event log."""
     if job_id is not None and not client.list_events(job_id, limit=1):
         client.get_status(job_id)
     if node is None or client.list_events(node=node, limit=1):

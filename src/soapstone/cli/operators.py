@@ -201,7 +201,7 @@ def run_undrain(
 def run_remove_node(
     names: NodeNames, address: options.Address = None, ca_file: options.CaFile = None
 ) -> None:
-    """Forget drained nodes that are switched off for good."""
+    """Remove drained nodes that are switched off permanently."""
     create_client(address, ca_file).remove_nodes(names)
     print(f"{', '.join(names)}: removed")
 

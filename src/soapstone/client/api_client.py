@@ -74,7 +74,9 @@ class Client:
         specification = api.Specification(job, planning)
         key = idempotency_key or uuid.uuid4().hex
         submission = api.Submission(specification, key, origin)
-        with _report_if_unanswered(f"repeat it with the idempotency key {key} to get the job"):
+        with _report_result_if_unavailable(
+            f"repeat it with the idempotency key {key} to get the job"
+        ):
             status = self._call_api("POST", "/jobs", api.JobStatus, submission)
         if is_stored:
             self._upload_lost_attachments(job)
@@ -263,7 +265,7 @@ class Client:
         return self._call_api("POST", _get_job_path(job_id, "cancel"), api.JobStatus)
 
     def rebuild_job(self, job_id: str, resumes_job: bool = True) -> api.JobStatus:
-        """Recompute a stored step that has lost chunks for good; if `resumes_job`, train on."""
+        """Recompute a stored step whose chunks are lost. With `resumes_job`, also resume it."""
         request = api.RebuildRequest(resumes_job)
         return self._call_api("POST", _get_job_path(job_id, "rebuild"), api.JobStatus, request)
 
@@ -279,7 +281,7 @@ class Client:
         return self._call_api("DELETE", _get_job_path(job_id, "verify"), api.JobStatus)
 
     def get_verdict(self, ancestors: Sequence[Ancestor]) -> api.AncestorVerdict:
-        """Return what the cluster knows against `ancestors`, whose jobs may have been deleted."""
+        """Return whether `ancestors` are wrong or suspect, even if their jobs were deleted."""
         return self._call_api("POST", "/verdict", api.AncestorVerdict, tuple(ancestors))
 
     def delete_job(self, job_id: str, is_forced: bool = False) -> None:
@@ -303,7 +305,7 @@ class Client:
         return self._call_api("GET", "/cluster", Cluster)
 
     def get_metadata_health(self) -> api.MetadataHealth:
-        """Return the faults of the metadata store that the active controller knows."""
+        """Return the faults of the metadata store that the active controller has found."""
         return self._call_api("GET", "/metadata", api.MetadataHealth)
 
     def get_recovery(self) -> api.Recovery:
@@ -330,7 +332,7 @@ class Client:
         """Create an account and return its token. Only the token's hash is sent."""
         token = secrets.token_hex(TOKEN_BYTES)
         account = Account(hash_token(token), limits or Limits())
-        with _report_if_unanswered(f"the token of user {name} is {token}"):
+        with _report_result_if_unavailable(f"the token of user {name} is {token}"):
             self._call_api("PUT", _join_path("users", name), type(None), account)
         return token
 
@@ -346,7 +348,7 @@ class Client:
         """Revoke an account's token, and return its new one."""
         token = secrets.token_hex(TOKEN_BYTES)
         change = api.TokenChange(hash_token(token))
-        with _report_if_unanswered(f"the token of user {name} is {token}"):
+        with _report_result_if_unavailable(f"the token of user {name} is {token}"):
             self._call_api("PUT", _join_path("users", name, "token"), type(None), change, token)
         return token
 
@@ -375,7 +377,7 @@ class Client:
         self._call_api("POST", "/drains", type(None), api.DrainChange(tuple(names), is_draining))
 
     def remove_nodes(self, names: Sequence[str]) -> None:
-        """Forget drained and disconnected nodes that hold no needed copy."""
+        """Remove drained and disconnected nodes that hold no needed copy."""
         self._call_api("POST", "/nodes/removals", type(None), api.NodeRemoval(tuple(names)))
 
     def list_drain_blockers(self) -> dict[str, api.DrainBlocker | None]:
@@ -442,8 +444,8 @@ def _build_tokenizer_error(job: Job) -> InputError:
 
 
 @contextmanager
-def _report_if_unanswered(result: str) -> Iterator[None]:
-    """Add `result`, which only this client knows, to the error of a request that may apply."""
+def _report_result_if_unavailable(result: str) -> Iterator[None]:
+    """Append `result` to a ClusterUnavailableError, since the request may have applied."""
     try:
         yield
     except ClusterUnavailableError as error:

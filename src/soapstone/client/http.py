@@ -23,7 +23,7 @@ def fetch_response(
     headers: Mapping[str, str],
 ) -> Response:
     """Return the response to a request for the API's `path`. Raise OSError if none arrives."""
-    # Commands that send no request do not pay for importing `requests`.
+    # Commands that send no request avoid the import time of `requests`.
     from soapstone.client.adapter import send_over_new_connection
 
     full_url = f"{url.scheme}://{url.netloc}{api.API_PREFIX}{path}"

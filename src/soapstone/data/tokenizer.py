@@ -125,7 +125,7 @@ def build_bytes_files(family: str) -> Files:
     """Return the built-in tokenizer as byte-level BPE without merges, for a model of `family`."""
     from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
-    # A printable byte stands for itself; the others take the symbols above U+00FF in order.
+    # A printable byte maps to itself, and the others to the symbols above U+00FF in order.
     alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
     substitutes = (symbol for symbol in alphabet if ord(symbol) > 255)
     symbols = [chr(value) if chr(value) in alphabet else next(substitutes) for value in range(256)]

@@ -37,7 +37,7 @@ from soapstone.spec.job_file import JobFile, convert_job_file, normalize_skip_st
 from soapstone.spec.settings import get_override_key, read_table
 
 JobCheck = Callable[[Job], Sequence[InputFile] | None]
-"""Raises if a job cannot run. It may return token files of the job, with hashes that it knows."""
+"""Raises if a job cannot run. It may return token files of the job, with their known hashes."""
 
 
 @refuse_invalid_unicode()

@@ -59,7 +59,7 @@ def wait_for_start(options: EtcdOptions, own_url: str, peer_port: int, directory
             positions |= {url: p for url in other_urls if (p := _fetch_position(options, url))}
             running_urls = tuple(url for url in other_urls if _is_listening(url, peer_port))
             if may_start(own_url, positions, running_urls, len(options.endpoints)):
-                time.sleep(5 * POLL_SECONDS)  # The others must learn that this member starts.
+                time.sleep(5 * POLL_SECONDS)  # The others must see that this member starts.
                 return
             if is_available(replace(options, endpoints=running_urls)):
                 return

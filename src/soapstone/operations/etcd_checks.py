@@ -85,7 +85,7 @@ def _assess_old_comparison(age_seconds: float | None, reporting: Sequence[str]) 
 
 
 def assess_metadata(health: MetadataHealth) -> list[Finding]:
-    """Return the findings for what the active controller knows about its metadata."""
+    """Return the findings for the metadata `health` that the active controller reports."""
     repaired_title = "values with a corrupt byte were corrected; check the disk"
     lost_title = "corrupt values were lost, and return from a witness; check the disk"
     unknown_title = "jobs that only the nodes' stores know, and that nothing deletes"

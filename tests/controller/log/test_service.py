@@ -18,7 +18,7 @@ NAMES = ("node0", "node1")
 
 
 class Witnesses:
-    """Stands in for the sessions of `controller`. Only `answering_names` handle requests."""
+    """Replaces the sessions of `controller`. Only `answering_names` handle requests."""
 
     def __init__(self, controller):
         self.answering_names = set(NAMES)

@@ -189,7 +189,7 @@ class Cluster:
         wait_until(has_witnesses, CLIENT_TIMEOUT_SECONDS)
 
     def replace_etcd_member(self, member):
-        """Remove the stopped `member`, whose directory is gone, and add it anew."""
+        """Remove the stopped `member`, whose directory is gone, and add it again."""
         wait_until(lambda: try_replace_member(member.name, self.etcd_options))
         member.function = self._build_etcd_function(member.name, is_replacement=True)
 

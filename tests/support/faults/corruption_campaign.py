@@ -136,7 +136,7 @@ class CorruptionCampaign(Campaign):
             self._is_replacement_due = False
 
     def _inject_isolated(self, kind):
-        """Give up after some steps, because not every plan reaches the failpoint of `kind`."""
+        """Inject one fault of `kind`, or none if the plan does not reach its failpoint in time."""
         scenario = self._scenario
         self._injector.arm_fault(kind)
         if kind == kinds.LOADED_STATE:

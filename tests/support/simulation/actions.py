@@ -23,7 +23,7 @@ def drop_messages(agent, message_types):
 
 
 def wait_until_finished(world, job_id):
-    """Wait until the job has finished, and its stores have heard of that."""
+    """Wait until the job has finished, and its stores have been notified."""
     world.wait_for_status(job_id, "finished", seconds=200)
     world.queue.run_for(5)
 

@@ -83,7 +83,7 @@ class LogChecker:
         self.released[timeline] = self.last_released = version
 
     def is_provisional(self, state):
-        """Return whether `state` is of an empty log that stands in for the lost one."""
+        """Return whether `state` is of an empty log that replaces the lost one."""
         known = self.released.get(0)
         return state.is_provisional and known is not None and known.state.log_id != state.log_id
 
@@ -98,7 +98,7 @@ class LogChecker:
         self._highest_statuses[status.replica_id] = max(known, _get_order(status))
 
     def has_misleading_replica(self):
-        """Return whether a replica is old, or has returned after it was given up."""
+        """Return whether a replica is old, or has returned after it was retired."""
         return any(
             _get_order(status) < self._highest_statuses.get(status.replica_id, ())
             or status.replica_id in self._retired_ids

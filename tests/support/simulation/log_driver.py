@@ -139,7 +139,7 @@ class LogDriver:
                 return function()
 
     def _wait_until(self, condition):
-        """Suspend the current call. Give up after a while if the log reports a problem."""
+        """Suspend the current call. Time out if the log reports a problem."""
         deadline = self._queue.now + MAX_BLOCKED_SECONDS
 
         def may_continue():

@@ -235,7 +235,7 @@ class Schedule(ProcessFaults):
                 command(job_commands.find_job(controller.coordinator, job_id), *arguments)
 
     def _finish_jobs(self):
-        """Undo the users' pauses, rebuild what is lost for good, and return whether all is done."""
+        """Undo the users' pauses, rebuild the lost steps, and return whether all is done."""
         checker = self.world.checker
         records = [checker.records[job_id] for job_id in self._job_ids]
         for record in records:
