@@ -146,6 +146,34 @@ def test_workers_go_on_after_sigterm_to_all_processes_of_their_node(controller, 
     assert processes[0].wait(TIMEOUT_SECONDS / 2) == 0
 
 
+def test_a_node_exits_while_it_measures_its_links_and_its_speed(controller):
+    """The measurement of the links ends after the event loop's tasks, which the probe needs."""
+    prelude = (
+        "import soapstone.node.session as session, soapstone.node.zygote as zygote\n"
+        "import os, signal, threading, soapstone.node.stop_signals as stop_signals\n"
+        "stop_signals.EXIT_TIMEOUT_SECONDS = 3600\n"
+        "has_ended = threading.Event()\n"
+        "async def receive_replies(*arguments, receive=zygote.Zygote.receive_replies):\n"
+        "    try:\n"
+        "        await receive(*arguments)\n"
+        "    finally:\n"
+        "        threading.Timer(0.2, has_ended.set).start()\n"
+        "zygote.Zygote.receive_replies = receive_replies\n"
+        "session.measure_links = lambda *_: os.kill(os.getpid(), signal.SIGINT) or has_ended.wait()"
+    )
+    process = controller.start_nodes("a", prelude=prelude)
+    session = controller.accept_session()
+    session.send(messages.MeasureLinks(addresses=(), seconds=0.0, max_gflops_per_core=1.0))
+    assert process.wait(TIMEOUT_SECONDS / 20) == 0
+
+
+def test_sigterm_ends_a_node_without_a_controller_at_once(controller):
+    process = controller.start_nodes("a", store_only=True)
+    controller.accept_session(messages.Refusal(reason="try again", is_permanent=False))
+    process.terminate()
+    assert process.wait(TIMEOUT_SECONDS / 20) == 0
+
+
 def test_training_resumes_from_stored_chunks_with_the_reference_digests(controller, job):
     expected = run_reference(job)
     _, sessions = start_pair(controller)
@@ -299,7 +327,7 @@ def test_worker_over_the_memory_limit_is_killed(controller, job):
     assert sessions[0].heartbeat.peak_memory_bytes > 600 << 20
 
 
-def test_the_memory_limit_holds_without_a_controller(controller, job, tmp_path):
+def test_the_memory_limit_holds_without_a_controller(controller, job, tmp_path, capfd):
     os.mkfifo(trigger_path := tmp_path / "trigger")
     prelude = (
         "import soapstone.runtime.worker_resources as worker, threading, time\n"
@@ -321,6 +349,8 @@ def test_the_memory_limit_holds_without_a_controller(controller, job, tmp_path):
     assert silent.join.worker is not None
     trigger_path.write_text("")
     wait_until(lambda: has_ended(worker))
+    assert f"over its limit of {1 << 30}" in capfd.readouterr().err
+    assert not has_ended(processes[0])
 
 
 def test_missing_chunks_and_missing_data_are_classified(controller, job, tmp_path):

@@ -14,7 +14,7 @@ from soapstone.runtime.executor import Executor
 from soapstone.runtime.monitor import SuspendedError
 from soapstone.spec.errors import CorruptionError
 from tests.support.bit_flips import flip_random_bit
-from tests.support.engines import build_cluster, run_reference, use_one_cpu
+from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.generations import TIMEOUT_SECONDS, Generations, build_pipeline
 from tests.support.jobs import SPARSE_FAMILIES
 from tests.support.random_cases import draw_case
@@ -182,6 +182,28 @@ def test_work_on_wrong_activations_from_a_lost_node_is_not_kept(tmp_path, caplog
     )
     set_failpoint("weights.resident", change_copies)
     check_step_is_repeated(job, plan, "weights.resident", caplog)
+
+
+@pytest.mark.parametrize("error_type", [CorruptionError, InterruptedError])
+def test_sums_with_a_unit_whose_activations_are_unverified_are_not_kept(tmp_path, error_type):
+    """The second unit has a flipped activation, or is interrupted before its check."""
+    engines = []
+    is_flipped = threading.Event()
+
+    def disturb_second_unit(arrays, **_):
+        ledger = engines[0].sums.ledger
+        if arrays and ledger and ledger.finished_units and not is_flipped.is_set():
+            is_flipped.set()
+            flip_random_bit(arrays, random.Random(0), 0)
+        if error_type is InterruptedError and is_flipped.is_set() and ledger.partial_units:
+            raise InterruptedError
+
+    set_failpoint("pass.starting", disturb_second_unit)
+    case = build_pipeline(tmp_path, 1, 1)
+    with pytest.raises(error_type):
+        run_engines(*case, before_step=lambda _, engine, step: engines.append(engine))
+    assert len(engines[0].sums.ledger.finished_units) == 1
+    assert not engines[0].kept_work.close_ledger(1)
 
 
 def test_a_flip_in_kept_sums_is_detected(tmp_path):

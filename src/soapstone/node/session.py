@@ -5,6 +5,7 @@ import logging
 import threading
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import CancelledError
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -155,7 +156,7 @@ class Session:
                 logger.info("node %s has handed over", self.join.node.name)
                 self._exit_node()
             case messages.MeasureLinks():
-                self._loop.run_in_executor(None, self._measure_links, message)
+                start_daemon("links", lambda: self._measure_links(message))
             case _ if self.cluster_file.refusal is not None:
                 pass  # Nothing may read or change another cluster's directory.
             case _ if isinstance(message, messages.ToWorker):
@@ -201,10 +202,14 @@ class Session:
             is_recorded = self.cluster_file.record_join(cluster_id, welcome.log_id)
 
     def _measure_links(self, request: messages.MeasureLinks) -> None:
+        """Run on a daemon thread: the zygote's reply to the probe is not read during an exit."""
         if links := measure_links(request, self.worker_settings.secret):
             if request.max_gflops_per_core:
                 probe = self.supervisor.measure_idle_gflops(self.node.cores)
-                gflops = asyncio.run_coroutine_threadsafe(probe, self._loop).result()
+                try:
+                    gflops = asyncio.run_coroutine_threadsafe(probe, self._loop).result()
+                except (CancelledError, RuntimeError):  # The event loop has ended.
+                    return
                 links = replace(links, gflops_per_core=min(gflops, request.max_gflops_per_core))
             self.node = links.update_node(self.node)
             self.send_from_thread(links)
