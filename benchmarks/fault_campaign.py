@@ -6,7 +6,9 @@ With --shared it has 8 to 12 nodes on 3 to 6 hosts, and two or three jobs at a t
 --corruption it also gets flipped bits and read errors, and --faults-per-cluster counts only those.
 With --slow and without --corruption, a node has a slow disk, one a slow CPU, and one slow links.
 With --phases it has 8 nodes, and faults and one-way partitions strike at breakpoints of a step.
-Without --corruption and --phases, each seed ends with the loss of two hosts' disks at once.
+With --mixed it also has masks, wide replicas, several commit streams, backups to S3, flipped bits,
+restores, churn, SIGTERM to many nodes and partitions from etcd.
+Without any of these three, each seed ends with the loss of two hosts' disks at once.
 The files of a seed that fails stay in DIR. The last line of standard output is one JSON object.
 """
 
@@ -18,6 +20,7 @@ import sys
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -27,6 +30,7 @@ from tests.support.faults.campaign import run_campaign
 from tests.support.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_campaign
 from tests.support.faults.history import read_events
 from tests.support.faults.launcher import Launcher
+from tests.support.faults.mixed_campaign import run_mixed_campaign
 from tests.support.faults.phase_campaign import run_phase_campaign
 from tests.support.faults.shared_campaign import run_shared_campaign
 from tests.support.jobs import FAMILY_CONFIGS, TINY_CONFIGS
@@ -54,6 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
     add("--corruption", action="store_true", help="flipped bits, in both precisions and formats")
     add("--phases", action="store_true", help="losses at breakpoints, on plans that keep work")
+    add("--mixed", action="store_true", help="--phases with more features and kinds of faults")
     return parser.parse_args()
 
 
@@ -77,7 +82,7 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
     directory, error = options.directory.absolute() / f"seed{seed}", None
     interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
     try:
-        with Launcher() as launcher:
+        with nullcontext() if options.mixed else Launcher() as launcher:
             if options.shared:
                 run_shared_campaign(
                     launcher,
@@ -96,6 +101,8 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                     options.families,
                     options.precision,
                 )
+            elif options.mixed:
+                run_mixed_campaign(directory, seed, options.faults_per_cluster)
             elif options.phases:
                 run_phase_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
             else:
@@ -112,6 +119,8 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                 )
     except Exception:
         error = traceback.format_exc()
+    if error and not any(directory.rglob("record.jsonl")):
+        raise RuntimeError(f"seed {seed} did not start: {error}")
     records = [checker.Record(read_events(path)) for path in directory.rglob("record.jsonl")]
     summaries = [checker.summarize_record(record) for record in records]
     summary = add_summaries(summaries) | {"faults": summaries[0]["faults"]}  # Each has all faults.

@@ -33,6 +33,10 @@ HUGE_INTERVAL = (2.0**-30, 1.0)
 NAN_INTERVAL = (1.0, 2.0)
 
 
+def _is_any(values):
+    return True
+
+
 class FailpointFlip(NamedTuple):
     """A flip at `failpoint`, with `probability` in each call whose arguments `is_selected` accepts.
 
@@ -41,7 +45,7 @@ class FailpointFlip(NamedTuple):
 
     failpoint: str
     probability: float = 0.1
-    is_selected: Callable[[dict], object] = lambda values: True
+    is_selected: Callable[[dict], object] = _is_any
     interval: tuple[float, float] | None = None
 
 
@@ -106,15 +110,18 @@ ARMED_KINDS = (*FAILPOINT_FLIPS, *MEMORY_FLIPS, *ENGINE_FLIPS, EXPORT_FRAME, REA
 class Injector:
     """Communicates through files in `directory`. Each member calls `install_in_member`."""
 
-    def __init__(self, directory: Path):
+    def __init__(self, directory: Path, failpoint_flips=FAILPOINT_FLIPS, memory_flips=MEMORY_FLIPS):
         directory.mkdir(parents=True)
-        self._paths = {kind: directory / f"{kind}.armed" for kind in ARMED_KINDS}
+        self._failpoint_flips = failpoint_flips
+        self._memory_flips = memory_flips
+        kinds = (*ARMED_KINDS, *failpoint_flips, *memory_flips)
+        self._paths = {kind: directory / f"{kind}.armed" for kind in kinds}
         self._log_path = directory / "injected.log"
         self._log_path.touch()
         self._line_count = 0
 
     def arm_fault(self, kind):
-        """Ask for one fault of `kind`, which is in `ARMED_KINDS`."""
+        """Ask for one fault of `kind`, which is in `ARMED_KINDS` or in the given tables."""
         self._paths[kind].touch()
 
     def is_armed(self, kind) -> bool:
@@ -133,7 +140,7 @@ class Injector:
     def install_in_member(self):
         """Set the failpoints, which a node's workers inherit, and intercept the store's reads."""
         handlers = defaultdict(list, {"engine.loaded": [self._start_memory_thread]})
-        for kind, flip in FAILPOINT_FLIPS.items():
+        for kind, flip in self._failpoint_flips.items():
             handlers[flip.failpoint].append(functools.partial(self._flip_arguments, kind, flip))
         for kind, (failpoint, keys) in ENGINE_FLIPS.items():
             handlers[failpoint].append(functools.partial(self._flip_memory, kind, keys))
@@ -158,7 +165,7 @@ class Injector:
         def flip_at_random_times():
             while True:
                 time.sleep(random.uniform(0, MAX_POLL_SECONDS))
-                for kind, key in MEMORY_FLIPS.items():
+                for kind, key in self._memory_flips.items():
                     self._flip_if_armed(kind, values["memory"][key])
 
         threading.Thread(target=flip_at_random_times, name="bit-flipper", daemon=True).start()
