@@ -17,8 +17,7 @@ def emulate_quantization(terms):
     rotated *= np.resize(SIGNS / 8, len(rotated))[:, None]
     for distance in (1, 2, 4, 8, 16, 32):
         low, high = rotated.reshape(-1, 2, distance * terms.shape[1]).swapaxes(0, 1)
-        low[:] = low + high
-        high[:] = low - high
+        low[:], high[:] = low + high, low - high
     magnitudes = abs(terms).max(axis=0, initial=2.0**-100)
     integers = np.rint(terms.astype(np.float64) * (np.float32(127) / magnitudes))
     return integers, magnitudes * np.float32(1 / 127)
