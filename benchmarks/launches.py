@@ -14,7 +14,7 @@ from unittest.mock import patch
 
 from benchmarks.step import add_model_arguments, create_engine, create_job, start_pool
 from soapstone.kernels import peak
-from soapstone.kernels.threadpool.pool import Job, Pool
+from soapstone.kernels.threadpool.pool import PoolJob, ThreadPool
 from soapstone.program.instructions import Compute
 from soapstone.runtime.engine import Engine
 from soapstone.runtime.interpreter import Interpreter
@@ -25,10 +25,10 @@ def time_launches(engine: Engine, steps: range) -> tuple[Counter[str], Counter[s
     seconds: Counter[str] = Counter()
     counts: Counter[str] = Counter()
     passes = ["outside passes"]
-    start_job = Pool.start_job
+    start_job = ThreadPool.start_job
     execute = Interpreter._execute
 
-    def run_job(pool: Pool, job: Job) -> None:
+    def run_job(pool: ThreadPool, job: PoolJob) -> None:
         start_time = time.perf_counter()
         start_job(pool, job)
         pool.finish_job(job)
@@ -45,7 +45,7 @@ def time_launches(engine: Engine, steps: range) -> tuple[Counter[str], Counter[s
         passes.pop()
 
     with (
-        patch.object(Pool, "start_job", run_job),
+        patch.object(ThreadPool, "start_job", run_job),
         patch.object(Interpreter, "_execute", execute_named),
     ):
         for step in steps:

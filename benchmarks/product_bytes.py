@@ -19,7 +19,7 @@ from soapstone.spec.precision import Precision
 
 
 def count_product_bytes(
-    order: schedule.Schedule,
+    order: schedule.SumSchedule,
     shape: tuple[int, int, int],
     accumulate: bool,
     options: argparse.Namespace,

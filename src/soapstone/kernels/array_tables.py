@@ -1,6 +1,6 @@
 """One launch for the arrays of many chunks (journal/many-threads.md).
 
-A chunk takes many threads less time than Python takes to launch a kernel for it. So a kernel gets a
+Many threads process a chunk faster than Python launches a kernel for it. So a kernel gets a
 table, whose *entries* each have the same number of arrays. A work item is a range of the elements
 of one entry, in row-major order.
 
@@ -43,7 +43,7 @@ class _Table(np.ndarray[Any, Any]):
 
 
 def group_entries(entries: Iterable[_T], count_elements: Callable[[_T], int]) -> Iterator[list[_T]]:
-    """Yield consecutive `entries` in groups that are each worth one launch."""
+    """Yield consecutive `entries` in groups that are large enough to amortize a launch."""
     min_count = _LAUNCH_ELEMENTS_PER_THREAD * get_thread_count()
     group = []
     element_count = 0

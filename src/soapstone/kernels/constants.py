@@ -7,7 +7,7 @@ FIXED_POINT_BITS = 30
 """Sums over tokens are int64 sums of values scaled by 2 ** FIXED_POINT_BITS."""
 
 MAX_HEADROOM_BITS = 61
-"""The highest bit of a headroom mask (`headroom.py`), which stands for any larger headroom too."""
+"""The highest bit of a headroom mask (`headroom.py`), which also marks any larger headroom."""
 
 OVERFLOW_MASK = 1
 """The bit of a headroom mask for a value that is not finite or reaches its limit."""

@@ -69,7 +69,8 @@ def _move_block(matrix: Any, first: int, buffer: int, is_into_buffer: bool, clea
             simd.store(source, dtype(0))
         column += 1
         if column == matrix.shape[1]:
-            row, column = row + 1, 0
+            row = row + 1
+            column = 0
 
 
 @inline_function

@@ -24,7 +24,8 @@ _BLOCK_WORDS = 128
 @kernel
 def _repeat_tile_products(item: int, scratch: int, bfloat16: bool) -> None:
     """Multiply operands that stay in registers. Their values are arbitrary."""
-    tile, factor = tiles.load_tile(scratch), simd.load(np.float32, scratch)
+    tile = tiles.load_tile(scratch)
+    factor = simd.load(np.float32, scratch)
     if bfloat16:
         for _ in range(_ITEM_REPEATS):
             tile = tiles.add_product(tile, factor, True)
@@ -46,7 +47,8 @@ def _repeat_block_products(item: int, scratch: int) -> None:
 
 def _measure_gflops(run: Callable[[], object], flop_count: int, seconds: float) -> float:
     run()
-    run_count, start = 0, time.perf_counter()
+    run_count = 0
+    start = time.perf_counter()
     while True:
         run()
         run_count += 1
@@ -74,9 +76,11 @@ def measure_matmul_gflops(seconds: float, *, precision: Precision = Precision.FL
 
     In int8 it includes the quantization of both operands, from bfloat16 as in training.
     """
-    sum_length, column_count = 1024, 256 * min(pool.get_thread_count(), 32)
+    sum_length = 1024
+    column_count = 256 * min(pool.get_thread_count(), 32)
     if precision == Precision.INT8:
-        row_count, column_count = 1020, max(column_count, 1024)
+        row_count = 1020
+        column_count = max(column_count, 1024)
         value: np.generic = np.uint16(0x3F00)
         run = functools.partial(multiply_int8)
     else:

@@ -53,10 +53,12 @@ def _create_matrix(seed: int, row_count: int, column_count: int) -> np.ndarray:
 
 
 def _run_matmul(precision: Precision) -> list[np.ndarray]:
-    left, right = _create_matrix(1, 55, 701), _create_matrix(2, 701, 150)
+    left = _create_matrix(1, 55, 701)
+    right = _create_matrix(2, 701, 150)
     left[:4] *= 2.0**-62  # Products near the smallest normal value check flush-to-zero.
     right[:, :4] *= 2.0**-62
-    boundaries, merge_counts = np.array([0, 5, 350, 701]), np.array([0, 0, 2])
+    boundaries = np.array([0, 5, 350, 701])
+    merge_counts = np.array([0, 0, 2])
     outputs = np.empty((2, 55, 150), np.float32)
     for output, operand in zip(outputs, (right, right.T.copy()), strict=True):
         is_transposed = operand is not right
@@ -72,7 +74,8 @@ def _run_matmul(precision: Precision) -> list[np.ndarray]:
 
 
 def _run_int8_products() -> list[np.ndarray]:
-    left, right = _create_matrix(1, 55, 701), _create_matrix(2, 701, 150)
+    left = _create_matrix(1, 55, 701)
+    right = _create_matrix(2, 701, 150)
     tree = np.array([0, 5, 150, 701]), np.array([0, 0, 2])
     forward = np.empty((55, 150), np.uint16)
     multiply_int8(forward, left, right.T.copy(), *tree, transpose_right=True, wide_rows=_BLOCKS)
@@ -86,8 +89,10 @@ def _run_int8_products() -> list[np.ndarray]:
 
 
 def _run_attention(precision: Precision) -> list[np.ndarray]:
-    query, gradient = _create_matrix(1, 150, 48), _create_matrix(2, 150, 48)
-    key, value = _create_matrix(3, 150, 24), _create_matrix(4, 150, 24)
+    query = _create_matrix(1, 150, 48)
+    gradient = _create_matrix(2, 150, 48)
+    key = _create_matrix(3, 150, 24)
+    value = _create_matrix(4, 150, 24)
     output, query_gradient = np.zeros((2, 150, 48), np.float32)
     key_gradient, value_gradient = np.zeros((2, 150, 24), np.float32)
     log_sums, deltas = np.zeros((2, 150, 2), np.float32)
@@ -115,8 +120,10 @@ def _run_rotary(head_size: int) -> list[np.ndarray]:
 
 
 def _run_cross_entropy(z_loss: float) -> list[np.ndarray]:
-    logits, targets = _create_matrix(1, 40, 75) * 4, np.arange(40)
-    maxima, sums = np.zeros((40, 1), np.float32), np.zeros((40, 2), np.float32)
+    logits = _create_matrix(1, 40, 75) * 4
+    targets = np.arange(40)
+    maxima = np.zeros((40, 1), np.float32)
+    sums = np.zeros((40, 2), np.float32)
     cross_entropy.compute_row_maxima(maxima, logits)
     cross_entropy.sum_exponentials(sums, logits, maxima, targets, *_TREE)
     mask = np.ones(40, np.int64)
@@ -126,7 +133,8 @@ def _run_cross_entropy(z_loss: float) -> list[np.ndarray]:
 
 
 def _run_norm() -> list[np.ndarray]:
-    source, gradient = _create_matrix(1, 40, 75), _create_matrix(2, 40, 75)
+    source = _create_matrix(1, 40, 75)
+    gradient = _create_matrix(2, 40, 75)
     parameters = [_create_matrix(3, 75, 1), _create_matrix(4, 75, 1)]
     results: list[np.ndarray] = []
     for parameter_count in (1, 2):
@@ -226,7 +234,8 @@ def _run_random() -> list[np.ndarray]:
 
 
 def _run_sums() -> list[np.ndarray]:
-    total, indices = np.zeros((40, 75), np.float32), np.arange(40) % 7
+    total = np.zeros((40, 75), np.float32)
+    indices = np.arange(40) % 7
     sources = [_create_matrix(seed, 40, 75) for seed in range(3)]
     embedding.gather_rows(sources[0], sources[1], indices, 0)
     combine.combine_tree(total, sources, _TREE[1], "sum")

@@ -21,9 +21,12 @@ def add_view_checksums(
     """Apply each `view_terms.ViewTerm` of `terms` to part `item` of `item_count` of its rows."""
     for index in range(len(terms)):
         base = pool_addresses[terms[index, 0]] + terms[index, 1]
-        stride_bytes, width_bytes = terms[index, 2], terms[index, 3]
-        buffer_row, start_row = rows[terms[index, 4]], rows[terms[index, 5]]
-        row_count, word_count = rows[terms[index, 6]] - start_row, (width_bytes + 3) >> 2
+        stride_bytes = terms[index, 2]
+        width_bytes = terms[index, 3]
+        buffer_row = rows[terms[index, 4]]
+        start_row = rows[terms[index, 5]]
+        row_count = rows[terms[index, 6]] - start_row
+        word_count = (width_bytes + 3) >> 2
         total = simd.broadcast(np.int64, 0)
         for row in range(row_count * item // item_count, row_count * (item + 1) // item_count):
             address = base + (start_row - buffer_row + row) * stride_bytes

@@ -25,7 +25,7 @@ class WorkerResources:
     def __init__(self, settings: WorkerSettings, reservation: Reservation | None) -> None:
         self.listener: socket.socket | None = None
         self.engine: Engine | None = None
-        self.pools: list[pool.Pool] = []
+        self.pools: list[pool.ThreadPool] = []
         self._reservation = reservation
         self._settings = settings
         self._engine_start: messages.StartWorker | None = None

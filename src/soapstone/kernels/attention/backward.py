@@ -71,19 +71,23 @@ def _process_query_tile(
 
     `queries` is (row, count, count of own rows), and `keys` is (row, count, first position).
     """
-    (row, query_count, own_count), (key_row, key_count, key_position) = queries, keys
+    (row, query_count, own_count) = queries
+    (key_row, key_count, key_position) = keys
     for key in range(0, min(key_count, row + query_count - key_row), TILE_SIZE):
-        count, distance = min(TILE_SIZE, key_count - key), row - key_row - key
+        count = min(TILE_SIZE, key_count - key)
+        distance = row - key_row - key
         if distance - (count - 1) >= window:
             continue
         offset = key * tiles.stride
         # Each product of the last panel prefetches one operand of the next query tile.
         is_last = key + count >= min(key_count, row + query_count - key_row)
         ahead = row - TILE_SIZE if is_last else row
-        panel, upcoming = tiles.transposed_keys + offset, skip_array_rows(operands.queries, ahead)
+        panel = tiles.transposed_keys + offset
+        upcoming = skip_array_rows(operands.queries, ahead)
         multiply_by_panel(tiles, tiles.weights, tiles.paired_queries, panel, query_count, upcoming)
         mask_scores(tiles.weights, query_count, distance - window + 1, window)
-        position, has_own_keys = key_position + key, key_row + key_count > 0
+        position = key_position + key
+        has_own_keys = key_row + key_count > 0
         pair = TilePair(
             query_count, own_count, ahead, offset, count, position, has_own_keys, is_last
         )
@@ -130,12 +134,18 @@ def differentiate_key_block(
     `progress` has, for each item, the distance from its last stored row to the end of the shard.
     The row of a group's first head also counts the heads that have read the block.
     """
-    head_count, own_stop = log_sums.shape[1], len(query_gradient)
-    block, head, size = item // head_count, item % head_count, query.shape[1] // head_count
-    group_heads, column = query.shape[1] // key.shape[1], head * size
+    head_count = log_sums.shape[1]
+    own_stop = len(query_gradient)
+    block = item // head_count
+    head = item % head_count
+    size = query.shape[1] // head_count
+    group_heads = query.shape[1] // key.shape[1]
+    column = head * size
     # Rows are relative to `first_row` from here on, so keys of earlier shards have negative rows.
-    key_row, key_count = blocks[block, 0] - first_row, blocks[block, 1] - blocks[block, 0]
-    query_stop, stored_stop = blocks[block, 2] - first_row, blocks[block, 3] - first_row
+    key_row = blocks[block, 0] - first_row
+    key_count = blocks[block, 1] - blocks[block, 0]
+    query_stop = blocks[block, 2] - first_row
+    stored_stop = blocks[block, 3] - first_row
     previous_progress = simd.get_row_address(progress, blocks[block, 5] * head_count + head)
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
     tiles = divide_scratch(scratch, size, key_count, bfloat16)
@@ -162,11 +172,13 @@ def differentiate_key_block(
         add_column_checksums(key_checksums, scratch, key_rows, columns)
     fill_vectors(tiles.key_gradients, 2 * (tiles.value_gradients - tiles.key_gradients), 0.0)
 
-    buffer, columns = (tiles.query_gradients, tiles.stride), range(column, column + size)
+    buffer = (tiles.query_gradients, tiles.stride)
+    columns = range(column, column + size)
     stop = query_stop
     while stop > max(0, key_row):
         row = max(0, stop - 1 - (stop - 1 - key_row) % TILE_SIZE)
-        count, stored = stop - row, skip_array_rows(operands.partial_gradients, row)
+        count = stop - row
+        stored = skip_array_rows(operands.partial_gradients, row)
         own_count = max(0, min(count, own_stop - row))
         stored_count = max(0, min(own_count, stored_stop - row))
         queries = skip_array_rows(operands.queries, row)

@@ -35,7 +35,8 @@ def load_keys(
     tiles: Tiles, keys: ArrayRows, values: ArrayRows, key_count: int, scale: float
 ) -> None:
     """Write `tiles.keys` and `tiles.transposed_values`."""
-    size, target = tiles.head_size, (tiles.keys, tiles.stride)
+    size = tiles.head_size
+    target = (tiles.keys, tiles.stride)
     read_rows(target, keys, (key_count, size), 1.0)
     for row in range(0, key_count * tiles.bfloat16, TILE_SIZE):
         pair_rows(skip_rows(target, row), min(TILE_SIZE, key_count - row), size)
@@ -58,7 +59,8 @@ def _pair_both_ways(target: int, source: Rows, row_count: int, column_count: int
 @inline_function
 def load_queries(tiles: Tiles, queries: ArrayRows, output_gradients: ArrayRows, count: int) -> None:
     """Copy `count` rows of `queries` and `output_gradients`."""
-    size, stride = tiles.head_size, tiles.stride
+    size = tiles.head_size
+    stride = tiles.stride
     read_rows((tiles.queries, stride), queries, (count, size), 1.0)
     read_rows((tiles.output_gradients, stride), output_gradients, (count, size), 1.0)
     if tiles.bfloat16:
@@ -88,7 +90,8 @@ def _add_to_panel(
     """Add the product of the transposed head tile `left` and `scores`, last query first."""
     operand = _reverse_rows((left, tiles.stride), query_count)[0], 4
     right = _reverse_rows((scores, PANEL_ROW_BYTES), query_count)
-    target, shape = (panel, PANEL_ROW_BYTES), (tiles.head_size, query_count)
+    target = (panel, PANEL_ROW_BYTES)
+    shape = (tiles.head_size, query_count)
     multiply_tiles(
         target, operand, -tiles.stride, right, shape, True, 0, upcoming, 1, tiles.bfloat16
     )
@@ -98,7 +101,8 @@ def _add_to_panel(
 def _add_query_gradients(
     tiles: Tiles, keys: int, shape: tuple[int, int], upcoming: ArrayRows
 ) -> None:
-    gradients, width = (tiles.paired_score_gradients, PANEL_ROW_BYTES), tiles.head_size
+    gradients = (tiles.paired_score_gradients, PANEL_ROW_BYTES)
+    width = tiles.head_size
     for column in range(0, 4 * tiles.head_size, PANEL_ROW_BYTES):
         target = tiles.query_gradients + column, tiles.stride
         right = keys + column, tiles.stride
@@ -111,22 +115,26 @@ def add_gradient_terms(
     tiles: Tiles, operands: QueryOperands, pair: TilePair, scale: float, dropout: WeightDropout
 ) -> None:
     """Add the terms of `pair`, whose masked scores are in `tiles.weights`, to the gradients."""
-    weights, gradients = tiles.weights, tiles.score_gradients
-    query_count, offset, ahead = pair.query_count, pair.offset, pair.upcoming_row
-    panel, upcoming = (
-        tiles.transposed_values + offset,
-        skip_array_rows(operands.output_gradients, ahead),
-    )
+    weights = tiles.weights
+    gradients = tiles.score_gradients
+    query_count = pair.query_count
+    offset = pair.offset
+    ahead = pair.upcoming_row
+    panel = tiles.transposed_values + offset
+    upcoming = skip_array_rows(operands.output_gradients, ahead)
     multiply_by_panel(tiles, gradients, tiles.paired_output_gradients, panel, query_count, upcoming)
     _differentiate_scores(tiles, pair, scale if tiles.bfloat16 else 1.0, dropout)
     if tiles.bfloat16:
-        paired, rows = tiles.paired_score_gradients, (weights, PANEL_ROW_BYTES)
+        paired = tiles.paired_score_gradients
+        rows = (weights, PANEL_ROW_BYTES)
         _pair_both_ways(paired, (gradients, PANEL_ROW_BYTES), query_count, pair.key_count)
         pair_rows(_reverse_rows(rows, query_count), query_count, pair.key_count)
     upcoming = skip_array_rows(operands.partial_gradients, ahead)
     _add_query_gradients(tiles, tiles.keys + offset, (pair.own_count, pair.key_count), upcoming)
     if pair.has_own_keys:
-        panel, upcoming = tiles.value_gradients + offset, skip_array_rows(operands.log_sums, ahead)
+        panel = tiles.value_gradients + offset
+        upcoming = skip_array_rows(operands.log_sums, ahead)
         _add_to_panel(tiles, panel, tiles.output_gradients, weights, query_count, upcoming)
-        panel, upcoming = tiles.key_gradients + offset, skip_array_rows(operands.deltas, ahead)
+        panel = tiles.key_gradients + offset
+        upcoming = skip_array_rows(operands.deltas, ahead)
         _add_to_panel(tiles, panel, tiles.queries, gradients, query_count, upcoming)

@@ -83,9 +83,11 @@ class _Buffers(NamedTuple):
 
 @inline_function
 def _get_buffers(tiles: Tiles) -> _Buffers:
-    width, first = (tiles.stride - VECTOR_BYTES) >> 2, tiles.paired_output_gradients
+    width = (tiles.stride - VECTOR_BYTES) >> 2
+    first = tiles.paired_output_gradients
     size = TILE_SIZE * width
-    factors, peaks = first + 3 * size, tiles.paired_score_gradients
+    factors = first + 3 * size
+    peaks = tiles.paired_score_gradients
     blocks = peaks + TILE_SIZE * VECTOR_BYTES
     return _Buffers(
         width,
@@ -136,7 +138,8 @@ def _compute_factors(factors: int, peaks: int) -> None:
 @unspecialized_function
 def _load_tokens(tiles: Tiles, tile: int, factors: int, source: ArrayRows, count: int) -> None:
     """Write `count` rows of `source`, rounded and padded with zeros, and their `factors`."""
-    buffers, size = _get_buffers(tiles), tiles.head_size
+    buffers = _get_buffers(tiles)
+    size = tiles.head_size
     for row in range(TILE_SIZE):
         peaks = get_initial_peaks()
         for column in range(0, buffers.width, LANE_COUNT):
@@ -161,7 +164,8 @@ def _round_along(source: int, lane_factors: int, index: int, multiplier: Any, of
 def _pack_along(target: Rows, source: Rows, factors: int, lane_factors: int, offset: int) -> None:
     """Write 64 x 64 values times `lane_factors` as rows of bytes, with their rows' `factors`."""
     for row in range(TILE_SIZE):
-        address, multiplier = skip_rows(source, row)[0], _load_factor(factors, row)
+        address = skip_rows(source, row)[0]
+        multiplier = _load_factor(factors, row)
         integers = (
             _round_along(address, lane_factors, 0, multiplier, offset),
             _round_along(address, lane_factors, 1, multiplier, offset),
@@ -173,7 +177,8 @@ def _pack_along(target: Rows, source: Rows, factors: int, lane_factors: int, off
 
 @inline_function
 def _round_across(source: Rows, row: int, factors: int, multipliers: Any, offset: int) -> Any:
-    values, factor = simd.load(np.float32, skip_rows(source, row)[0]), _load_factor(factors, row)
+    values = simd.load(np.float32, skip_rows(source, row)[0])
+    factor = _load_factor(factors, row)
     if multipliers is None:
         return round_product(values, factor, offset)
     return round_product(values * factor, multipliers, offset)
@@ -211,18 +216,23 @@ def _write_header(block: int, scales: Any, word_count: int) -> None:
 @inline_function
 def load_keys(tiles: Tiles, keys: ArrayRows, values: ArrayRows, key_count: int) -> None:
     """Write the right operands `tiles.keys`, followed by their factors, and the values'."""
-    buffers, tile, stride = _get_buffers(tiles), tiles.queries, tiles.stride
-    width, ones = buffers.width, simd.broadcast(np.float32, 1.0)
+    buffers = _get_buffers(tiles)
+    tile = tiles.queries
+    stride = tiles.stride
+    width = buffers.width
+    ones = simd.broadcast(np.float32, 1.0)
     fill_vectors(buffers.ones, PANEL_ROW_BYTES, 1.0)
     for key in range(0, key_count, TILE_SIZE):
-        offset, factors = key * stride, _get_key_factors(tiles, key * stride)
+        offset = key * stride
+        factors = _get_key_factors(tiles, key * stride)
         _load_tokens(tiles, tile, factors, skip_array_rows(keys, key), key_count - key)
         for column in range(0, width, LANE_COUNT):
             block = _get_block(tiles.keys + offset, column, _TILE_WORDS)
             source = tile + 4 * column, stride
             _pack_across(_get_words(block), source, _TILE_WORDS, factors, None, 0)
             _write_header(block, ones, _TILE_WORDS)
-        factors, rows = buffers.score_factors, (tiles.weights, VECTOR_BYTES)
+        factors = buffers.score_factors
+        rows = (tiles.weights, VECTOR_BYTES)
         _load_tokens(tiles, tile, factors, skip_array_rows(values, key), key_count - key)
         for column in range(0, width, TILE_SIZE):
             _pack_along(rows, (tile + 4 * column, stride), factors, buffers.ones, 0)
@@ -253,7 +263,9 @@ def _pack_transposed(tiles: Tiles, target: int, tile: int, factors: int) -> None
 @inline_function
 def load_queries(tiles: Tiles, queries: ArrayRows, output_gradients: ArrayRows, count: int) -> None:
     """Quantize `count` rows of `queries` and `output_gradients`, and pair the queries."""
-    buffers, tile, stride = _get_buffers(tiles), tiles.queries, tiles.stride
+    buffers = _get_buffers(tiles)
+    tile = tiles.queries
+    stride = tiles.stride
     _load_tokens(tiles, tile, buffers.query_factors, queries, count)
     pair_columns((tiles.paired_queries, stride), (tile, stride), count, tiles.head_size)
     _pack_transposed(tiles, buffers.transposed_queries, tile, buffers.query_factors)
@@ -312,7 +324,8 @@ def _multiply_bytes(
 @inline_function
 def _pack_columns(block: int, source: int, word_count: int, scales: int, peaks: Any) -> None:
     """Write 16 columns of a score tile, times their rows' `scales`, to a right `block`."""
-    magnitudes, rows = simd.bitcast(np.float32, peaks), (source, PANEL_ROW_BYTES)
+    magnitudes = simd.bitcast(np.float32, peaks)
+    rows = (source, PANEL_ROW_BYTES)
     _pack_across(_get_words(block), rows, word_count, scales, 127.0 / magnitudes, 0)
     _write_header(block, get_scale(magnitudes), word_count)
 
@@ -404,22 +417,28 @@ def add_gradient_terms(
     tiles: Tiles, operands: QueryOperands, pair: TilePair, scale: float, dropout: WeightDropout
 ) -> None:
     """Add the terms of `pair`, whose masked scores are in `tiles.weights`, to the gradients."""
-    buffers, size, offset = _get_buffers(tiles), tiles.head_size, pair.offset
+    buffers = _get_buffers(tiles)
+    size = tiles.head_size
+    offset = pair.offset
     gradients = tiles.score_gradients, PANEL_ROW_BYTES
-    left, right = (buffers.output_gradients, buffers.width), tiles.transposed_values + offset
+    left = (buffers.output_gradients, buffers.width)
+    right = tiles.transposed_values + offset
     shape = pair.query_count, TILE_SIZE, (size + 3) >> 2
     _multiply_bytes(gradients, left, right, shape, buffers.width >> 2, (0, 0))
     _quantize_scores(tiles, operands, pair, scale, dropout)
     if pair.own_count:
-        left, factors = (tiles.weights, TILE_SIZE), buffers.score_factors
+        left = (tiles.weights, TILE_SIZE)
+        factors = buffers.score_factors
         key_scales = _get_key_factors(tiles, offset) + _SCALES
         _compute_factors(factors, buffers.peaks)
         _pack_along(left, gradients, factors, key_scales, LEFT_OFFSET)
-        target, shape = (tiles.query_gradients, tiles.stride), (pair.own_count, size, _TILE_WORDS)
+        target = (tiles.query_gradients, tiles.stride)
+        shape = (pair.own_count, size, _TILE_WORDS)
         scales = factors + _SCALES, 1
         _multiply_bytes(target, left, tiles.keys + offset, shape, _TILE_WORDS, scales)
     if pair.has_own_keys:
-        shape, scales = (size, TILE_SIZE, (pair.query_count + 3) >> 2), (buffers.ones, 0)
+        shape = (size, TILE_SIZE, (pair.query_count + 3) >> 2)
+        scales = (buffers.ones, 0)
         target = tiles.value_gradients + offset, PANEL_ROW_BYTES
         left = buffers.transposed_output_gradients, TILE_SIZE
         _multiply_bytes(target, left, buffers.weight_blocks, shape, _TILE_WORDS, scales)

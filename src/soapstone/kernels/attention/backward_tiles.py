@@ -105,7 +105,8 @@ def pack_panels(
     """Write `source` times `factor` to the panels at `target`. Overwrites the query tile."""
     buffer = tiles.queries, tiles.stride
     for key in range(0, key_count, TILE_SIZE):
-        count, panel = min(TILE_SIZE, key_count - key), target + key * tiles.stride
+        count = min(TILE_SIZE, key_count - key)
+        panel = target + key * tiles.stride
         read_rows(buffer, skip_array_rows(source, key), (count, tiles.head_size), factor)
         transpose_rows((panel, PANEL_ROW_BYTES), buffer, count, tiles.head_size)
         if tiles.bfloat16:
@@ -120,13 +121,12 @@ def unpack_panels(tiles: Tiles, target: ArrayRows, source: int, keys: range) -> 
     """
     buffer = tiles.queries, tiles.stride
     for key in range(0, keys.stop, TILE_SIZE):
-        count, panel = min(TILE_SIZE, keys.stop - key), source + key * tiles.stride
+        count = min(TILE_SIZE, keys.stop - key)
+        panel = source + key * tiles.stride
         transpose_rows(buffer, (panel, PANEL_ROW_BYTES), tiles.head_size, count)
         skipped_count = max(0, keys.start - key)
-        rows, shape = (
-            skip_array_rows(target, key + skipped_count),
-            (count - skipped_count, tiles.head_size),
-        )
+        rows = skip_array_rows(target, key + skipped_count)
+        shape = (count - skipped_count, tiles.head_size)
         write_rows(rows, skip_rows(buffer, skipped_count), shape)
 
 
@@ -147,8 +147,10 @@ def multiply_by_panel(
     tiles: Tiles, target: int, left: int, panel: int, query_count: int, upcoming: ArrayRows
 ) -> None:
     """Write the product of the head tile `left` and a panel of transposed keys or values."""
-    scores, right = (target, PANEL_ROW_BYTES), (panel, PANEL_ROW_BYTES)
-    shape, operand = (query_count, tiles.head_size), (left, tiles.stride)
+    scores = (target, PANEL_ROW_BYTES)
+    right = (panel, PANEL_ROW_BYTES)
+    shape = (query_count, tiles.head_size)
+    operand = (left, tiles.stride)
     multiply_tiles(
         scores, operand, 4, right, shape, False, 0, upcoming, tiles.head_size, tiles.bfloat16
     )

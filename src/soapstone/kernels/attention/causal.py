@@ -96,7 +96,8 @@ def compute_attention_gradients(
     of the query gradient's shape, for each head's term in the key and value gradients. A bfloat16
     query gradient needs one more after those.
     """
-    head_count, group_heads = arrays[4].shape[1], len(merge_counts)
+    head_count = arrays[4].shape[1]
+    group_heads = len(merge_counts)
     gradients = arrays[7:9]
     terms = arrays[9:11] if group_heads > 1 else gradients
     is_int8 = problem.precision == Precision.INT8
@@ -225,7 +226,8 @@ def _compute_delta_rows(
     rows = get_item_rows(item, output.shape)
     for row in rows:
         for head in range(deltas.shape[1]):
-            start, stop = head * head_size, (head + 1) * head_size
+            start = head * head_size
+            stop = (head + 1) * head_size
             sums = simd.broadcast(np.float32, 0.0)
             for column in range(start, stop, simd.LANE_COUNT):
                 outputs = load_values_before(output, row, column, stop)

@@ -72,7 +72,8 @@ def store_streams(streams: int, dropout: WeightDropout, row: int, count: int, he
 @inline_function
 def get_dropped_queries(streams: int, key_position: int, threshold: int) -> Any:
     """Return the mask of those 16 queries at `streams` that drop the key at `key_position`."""
-    low, high = simd.load(np.uint32, streams), simd.load(np.uint32, streams + PANEL_ROW_BYTES)
+    low = simd.load(np.uint32, streams)
+    high = simd.load(np.uint32, streams + PANEL_ROW_BYTES)
     return generate_lane_bits(low, high, key_position) < threshold
 
 

@@ -92,7 +92,8 @@ def _update_softmax(panel: _Panel, scores: int, key_count: int, corrections: int
             weights = exp2(simd.load(np.float32, address) - maximum)
             simd.store(address, weights)
             total += weights
-        correction, sums = exp2(previous - maximum), simd.load(np.float32, panel.sums + column)
+        correction = exp2(previous - maximum)
+        sums = simd.load(np.float32, panel.sums + column)
         simd.store(panel.sums + column, simd.fma(sums, correction, total))
         simd.store(corrections + column, correction)
 
@@ -145,13 +146,20 @@ def attend_query_block(
 ) -> None:
     """Compute one head of a block, which is (the sample's first row, first query, query stop)."""
     head_count = log_sums.shape[1]
-    head_size, block, head = query.shape[1] // head_count, item // head_count, item % head_count
+    head_size = query.shape[1] // head_count
+    block = item // head_count
+    head = item % head_count
     key_column = head // (query.shape[1] // key.shape[1]) * head_size
-    sample_start, start, stop = blocks[block, 0], blocks[block, 1], blocks[block, 2]
-    stride, scores = get_head_stride(head_size), scratch
+    sample_start = blocks[block, 0]
+    start = blocks[block, 1]
+    stop = blocks[block, 2]
+    stride = get_head_stride(head_size)
+    scores = scratch
     corrections = scores + SCORE_BYTES
-    weights, keys = (scores, PANEL_ROW_BYTES), (corrections + PANEL_ROW_BYTES, stride)
-    values, panels = skip_rows(keys, TILE_SIZE), skip_rows(keys, 2 * TILE_SIZE)[0]
+    weights = (scores, PANEL_ROW_BYTES)
+    keys = (corrections + PANEL_ROW_BYTES, stride)
+    values = skip_rows(keys, TILE_SIZE)
+    panels = skip_rows(keys, 2 * TILE_SIZE)[0]
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
 
     for row in range(start, stop, TILE_SIZE):
@@ -170,10 +178,8 @@ def attend_query_block(
     skipped_tiles = max(0, start - window + 1 - sample_start) // TILE_SIZE
     for key_row in range(sample_start + skipped_tiles * TILE_SIZE, stop, TILE_SIZE):
         key_count = min(TILE_SIZE, stop - key_row)
-        key_rows, value_rows = (
-            get_rows(key, key_row, key_column),
-            get_rows(value, key_row, key_column),
-        )
+        key_rows = get_rows(key, key_row, key_column)
+        value_rows = get_rows(value, key_row, key_column)
         read_rows(keys, key_rows, (key_count, head_size), scale * LOG2_E)
         read_rows(values, value_rows, (key_count, head_size), 1.0)
         if bfloat16:
@@ -185,8 +191,10 @@ def attend_query_block(
             if count <= 0:
                 continue
             panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
-            queries, outputs = (panel.queries, PANEL_ROW_BYTES), (panel.outputs, PANEL_ROW_BYTES)
-            shape, upcoming = (count, head_size), skip_array_rows(key_rows, TILE_SIZE)
+            queries = (panel.queries, PANEL_ROW_BYTES)
+            outputs = (panel.outputs, PANEL_ROW_BYTES)
+            shape = (count, head_size)
+            upcoming = skip_array_rows(key_rows, TILE_SIZE)
             multiply_tiles(
                 weights, keys, 4, queries, shape, False, 0, upcoming, upcoming_width, bfloat16
             )
@@ -196,7 +204,8 @@ def attend_query_block(
                 _drop_weights(panel, scores, count, key_row - sample_start, dropout)
             if bfloat16:
                 pair_rows(weights, count, TILE_SIZE)
-            shape, upcoming = (head_size, count), skip_array_rows(value_rows, TILE_SIZE)
+            shape = (head_size, count)
+            upcoming = skip_array_rows(value_rows, TILE_SIZE)
             left = values[0], 4
             multiply_tiles(
                 outputs,

@@ -171,7 +171,8 @@ def multiply_tiles(
     With `accumulate`, the chains continue from `target`, times the panel row at `corrections`
     unless that is 0. `upcoming` is prefetched meanwhile.
     """
-    stride, zero = target[1], simd.broadcast(np.float32, 0.0)
+    stride = target[1]
+    zero = simd.broadcast(np.float32, 0.0)
     pair_count = (shape[1] + 1) >> 1
     for column in range(0, PANEL_ROW_BYTES, _REGISTER_ROW_BYTES):
         for row in range(0, shape[0], 4):
@@ -186,9 +187,12 @@ def multiply_tiles(
                 third = _load_scaled_row(address + 2 * stride, scales)
                 fourth = _load_scaled_row(address + 3 * stride, scales)
             elif accumulate:
-                first, second = load_row(address), load_row(address + stride)
-                third, fourth = load_row(address + 2 * stride), load_row(address + 3 * stride)
-            sums, factors = (first, second, third, fourth), skip_rows(left, row)
+                first = load_row(address)
+                second = load_row(address + stride)
+                third = load_row(address + 2 * stride)
+                fourth = load_row(address + 3 * stride)
+            sums = (first, second, third, fourth)
+            factors = skip_rows(left, row)
             values = right[0] + column, right[1]
             if bfloat16 and HAS_BFLOAT16_PAIRS:
                 sums = _run_chains(sums, factors, left_column_stride, values, pair_count, True)
@@ -205,9 +209,11 @@ def multiply_tiles(
 def pair_rows(rows: Rows, row_count: int, column_count: int) -> None:
     """Convert an operand whose rows are summed to bfloat16 words, in place."""
     for row in range(0, row_count, 1 + HAS_BFLOAT16_PAIRS):
-        source, target = skip_rows(rows, row)[0], skip_rows(rows, row >> HAS_BFLOAT16_PAIRS)[0]
+        source = skip_rows(rows, row)[0]
+        target = skip_rows(rows, row >> HAS_BFLOAT16_PAIRS)[0]
         for offset in range(0, 4 * column_count, VECTOR_BYTES):
-            first, second = simd.load(np.float32, source + offset), simd.broadcast(np.float32, 0.0)
+            first = simd.load(np.float32, source + offset)
+            second = simd.broadcast(np.float32, 0.0)
             if HAS_BFLOAT16_PAIRS and row + 1 < row_count:
                 second = simd.load(np.float32, source + rows[1] + offset)
             words = pair_vectors(first, second) if HAS_BFLOAT16_PAIRS else round_to_bfloat16(first)

@@ -35,7 +35,7 @@ from soapstone.kernels.matmul.packing import (
     PANEL_ROW_BYTES,
     PATCH_BYTES,
     Operand,
-    Region,
+    StridedRows,
     list_prefetches,
     start_patch_list,
 )
@@ -236,7 +236,7 @@ def _pack_group(
 
 
 @inline_function
-def _list_strip(group: _Group, left: int, output: Region) -> int:
+def _list_strip(group: _Group, left: int, output: StridedRows) -> int:
     """List prefetches of the packed rows at `left` and of `output`, and return the list's end."""
     end = start_patch_list(group.scratch + PATCH_LIST)
     for row in range(output.row_count):
@@ -249,7 +249,7 @@ def _list_strip(group: _Group, left: int, output: Region) -> int:
 
 @inline_function
 def _add_strip(
-    group: _Group, left: int, output: Region, list_end: int, limit: float, tile_locks: int
+    group: _Group, left: int, output: StridedRows, list_end: int, limit: float, tile_locks: int
 ) -> tuple[int, int]:
     """Add all chains to `output`, each beside its share of the list. Return as `multiply_strip`."""
     start = group.scratch + PATCH_LIST
@@ -267,7 +267,7 @@ def _add_strip(
             group.scratch,
             group.steps[length : length + 1],
             left + 4 * word,
-            Region(right, group.word_count * PANEL_ROW_BYTES, panel_count, 0),
+            StridedRows(right, group.word_count * PANEL_ROW_BYTES, panel_count, 0),
             Stacks(group.scratch, 0, 0, 0),
             output,
             np.bool_(False),
@@ -282,11 +282,11 @@ def _add_strip(
 
 
 @inline_function
-def _get_strip(sums: Int64Matrix, row: int, column: int) -> Region:
+def _get_strip(sums: Int64Matrix, row: int, column: int) -> StridedRows:
     """Return the strip of `sums` from `row` and `column` on. It is empty after the last block."""
     row_bytes = 8 * max(0, min(_BLOCK_COLUMNS, sums.shape[1] - column))
     address = simd.get_row_address(sums, row) + 8 * column
-    return Region(address, sums.strides[0], min(_STRIP_ROWS, len(sums) - row), row_bytes)
+    return StridedRows(address, sums.strides[0], min(_STRIP_ROWS, len(sums) - row), row_bytes)
 
 
 @kernel

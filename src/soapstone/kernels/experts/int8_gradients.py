@@ -48,7 +48,7 @@ from soapstone.kernels.jit.compiler import (
     inline_function,
     unspecialized_function,
 )
-from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Region
+from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, StridedRows
 from soapstone.kernels.matmul.tile import get_tile_lock
 from soapstone.kernels.simd import int8, system
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
@@ -234,7 +234,7 @@ def _add_group(
         left = group.scratch + _LEFT + row * stride
         next_left = left + TILE_ROWS * stride
         for column in range(0, sums.shape[1], TILE_COLUMNS):
-            output = Region(
+            output = StridedRows(
                 simd.get_row_address(sums, row) + 4 * column,
                 sums.strides[0],
                 min(TILE_ROWS, len(sums) - row),

@@ -98,7 +98,8 @@ def multiply_slots_int8(
     `prepare_weights` for each pair, which changes no bit.
     """
     check_product(output, gates, slot_count, pairs, transpose_weights)
-    (first_left, first_weights), (last_left, last_weights) = pairs[0], pairs[-1]
+    (first_left, first_weights) = pairs[0]
+    (last_left, last_weights) = pairs[-1]
     expert_count = gates.shape[1]
     for copy in prepared:
         _check_prepared(copy, first_weights, expert_count)

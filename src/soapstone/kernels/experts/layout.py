@@ -27,7 +27,8 @@ def get_product_layout(
     shape: tuple[int, ...], expert_count: int, *, sums_hidden: bool
 ) -> ProductLayout:
     """Return the layout of one product's operands, for weights of `shape`."""
-    width, hidden_size = shape[0] // expert_count, shape[1]
+    width = shape[0] // expert_count
+    hidden_size = shape[1]
     sum_length, column_count = (hidden_size, width) if sums_hidden else (width, hidden_size)
     column_bytes = -(-sum_length // ROTATION_SIZE) * ROTATION_SIZE
     column_bytes += -(-sum_length // MAX_BLOCK_LENGTH) * HEADER_BYTES

@@ -41,7 +41,7 @@ from soapstone.kernels.matmul.packing import (
     PANEL_ROW_BYTES,
     Block,
     Operand,
-    Region,
+    StridedRows,
     count_source_rows,
     list_patches,
     list_prefetches,
@@ -87,7 +87,8 @@ def multiply_slots(
     The rows that `skipped_rows` flags stay as they are.
     """
     sum_length, column_count = check_product(output, gates, slot_count, pairs, transpose_weights)
-    (first_left, first_weights), (last_left, last_weights) = pairs[0], pairs[-1]
+    (first_left, first_weights) = pairs[0]
+    (last_left, last_weights) = pairs[-1]
     expert_count = gates.shape[1]
     if first_weights.dtype == np.uint16 and precision != Precision.BFLOAT16:
         raise TypeError(f"bfloat16 weights need precision bf16, got {precision}")
@@ -153,7 +154,7 @@ def _choose_block_shape(group_words: int, stack_depth: int) -> tuple[int, int]:
 @functools.lru_cache(maxsize=256)
 def _build_schedule(
     boundaries: bytes, merge_counts: bytes, pair_count: int, precision: Precision
-) -> tuple[schedule.Schedule, Int64Matrix]:
+) -> tuple[schedule.SumSchedule, Int64Matrix]:
     """Return the schedule of a sum that takes each leaf of each pair in turn, and its sources."""
     cuts = np.frombuffer(boundaries, np.int64)
     chain_cuts = np.cumsum([0, *np.repeat(np.diff(cuts), pair_count)])
@@ -314,9 +315,9 @@ def _multiply_band(
                 scratch,
                 steps[phase.first_step : phase.stop_step],
                 scratch + partition.PACKED_LEFT,
-                Region(buffer, panel_bytes, panel_count, 0),
+                StridedRows(buffer, panel_bytes, panel_count, 0),
                 stacks,
-                Region(scratch + _RESULT, _RESULT_STRIDE, *result_shape),
+                StridedRows(scratch + _RESULT, _RESULT_STRIDE, *result_shape),
                 np.bool_(False),
                 (start, end),
                 (np.bool_(False), np.float64(0), bfloat16, np.int64(0)),

@@ -35,12 +35,12 @@ from soapstone.kernels.jit.compiler import (
     native_function,
 )
 from soapstone.kernels.matmul import partition, schedule
-from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Block, Region
+from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Block, StridedRows
 from soapstone.kernels.matmul.partition import STRIP_ROWS
 from soapstone.kernels.matmul.queues import (
     Lookahead,
-    Unit,
-    Work,
+    WorkTables,
+    WorkUnit,
     count_panels,
     define_driver,
 )
@@ -116,17 +116,20 @@ def _locate_part(product: _Product, part: Block, is_right: bool, step: int) -> t
 
 @native_function
 def _describe_steps(
-    product: _Product, steps: Any, unit: Unit, lookahead: Lookahead, scratch: int
+    product: _Product, steps: Any, unit: WorkUnit, lookahead: Lookahead, scratch: int
 ) -> int:
     """Write the fields of the unit's steps; return the bytes from one step's to the next's."""
     system.prevent_inlining()
-    left, right, rounding = product.left, product.right, product.rounding
+    left = product.left
+    right = product.right
+    rounding = product.rounding
     panel_count = count_panels(unit.right)
     tile_count = panel_count * ((unit.left.index_count + TILE_ROWS - 1) // TILE_ROWS)
     stride = _COLUMN_BITS + panel_count * PANEL_ROW_BYTES if product.accumulate else _ROW_BITS
     remaining_units = unit.strip_count - unit.strip
     for step in range(len(steps)):
-        fields, index = scratch + _UNIT_STEPS + step * stride, unit.left.first_step + step
+        fields = scratch + _UNIT_STEPS + step * stride
+        index = unit.left.first_step + step
         block = locate_block(left.address, product.blocks, index, left.padded_count)
         simd.store(fields + _LEFT, block.address + unit.left.first_index * block.row_bytes)
         simd.store(fields + _LEFT_STRIDE, block.row_bytes)
@@ -238,7 +241,7 @@ def _add_addends(product: _Product, step: int, row: int, column: int, tile: int)
 
 
 @inline_function
-def _write_tile(product: _Product, output: Region, tile: int, index: int, totals: int) -> None:
+def _write_tile(product: _Product, output: StridedRows, tile: int, index: int, totals: int) -> None:
     """Copy the stored `tile` to `output`, which starts at the word `index`, and sum its terms."""
     count = output.row_bytes >> (product.value_bytes >> 1)
     terms = simd.broadcast(np.int64, 0)
@@ -253,7 +256,7 @@ def _write_tile(product: _Product, output: Region, tile: int, index: int, totals
 def _multiply_strip(
     product: _Product,
     steps: Any,
-    unit: Unit,
+    unit: WorkUnit,
     field_stride: int,
     scratch: int,
     stacks: Stacks,
@@ -263,7 +266,8 @@ def _multiply_strip(
 ) -> None:
     """Run one group's steps for each tile of the unit. `accumulate` is a literal."""
     system.prevent_inlining()
-    local_stack, block_stack = scratch + partition.LOCAL_STACK, stacks.address
+    local_stack = scratch + partition.LOCAL_STACK
+    block_stack = stacks.address
     tile_index = 0
     for row in range(0, unit.left.index_count, TILE_ROWS):
         for panel in range(count_panels(unit.right)):
@@ -271,7 +275,7 @@ def _multiply_strip(
             output_column = unit.right.first_index + panel * TILE_COLUMNS
             column_count = min(TILE_COLUMNS, unit.right.index_count - panel * TILE_COLUMNS)
             row_address = product.output_address + output_row * product.output_stride
-            output = Region(
+            output = StridedRows(
                 row_address + output_column * product.value_bytes,
                 product.output_stride,
                 min(TILE_ROWS, unit.left.index_count - row),
@@ -320,8 +324,8 @@ def _multiply_strip(
 @inline_function
 def _run_unit(
     product: _Product,
-    work: Work,
-    unit: Unit,
+    work: WorkTables,
+    unit: WorkUnit,
     lookahead: Lookahead,
     scratch: int,
     stacks: Stacks,
@@ -403,4 +407,6 @@ def multiply_quantized(
         output_checksums,
     )
     tables = steps, groups, group_words, stack_depth, segments, queues
-    return _run_queues(Work(*tables, finished_flags, tile_locks, control), scratch, product, None)
+    return _run_queues(
+        WorkTables(*tables, finished_flags, tile_locks, control), scratch, product, None
+    )

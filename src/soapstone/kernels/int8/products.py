@@ -151,7 +151,8 @@ def multiply_int8(
     cuts = [0, *wide_rows[max_wide_rows::max_wide_rows].tolist(), len(left)]
     for index, (start, stop) in enumerate(itertools.pairwise(cuts)):
         rows = wide_rows[index * max_wide_rows :][:max_wide_rows] - start
-        part, shape = _get_rows(left, start, stop), (stop - start, column_count)
+        part = _get_rows(left, start, stop)
+        shape = (stop - start, column_count)
         exact_count = len(rows) if targets is None else len(part)
         extra_bytes = 4 * (exact_count * column_count + len(rows) * sum_length)
         *operands, extra = _allocate_operands(shape, boundaries, block_length, extra_bytes)
@@ -221,7 +222,8 @@ def accumulate_int8(
     offsets = layout.get_block_table(block_boundaries, block_length)[first_steps, layout.OFFSET]
     cuts = _cut_token_blocks(np.diff(offsets), layout.get_max_token_bytes(len(left)))
     for first, last in itertools.pairwise(cuts):
-        start, stop = block_boundaries[first], block_boundaries[last]
+        start = block_boundaries[first]
+        stop = block_boundaries[last]
         boundaries = block_boundaries[first : last + 1] - start
         order = products.schedule_blocks(boundaries, Precision.INT8, block_length)
         *operands, _ = _allocate_operands(shape, boundaries, block_length, 0)

@@ -97,7 +97,8 @@ def _quantize_left_rows(
     value_bytes = source.strides[1]
     for index in range(len(table) - 1):
         block = locate_block(memory, table, index, padded_count)
-        start, length = table[index, layout.START], table[index, layout.LENGTH]
+        start = table[index, layout.START]
+        length = table[index, layout.LENGTH]
         address = simd.get_row_address(source, row) + start * value_bytes
         if start <= excluded < start + length:
             _copy_bytes(scratch + _COPY_OFFSET, address, length * value_bytes)
@@ -133,7 +134,8 @@ def _quantize_rows(
     stride, value_bytes = source.strides
     for index in range(len(table) - 1):
         block = locate_block(simd.get_address(memory), table, index, padded_count)
-        start, length = table[index, layout.START], table[index, layout.LENGTH]
+        start = table[index, layout.START]
+        length = table[index, layout.LENGTH]
         address = simd.get_row_address(source, rows.start) + start * value_bytes
         panel = locate_panel(block, rows.start)
         blocks.pack_rows(panel, address, stride, len(rows), length, is_bfloat16(source), scratch)
@@ -154,7 +156,8 @@ def _exclude_entries(
         return address, source.strides[0]
     stride = 4 * _ITEM_COLUMNS
     for index in range(len(rows)):
-        target, excluded = copy + index * stride, exclusions[rows.start + index]
+        target = copy + index * stride
+        excluded = exclusions[rows.start + index]
         _copy_bytes(target, address + index * source.strides[0], len(columns) * value_bytes)
         if columns.start <= excluded < columns.stop:
             _clear_value(target + (excluded - columns.start) * value_bytes, value_bytes)
@@ -186,7 +189,8 @@ def _quantize_columns(
     source_stride, value_bytes = source.strides
     offsets = range(columns.start * value_bytes, columns.stop * value_bytes)
     vector_count = (len(columns) + LANE_COUNT - 1) // LANE_COUNT
-    start, length = table[index, layout.START], table[index, layout.LENGTH]
+    start = table[index, layout.START]
+    length = table[index, layout.LENGTH]
     for first in range(0, max(length, 1), ROTATION_SIZE):
         terms = first, min(first + ROTATION_SIZE, length)
         rows = range(start + terms[0], start + terms[1])
@@ -212,7 +216,8 @@ def _quantize_columns(
         if is_right:
             blocks.pack_columns(locate_panel(block, column), buffer, length)
         else:
-            target, scales = block.address + column * block.row_bytes, locate_scale(block, column)
+            target = block.address + column * block.row_bytes
+            scales = locate_scale(block, column)
             blocks.quantize_columns(target, block.row_bytes, scales, buffer, length)
 
 

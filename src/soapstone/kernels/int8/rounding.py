@@ -12,7 +12,7 @@ from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import inline_function, unspecialized_function
-from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, Region
+from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, StridedRows
 from soapstone.kernels.random import generate_bits
 from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.simd import system
@@ -112,7 +112,7 @@ def _load_bits(bits: tuple[int, int], row: int, column: int) -> Any:
 
 @unspecialized_function
 def _add_stored_tile(
-    output: Region, tile: int, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
+    output: StridedRows, tile: int, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
 ) -> None:
     system.prevent_inlining()
     peaks = lane_sums = simd.broadcast(np.int32, 0)
@@ -146,7 +146,7 @@ def _find_peaks(tile: Any, rounding: Rounding, row: int) -> tuple[Any, Any]:
 
 @inline_function
 def add_tile(
-    output: Region, tile: Any, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
+    output: StridedRows, tile: Any, rounding: Rounding, row: int, bits: tuple[int, int], totals: int
 ) -> None:
     """Round `tile` and add it to `output`, which starts in the accumulator's `row`.
 

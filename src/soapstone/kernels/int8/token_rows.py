@@ -93,7 +93,8 @@ def _sum_token_rows(
 ) -> None:
     """Write the FMA chains over those of `tokens` that have the same index as the first."""
     rows, factors = sources
-    token, index = tokens.start, indices[tokens.start]
+    token = tokens.start
+    index = indices[tokens.start]
     for offset in range(0, 4 * len(columns), 64):
         simd.store(sums + offset, simd.broadcast(np.float32, 0.0))
     while token < tokens.stop:
@@ -125,7 +126,8 @@ def _accumulate_rows(
     limit: np.float32,
     block_limit: float,
 ) -> int:
-    sources, sums = (rows, factors), scratch + _SUMS_OFFSET
+    sources = (rows, factors)
+    sums = scratch + _SUMS_OFFSET
     width = accumulator.shape[1]
     dither.clear_totals(scratch)
     for block in range(len(boundaries) - 1):

@@ -45,7 +45,7 @@ def native_function(function: Callable[..., Any]) -> Any:
 
 
 def unspecialized_function(function: Callable[..., Any]) -> Any:
-    """Like `native_function`, but not compiled again for each constant argument."""
+    """Decorate a `native_function` that is not compiled again for each constant argument."""
     dispatcher = native_function(function)
     get_call_template = dispatcher.get_call_template
 

@@ -1,6 +1,6 @@
 """Loading of all kernels ahead of use, with parallel compilation when the disk cache is cold.
 
-Only subprocesses compile, because the compiler's memory would stay with a node for good. They share
+Only subprocesses compile, because the compiler's memory would never leave a node. They share
 the work through one lock file per module: each compiles the modules that no other has locked.
 """
 

@@ -103,10 +103,10 @@ def _assign_rectangles(
         start = 0
         for queue in range(first_queue, stop_queue):
             cut = round(((queue + 1) * share - first * row_tiles) / (stop - first))
-            # A sliver of rows would not pay for packing the block's right operand once more.
-            sliver = min(share / (stop - first) / 8, _RIGHT_COST_ROWS / TILE_ROWS)
-            cut = row_tiles if cut >= row_tiles - sliver or queue == stop_queue - 1 else cut
-            if cut > start + sliver or start < cut == row_tiles:
+            # Fewer rows would not amortize packing the block's right operand once more.
+            min_row_tiles = min(share / (stop - first) / 8, _RIGHT_COST_ROWS / TILE_ROWS)
+            cut = row_tiles if cut >= row_tiles - min_row_tiles or queue == stop_queue - 1 else cut
+            if cut > start + min_row_tiles or start < cut == row_tiles:
                 queues[queue].append((start, cut, first, stop))
                 start = cut
     return [rectangles for rectangles in queues if rectangles]
@@ -138,7 +138,8 @@ def build_partition(
     """
     row_count, column_count, sum_length = shape
     group_count, group_words, stack_depth = sum_layout
-    row_tiles, panel_count = -(-row_count // TILE_ROWS), -(-column_count // TILE_COLUMNS)
+    row_tiles = -(-row_count // TILE_ROWS)
+    panel_count = -(-column_count // TILE_COLUMNS)
     product_count = max(row_count, _RIGHT_COST_ROWS) * column_count * sum_length
     queue_count = min(thread_count, 1 + product_count // _MIN_QUEUE_PRODUCTS)
     part_count = 1
@@ -152,12 +153,15 @@ def build_partition(
     )
     block_count = _choose_block_count(row_count, panel_count, max_panels, group_count, queue_count)
     blocks = _split_evenly(0, panel_count, block_count)
-    segments, queues, unit = [], [], 0
+    segments = []
+    queues = []
+    unit = 0
     # Row-wise kernels give thread i the i-th range of rows, and so does this order, if it can.
     shares = sorted(_assign_rectangles(row_tiles, blocks, queue_count), key=_get_middle_row)
     parts = _split_evenly(0, group_count, part_count)
     for part, rectangles in itertools.product(range(part_count), shares):
-        first_unit, (first_group, stop_group) = unit, parts[part]
+        first_unit = unit
+        (first_group, stop_group) = parts[part]
         offset = part % len(rectangles)  # The parts then rarely add to one tile at the same time.
         rotated = rectangles[offset:] + rectangles[:offset]
         for first_tile, stop_tile, first_panel, stop_panel in rotated:

@@ -22,7 +22,7 @@ from soapstone.kernels.threadpool import dispatch, pool
 from soapstone.kernels.threadpool.pool import Kernel
 
 
-class Work(NamedTuple):
+class WorkTables(NamedTuple):
     """The tables of a product's schedule and partition, which are a kernel's last arguments.
 
     `tile_locks` is the address of the lock table if several queues add to one tile, or else 0.
@@ -39,7 +39,7 @@ class Work(NamedTuple):
     control: int
 
 
-class Unit(NamedTuple):
+class WorkUnit(NamedTuple):
     """One of the `strip_count` strips of a phase, and the operands that it multiplies."""
 
     group: int
@@ -64,12 +64,12 @@ class Lookahead(NamedTuple):
 def launch_queues(
     kernel: Kernel,
     arguments: tuple[Any, ...],
-    order: schedule.Schedule,
+    order: schedule.SumSchedule,
     shape: tuple[int, int, int],
     *,
     accumulate: bool,
 ) -> int:
-    """Run `kernel` with `arguments` and the fields of `Work`, and return its headroom mask.
+    """Run `kernel` with `arguments` and the fields of `WorkTables`; return its headroom mask.
 
     `shape` is the output's rows and columns, and the sum's length.
     """
@@ -80,7 +80,7 @@ def launch_queues(
     segments, queues, part_count = partition.build_partition(
         shape, sum_layout, threads.thread_count, accumulate
     )
-    work = Work(
+    work = WorkTables(
         *order,
         segments,
         queues.copy(),
@@ -104,7 +104,7 @@ def count_panels(block: Block) -> int:
 
 
 @inline_function
-def add_unit_checksums(checksums: Any, scratch: int, unit: Unit) -> None:
+def add_unit_checksums(checksums: Any, scratch: int, unit: WorkUnit) -> None:
     """Add the terms of the output that `unit` has written to the claimed `checksums`."""
     rows = range(unit.left.first_index, unit.left.first_index + unit.left.index_count)
     offsets = range(
@@ -114,14 +114,16 @@ def add_unit_checksums(checksums: Any, scratch: int, unit: Unit) -> None:
 
 
 @native_function
-def _locate_unit(segments: Any, groups: Any, index: int) -> Unit:
-    low, high = 0, len(segments) - 1
+def _locate_unit(segments: Any, groups: Any, index: int) -> WorkUnit:
+    low = 0
+    high = len(segments) - 1
     while high - low > 1:
         middle = (low + high) >> 1
         low, high = (
             (middle, high) if segments[middle, partition.FIRST_UNIT] <= index else (low, middle)
         )
-    first_row, stop_row = segments[low, partition.FIRST_ROW], segments[low, partition.STOP_ROW]
+    first_row = segments[low, partition.FIRST_ROW]
+    stop_row = segments[low, partition.STOP_ROW]
     column = segments[low, partition.FIRST_COLUMN]
     column_count = segments[low, partition.STOP_COLUMN] - column
     strip_count = (stop_row - first_row + STRIP_ROWS - 1) // STRIP_ROWS
@@ -129,14 +131,15 @@ def _locate_unit(segments: Any, groups: Any, index: int) -> Unit:
     group += segments[low, partition.FIRST_GROUP]
     row = first_row + strip * STRIP_ROWS
     row_count = min(STRIP_ROWS, stop_row - row)
-    first_step, stop_step = groups[group, schedule.FIRST_STEP], groups[group, schedule.STOP_STEP]
+    first_step = groups[group, schedule.FIRST_STEP]
+    stop_step = groups[group, schedule.STOP_STEP]
     left = Block(row, row_count, first_step, stop_step)
     right = Block(column, column_count, first_step, stop_step)
-    return Unit(group, strip, strip_count, stop_row, left, right)
+    return WorkUnit(group, strip, strip_count, stop_row, left, right)
 
 
 @inline_function
-def _locate_stacks(work: Work, unit: Unit, block_stack: int) -> Stacks:
+def _locate_stacks(work: WorkTables, unit: WorkUnit, block_stack: int) -> Stacks:
     stride = work.stack_depth * TILE_BYTES
     return Stacks(
         block_stack + unit.strip * (STRIP_ROWS // TILE_ROWS) * count_panels(unit.right) * stride,
@@ -147,7 +150,7 @@ def _locate_stacks(work: Work, unit: Unit, block_stack: int) -> Stacks:
 
 
 @inline_function
-def _wait_for_inputs(work: Work, unit: Unit, index: int, queue: int) -> None:
+def _wait_for_inputs(work: WorkTables, unit: WorkUnit, index: int, queue: int) -> None:
     """Wait for the strip's previous group, or for the earlier segments that use the block stack."""
     if unit.group:
         address = simd.get_address(work.finished_flags) + 8 * (index - unit.strip_count)
@@ -171,14 +174,16 @@ def _claim_queue(queues: Any, thread: int) -> int:
 @inline_function
 def _find_fullest_queue(queues: Any) -> tuple[int, bool]:
     """Return the queue with the most units for one more thief, and whether there are any."""
-    best_queue, best_units = 0, 0
+    best_queue = 0
+    best_units = 0
     for index in range(len(queues)):
         queue = simd.get_row_address(queues, index)
         next_unit = system.atomic_load(queue + 8 * partition.NEXT_UNIT)
         thief_count = system.atomic_load(queue + 8 * partition.THIEF_COUNT)
         units = (queues[index, partition.STOP_UNIT] - next_unit + thief_count) // (thief_count + 1)
         if units > best_units:
-            best_queue, best_units = index, units
+            best_queue = index
+            best_units = units
     return best_queue, best_units > 0
 
 
@@ -192,10 +197,11 @@ def define_driver(run_unit: Any) -> Any:
 
     @inline_function
     def drain_queue(
-        work: Work, queue: int, scratch: int, stack: int, mask: int, product: Any, state: Any
+        work: WorkTables, queue: int, scratch: int, stack: int, mask: int, product: Any, state: Any
     ) -> tuple[int, bool]:
         """Return the updated `mask`, and whether the thread still has its ticket."""
-        segments, groups = work.segments, work.groups
+        segments = work.segments
+        groups = work.groups
         stop = simd.load_scalar(np.int64, queue + 8 * partition.STOP_UNIT)
         index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
         while index < stop:
@@ -228,7 +234,7 @@ def define_driver(run_unit: Any) -> Any:
         return mask, True
 
     @inline_function
-    def run_queues(work: Work, scratch: int, product: Any, state: Any) -> int:
+    def run_queues(work: WorkTables, scratch: int, product: Any, state: Any) -> int:
         thread = dispatch.get_thread_index(work.control, scratch)
         own_index = _claim_queue(work.queues, dispatch.get_first_range(work.control, scratch))
         mask: Any = np.int64(0)

@@ -32,7 +32,7 @@ MAX_STEP_LENGTH = 512
 MAX_GROUP_WORDS = 640
 
 
-class Schedule(NamedTuple):
+class SumSchedule(NamedTuple):
     """The step table, the group table, and the buffers' dimensions."""
 
     steps: Int64Matrix
@@ -115,7 +115,7 @@ def build_schedule(
     merge_counts: bytes | None,
     precision: Precision,
     step_length: int = MAX_STEP_LENGTH,
-) -> Schedule:
+) -> SumSchedule:
     """Return the schedule of a sum tree, or of separate token blocks if `merge_counts` is None.
 
     Both are the bytes of int64 arrays, which makes them cache keys.
@@ -129,17 +129,19 @@ def build_schedule(
     stack: list[list[int]] = []
     group_words = block_stack_depth = 0
     for first, stop in group_bounds:
-        word_start, local_level = 0, len(stack)
+        word_start = 0
+        local_level = len(stack)
         block_stack_depth = max(block_stack_depth, len(stack))
         for producer in stack:
             producer[DESTINATION] = TO_BLOCK_STACK
         for step in steps[first:stop]:
-            step[WORD_START], step[LOCAL_LEVEL] = word_start, local_level
+            step[WORD_START] = word_start
+            step[LOCAL_LEVEL] = local_level
             stack[step[LEVEL] :] = [] if step[DESTINATION] == TO_OUTPUT else [step]
             local_level = min(local_level, step[LEVEL])
             word_start += _count_padded_words(step)
         group_words = max(group_words, word_start)
-    return Schedule(
+    return SumSchedule(
         np.array(steps, np.int64),
         np.array([_describe_group(steps, *bounds) for bounds in group_bounds], np.int64),
         max(group_words, LANE_COUNT),

@@ -138,7 +138,7 @@ def _convert_run(
 def _convert_elements(
     item: int, scratch: int, table: Int64Matrix, scales: Float64Array, row_counts: Int64Array
 ) -> None:
-    """An entry without multipliers has 0 in `row_counts`."""
+    """Convert the item's sums to gradients. `row_counts` is 0 for entries without multipliers."""
     index, first, last = locate_elements(table, item)
     gradient = get_array_address(table, index, 0)
     accumulator = get_array_address(table, index, 1)
@@ -205,7 +205,10 @@ def sum_squares(arrays: Sequence[Float32Array]) -> list[Float64Array]:
 def _update_elements(
     item: int, scratch: int, table: Int64Matrix, scalars: Float32Matrix, is_dry_run: bool
 ) -> bool:
-    """A row of `scalars` has the `Coefficients`, whether there are symbols, and `is_rounded`."""
+    """Apply AdamW to the item's elements, and return whether a result is not finite.
+
+    A row of `scalars` has the `Coefficients`, whether there are symbols, and `is_rounded`.
+    """
     if is_dry_run:
         item = (item + count_items(table) // 2) % count_items(table)
     entry, start, stop = locate_elements(table, item)
@@ -291,6 +294,6 @@ def apply_adamw(
     gradient: Float32Array,
     coefficients: Coefficients,
 ) -> int:
-    """Like `apply_updates`, for one chunk."""
+    """Return the result of `apply_updates` for one chunk."""
     arrays = weights, first_moment, second_moment, gradient
     return apply_updates([ChunkUpdate(arrays, coefficients)])

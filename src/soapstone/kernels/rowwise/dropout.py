@@ -65,7 +65,8 @@ def apply_dropout(
     lengths = [len(array) for array in identities]
     if lengths != [len(source)] * 3:
         raise ValueError(f"expected identities of {len(source)} rows, got lengths {lengths}")
-    threshold, scale = get_drop_threshold(probability), 1.0 / (1.0 - probability)
+    threshold = get_drop_threshold(probability)
+    scale = 1.0 / (1.0 - probability)
     item_count = count_row_items(output, source)
     checksums = claim_checksums(output, source)
     _drop_elements.run(

@@ -72,7 +72,8 @@ def _normalize_rows(
     add_checksums_before(checksums, scratch, rows)
     for row in rows:
         for start in range(0, source.shape[1], size):
-            scale, stop = _compute_head_scale(source, row, start, size, epsilon), start + size
+            scale = _compute_head_scale(source, row, start, size, epsilon)
+            stop = start + size
             for column in range(start, stop, LANE_COUNT):
                 prefetch_values(source, row + 1, column)
                 values = load_values_before(source, row, column, stop) * scale

@@ -59,7 +59,7 @@ def store_columns(address: int, column: int, column_stop: int, values: Any) -> N
 
 @inline_function
 def load_bfloat16_columns(address: int, column: int, column_stop: int) -> Any:
-    """Like `load_columns`, from a row of bfloat16 values."""
+    """Load 16 columns of a bfloat16 row as float32. Those from `column_stop` on are +0."""
     if column + LANE_COUNT <= column_stop:
         halves = simd.load(np.uint16, address + 2 * column)
     else:
@@ -69,7 +69,7 @@ def load_bfloat16_columns(address: int, column: int, column_stop: int) -> Any:
 
 @inline_function
 def store_bfloat16_columns(address: int, column: int, column_stop: int, values: Any) -> None:
-    """Like `store_columns`, rounded to a row of bfloat16 values."""
+    """Store 16 columns rounded to bfloat16, except those from `column_stop` on."""
     if column + LANE_COUNT <= column_stop:
         simd.store(address + 2 * column, narrow_to_bfloat16(values))
     else:
@@ -87,7 +87,7 @@ def load_elements(row: tuple[int, int], column: int, column_stop: int) -> Any:
 
 @inline_function
 def store_elements(row: tuple[int, int], column: int, column_stop: int, values: Any) -> None:
-    """Like `store_columns`, for a `row` as in `load_elements`."""
+    """Store 16 columns of a `row`, which is an address and the bytes of an element."""
     address, element_bytes = row
     if element_bytes == 4:
         store_columns(address, column, column_stop, values)
@@ -122,13 +122,13 @@ def store_values_before(
 
 @inline_function
 def load_values(matrix: FloatMatrix, row: int, column: int) -> Any:
-    """Like `load_values_before`, up to the last column of `matrix`."""
+    """Load 16 values of `matrix` as float32. Those beyond its last column are +0."""
     return load_values_before(matrix, row, column, matrix.shape[1])
 
 
 @inline_function
 def store_values(matrix: FloatMatrix, row: int, column: int, values: Any) -> None:
-    """Like `store_values_before`, up to the last column of `matrix`."""
+    """Store 16 float32 values in `matrix`, rounded to its type, up to its last column."""
     store_values_before(matrix, row, column, matrix.shape[1], values)
 
 

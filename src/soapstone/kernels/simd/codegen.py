@@ -139,7 +139,9 @@ def emit_extremum(builder: Any, element: Any, symbol: str, left: Any, right: Any
 
 def emit_conversion(context: Any, builder: Any, value: Any, source: Any, target: Any) -> Any:
     """Emit the conversion of `value` from `source` to `target`, rounding to nearest even."""
-    old, new, result = get_element(source), get_element(target), context.get_value_type(target)
+    old = get_element(source)
+    new = get_element(target)
+    result = context.get_value_type(target)
     if result == value.type:
         return value
     if isinstance(old, types.Float) and isinstance(new, types.Float):

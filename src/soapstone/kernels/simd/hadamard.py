@@ -18,7 +18,8 @@ def transform_lanes(typing: Any, vector: Any) -> Any:
     """Return the transform of the 16 lanes of `vector`."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        value, lanes = values[0], range(LANE_COUNT)
+        value = values[0]
+        lanes = range(LANE_COUNT)
         for distance in (1, 2, 4, 8):
             signs = value.type([-1.0 if lane & distance else 1.0 for lane in lanes])
             swapped = emit_shuffle(builder, value, value, [lane ^ distance for lane in lanes])

@@ -183,7 +183,7 @@ def scale_tile(typing: Any, tile: Any, scales: Any) -> Any:
 
 @intrinsic
 def add_scaled_tile(typing: Any, tile: Any, scales: Any, address: Any) -> Any:
-    """Like `scale_tile`, and add the contiguous tile at `address` with the same rounding."""
+    """Return `scale_tile` plus the contiguous tile at `address`, with one rounding."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         vectors = cgutils.unpack_tuple(builder, values[0])

@@ -85,7 +85,7 @@ def prefetch(typing: Any, address: Any) -> Any:
 
 @intrinsic
 def prefetch_for_write(typing: Any, address: Any) -> Any:
-    """Like `prefetch`, and take the line away from the caches of other cores."""
+    """Start to load the cache line at `address` in the exclusive state."""
     return _define_prefetch(is_write=True)
 
 

@@ -66,7 +66,7 @@ def emit_int8_dot_product(builder: Any, sums: Any, left: Any, right: Any) -> Any
 
 
 def emit_byte_products(builder: Any, sums: Any, unsigned: Any, signed: Any) -> Any:
-    """Like `emit_int8_dot_product` in plain instructions, if no `unsigned` byte exceeds 127."""
+    """Emit `emit_int8_dot_product` without VNNI. No `unsigned` byte may exceed 127."""
     lane_count = sums.type.count
     prefix, suffix = ("llvm.x86.avx2", "") if lane_count == 8 else ("llvm.x86.avx512", ".512")
     names = ("pmadd.ub.sw", "pmadd.wd") if lane_count == 8 else ("pmaddubs.w", "pmaddw.d")

@@ -205,7 +205,8 @@ def _emit_transposed_stores(builder: Any, target: Any, stride: Any, rows: list[A
         barrier_type = ir.FunctionType(_FLOATS, [_FLOATS])
         vectors = [builder.asm(barrier_type, "", "=v,0", [vector], False) for vector in vectors]
     for column in range(LANE_COUNT):
-        vector, first = vectors[column % 4], column & -4
+        vector = vectors[column % 4]
+        first = column & -4
         words = emit_shuffle(builder, vector, vector, range(first, first + 4))
         emit_store(builder, _emit_offset(builder, target, column, stride), words)
 

@@ -25,17 +25,26 @@ SLOT_COUNT = 32
 
 # Byte offsets in the control block. Words that different threads write have their own cache line.
 _UNCLAIMED = 0
-_ACTIVE_SLOT, FIRST_SCRATCH = 128, 136
+_ACTIVE_SLOT = 128
+FIRST_SCRATCH = 136
 RANGE_ROTATION = 144
 _UNFINISHED = 256  # The job's number times _TICKET_LIMIT, plus its unreturned tickets.
-_PENDING_COUNT, _COMPLETED_COUNT = 384, 392
-_WAKE_COUNT, _SLEEPER_COUNT, _IS_STOPPING, _IS_CALLER_ASLEEP = 512, 520, 528, 536
-_SLOTS, _SLOT_BYTES = 640, 128 + system.MAX_ARGUMENT_BYTES
+_PENDING_COUNT = 384
+_COMPLETED_COUNT = 392
+_WAKE_COUNT = 512
+_SLEEPER_COUNT = 520
+_IS_STOPPING = 528
+_IS_CALLER_ASLEEP = 536
+_SLOTS = 640
+_SLOT_BYTES = 128 + system.MAX_ARGUMENT_BYTES
 _ADAPTER, _BODY, _ITEM_COUNT, _TICKET_COUNT, _RANGE_COUNT = 0, 8, 16, 24, 32  # Within a slot.
-_STATUS, _ARGUMENTS = 64, 128
-_THREADS, _THREAD_BYTES = _SLOTS + SLOT_COUNT * _SLOT_BYTES, 256
+_STATUS = 64
+_ARGUMENTS = 128
+_THREADS = _SLOTS + SLOT_COUNT * _SLOT_BYTES
+_THREAD_BYTES = 256
 _NEXT_ITEM, _STOP_ITEM, _YIELD_TIME, _HAS_TICKET = 0, 8, 128, 136  # Within a thread's entry.
-_PROGRESS_COUNT, _WORK_TIME = 144, 152
+_PROGRESS_COUNT = 144
+_WORK_TIME = 152
 
 _TICKET_LIMIT = 1 << 16
 
@@ -200,7 +209,7 @@ def _activate_job(control: int, job_number: int) -> None:
 
 @inline_function
 def _run_ticket(control: int, scratch: int) -> None:
-    """Try to claim a ticket of the active job. Who returns the last one completes the job."""
+    """Try to claim a ticket of the active job. Returning the last one completes the job."""
     if system.atomic_add(control + _UNCLAIMED, -1) <= 0 or not _drain_ranges(control, scratch):
         return
     if system.atomic_add(control + _UNFINISHED, -1) % _TICKET_LIMIT == 1:
@@ -214,7 +223,8 @@ def _run_ticket(control: int, scratch: int) -> None:
 def serve_jobs(control: int, scratch: int, job_count: int) -> int:
     """Run items until `job_count` jobs have completed or the pool stops; return how many have."""
     previous_mode = system.exchange_float_mode(system.KERNEL_FLOAT_MODE)
-    is_caller, round_index = np.int64(get_thread_index(control, scratch) == 0), 0
+    is_caller = np.int64(get_thread_index(control, scratch) == 0)
+    round_index = 0
     while not _has_finished(control, job_count, is_caller):
         if system.atomic_load(control + _UNCLAIMED) > 0:
             _run_ticket(control, scratch)

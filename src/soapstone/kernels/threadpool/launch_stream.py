@@ -7,19 +7,19 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from soapstone.kernels.threadpool.pool import Job, Launch, record_launches
+from soapstone.kernels.threadpool.pool import Launch, PoolJob, record_launches
 
 
 class LaunchStream:
     """One thread's launches. Each starts after the previous one has ended."""
 
     def __init__(self) -> None:
-        self._jobs: deque[tuple[Job, list[Callable[[], object]]]] = deque()
+        self._jobs: deque[tuple[PoolJob, list[Callable[[], object]]]] = deque()
         self._result = 0
 
     def start_launch(self, launch: Launch) -> None:
         """Start `launch`. Its arrays are in use until `finish_launches`, or a callback after it."""
-        if type(launch) is not Job or launch.pool.thread_count == 1:
+        if type(launch) is not PoolJob or launch.pool.thread_count == 1:
             self.finish_launches()
             self._result |= launch()
             return

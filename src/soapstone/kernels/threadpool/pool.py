@@ -68,7 +68,10 @@ def _compile_native(function: Callable[..., Any]) -> Any:
 
 @functools.cache
 def _compile_launcher(argument_types: tuple[Any, ...]) -> Any:
-    """The result keeps the GIL: it never blocks, and another thread might hold the GIL for long."""
+    """Return `submit_job`, compiled for `argument_types`.
+
+    It does not release the GIL: it never blocks, and reacquiring the GIL could take long.
+    """
     parameter_types = (*[types.int64] * 7, types.Tuple(argument_types))
     return compile_function(
         dispatch.submit_job, parameter_types, is_python_callable=True, releases_gil=False
@@ -81,13 +84,13 @@ def load_pool() -> None:
         _compile_native(function)
 
 
-class Pool:
+class ThreadPool:
     """A control block, scratch memory and `thread_count - 1` threads that assist the caller."""
 
     def __init__(self, thread_count: int, cores: Sequence[int] | None = None) -> None:
         self.thread_count = thread_count
         self._caller_core = cores[0] if cores else None
-        self._started_jobs: deque[Job] = deque()
+        self._started_jobs: deque[PoolJob] = deque()
         self._job_count = 0
         self._serve_jobs = _compile_native(dispatch.serve_jobs).entry_point
         self._lock = threading.Lock()
@@ -139,18 +142,19 @@ class Pool:
         """Make thread i start on the items of thread i + `rotation`."""
         self._control_words[dispatch.RANGE_ROTATION // 8] = rotation
 
-    def start_job(self, job: "Job") -> None:
-        """Queue `job` behind the started ones. If the ring is full, first work off half of it."""
+    def start_job(self, job: "PoolJob") -> None:
+        """Queue `job` behind the started ones. If the ring is full, first complete half of it."""
         with self._lock:
             if len(self._started_jobs) == dispatch.SLOT_COUNT:
                 self._complete_jobs(self._job_count - dispatch.SLOT_COUNT // 2)
-            job.number, job.status = self._job_count, None
+            job.number = self._job_count
+            job.status = None
             completed_count = job.submit(job.number, job.arguments)
             self._job_count += 1
             self._started_jobs.append(job)
             self._read_statuses(completed_count)
 
-    def finish_job(self, job: "Job") -> None:
+    def finish_job(self, job: "PoolJob") -> None:
         """Take part in the started jobs until `job` has ended."""
         with self._lock:
             self._complete_jobs(job.number + 1)
@@ -177,15 +181,15 @@ class _State:
     """The process's pool and each thread's serial pool."""
 
     def __init__(self) -> None:
-        self.pool: Pool | None = None
+        self.pool: ThreadPool | None = None
         self.local = threading.local()
 
-    def get_shared_pool(self) -> Pool | None:
+    def get_shared_pool(self) -> ThreadPool | None:
         return None if hasattr(self.local, "is_serial") else self.pool
 
-    def get_serial_pool(self) -> Pool:
+    def get_serial_pool(self) -> ThreadPool:
         if not hasattr(self.local, "pool"):
-            self.local.pool = Pool(1)
+            self.local.pool = ThreadPool(1)
         return self.local.pool
 
 
@@ -201,8 +205,9 @@ def start_threads(thread_count: int, cores: Sequence[int] | None = None) -> None
     """
     if thread_count < 1:
         raise ValueError(f"thread_count must be at least 1, got {thread_count}")
-    pool = Pool(thread_count, cores) if thread_count > 1 else None
-    previous, _state.pool = _state.pool, pool
+    pool = ThreadPool(thread_count, cores) if thread_count > 1 else None
+    previous = _state.pool
+    _state.pool = pool
     if previous:
         previous.stop_threads()
 
@@ -216,12 +221,12 @@ def get_thread_count() -> int:
     return pool.thread_count if pool else 1
 
 
-def get_pool() -> Pool:
+def get_pool() -> ThreadPool:
     """Return the pool, for a kernel whose items share scratch memory."""
     return _state.get_shared_pool() or _state.get_serial_pool()
 
 
-def list_pools() -> list[Pool]:
+def list_pools() -> list[ThreadPool]:
     """Return the pools that run the calling thread's kernels."""
     return list({get_pool(), _state.get_serial_pool()})
 
@@ -274,11 +279,11 @@ def submit_launch(launch: Launch) -> int:
 
 
 @dataclass(slots=True)
-class Job:
+class PoolJob:
     """The launch of the kernel `name` on `pool`, which sets `status` when the job has ended."""
 
     name: str
-    pool: Pool
+    pool: ThreadPool
     submit: Callable[[int, tuple[Any, ...]], int]
     arguments: tuple[Any, ...]
     number: int = 0
@@ -334,21 +339,26 @@ class Kernel:
         return self.run_on(pool, item_count, arguments)
 
     def run_in_order(self, item_count: int, *arguments: Any) -> int:
-        """Like `run`, but no item starts before all earlier ones have, so it may wait for them."""
+        """Run the items, starting them in index order, so that one may wait for earlier ones."""
         return self.run_on(get_pool(), item_count, arguments, is_ordered=True)
 
     def run_serial(self, item_count: int, *arguments: Any) -> int:
-        """Like `run`, in order on the calling thread. Safe on any thread while the pool is busy."""
+        """Run the items in order on the calling thread. Any thread may call this at any time."""
         return self._build_launch(_state.get_serial_pool(), item_count, arguments, True)()
 
     def run_on(
-        self, pool: Pool, item_count: int, arguments: tuple[Any, ...], *, is_ordered: bool = False
+        self,
+        pool: ThreadPool,
+        item_count: int,
+        arguments: tuple[Any, ...],
+        *,
+        is_ordered: bool = False,
     ) -> int:
-        """Like `run` or `run_in_order`, on the result of `get_pool`."""
+        """Run the items on `pool`, a result of `get_pool`, and in order if `is_ordered`."""
         return submit_launch(self._build_launch(pool, item_count, arguments, is_ordered))
 
     def _build_launch(
-        self, pool: Pool, item_count: int, arguments: tuple[Any, ...], is_ordered: bool
+        self, pool: ThreadPool, item_count: int, arguments: tuple[Any, ...], is_ordered: bool
     ) -> Launch:
         self._check_arrays(arguments)
         if item_count <= 0:
@@ -358,7 +368,7 @@ class Kernel:
         ticket_count = min(item_count, pool.thread_count)
         counts = item_count, ticket_count, 1 if is_ordered else ticket_count
         launch = functools.partial(self.load(), pool.control, *counts)
-        return Job(self.name, pool, launch, arguments)
+        return PoolJob(self.name, pool, launch, arguments)
 
     def _erase_float_types(self, arguments: tuple[Any, ...]) -> tuple[Any, ...]:
         """Return `arguments` with each `FloatMatrix` as bytes, whose column stride is its type."""
