@@ -67,7 +67,7 @@ def log_wrong_coefficients(flag_path, is_once=False):
 
 def skip_replay():
     """Commit logs without a replay, as the releases with format versions 1 and 2 did."""
-    wrap_function(writer.StateWriter, "_replay_chains", lambda *_: ())
+    wrap_function(writer.StateWriter, "_request_replay", lambda *_: None)
 
 
 def test_a_step_whose_log_fails_replay_is_not_committed(launcher, tmp_path):

@@ -122,11 +122,15 @@ def test_progress_rises_while_a_holder_replays_the_log(worker, tmp_path, monkeyp
     with closing(stores.ServedStore(tmp_path / "a")) as store:
         store.apply_fence(1)
         holders = {store.name: store.address}
-        with closing(StateWriter(stores.JOB_ID, states, holders, stores.SECRET)) as writer:
+        writer = StateWriter(
+            stores.JOB_ID, states, holders, stores.SECRET, replaying_holder=store.name
+        )
+        with closing(writer):
             worker._writer = writer
             writer.write_state(key, {})
             start_count = worker._count_progress()
-            writer._replay_chains(store.name, key, list(states))
+            writer._request_replay(key, list(states))
+            writer._finish_replays(key)
     assert worker._count_progress() - start_count >= len(states)
 
 

@@ -1,8 +1,7 @@
 """Streams an owner's chunks from live memory to the stores of their holders."""
 
-import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,10 +14,11 @@ from soapstone.spec.errors import CorruptionError
 from soapstone.storage import messages
 from soapstone.storage.chain import LoggedUpdate, compute_checksum
 from soapstone.storage.errors import StoreWriteError
+from soapstone.storage.holder_connection import HolderConnection
 from soapstone.storage.packed_gradients import iterate_records, measure_link_bytes
 from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.address import Address
-from soapstone.transport.connection import Connection, open_connection
+from soapstone.transport.connection import open_connection
 from soapstone.transport.frames import cast_to_bytes
 
 
@@ -37,15 +37,21 @@ class StateWriter:
     """Writes the current content of `states`, by chunk number, to each store in `holders`.
 
     One thread sends each piece to every store in turn, so it reads memory once, and the socket
-    buffers keep all stores busy. After a StoreWriteError the writer is unusable. The last
-    write sent `sent_bytes` to each store, and spent `holder_seconds[holder]` on its connection.
-    That store's disk took `disk_seconds[holder]`.
-    `base_key` is the stored state that `states` were loaded from, whose chains it may extend.
+    buffers keep all stores busy. After an exception the writer is unusable.
 
-    `verify_chunks` gets the numbers of a segment's chunks after their memory was last read. If it
-    raises, no store keeps the segment. The store `replaying_holder` replays each extended chain.
-    The others have the same links, as their checksums show. `wait_for_turn` precedes the work on
-    each piece, and may block for less than the stores' timeout. `stream` selects the replayer.
+    Args:
+        base_key: The stored state that `states` were loaded from, whose chains they may extend.
+        verify_chunks: Called with the chunk numbers of a segment after their memory was last read.
+            If it raises, no store keeps the segment.
+        replaying_holder: The store that replays each extended chain, while the next segment is
+            written. The other stores have the same links, as their checksums show.
+        wait_for_turn: Called before the work on each piece. It may block for less than the
+            stores' timeout.
+        stream: The index of the replayer in `replaying_holder`.
+
+    Attributes:
+        sent_bytes: The bytes that the last write sent to each store.
+        disk_seconds: The time that each holder's disk took for the last write.
     """
 
     def __init__(
@@ -61,19 +67,29 @@ class StateWriter:
         wait_for_turn: Callable[[], None] = lambda: None,
         stream: int = 0,
     ) -> None:
-        self._stream = stream
-        self._wait_for_turn = wait_for_turn
-        self._replaying_holder = replaying_holder
-        self._verify_chunks = verify_chunks
-        self.progress_count = self.sent_bytes = 0
-        self.holder_seconds: dict[str, float] = {}
+        def create_connection(holder: str) -> HolderConnection:
+            arguments = holders[holder], secret, messages.STORE_LABEL, timeout_seconds
+            return HolderConnection(holder, partial(open_connection, *arguments))
+
+        self.progress_count = 0
+        self.sent_bytes = 0
         self.disk_seconds: dict[str, float] = {}
-        self._job_id, self._holders, self._base_key = job_id, holders, base_key
-        self._secret, self._timeout_seconds = secret, timeout_seconds
-        self._connections: dict[str, Connection] = {}
+        self._job_id = job_id
         self._states = dict(sorted(states.items()))
+        self._base_key = base_key
+        self._verify_chunks = verify_chunks
+        self._wait_for_turn = wait_for_turn
+        self._stream = stream
+        self._connections = list(map(create_connection, holders))
+        self._replay_connection = create_connection(replaying_holder) if replaying_holder else None
+        self._pending_replay_count = 0
         self._batch: list[memoryview] = []
         self._batch_bytes = 0
+
+    @property
+    def holder_seconds(self) -> dict[str, float]:
+        """The time that the last write spent on each holder's connection, without the replay."""
+        return {connection.holder: connection.busy_seconds for connection in self._connections}
 
     def write_state(
         self,
@@ -87,15 +103,20 @@ class StateWriter:
         whose chain a store reports as broken. `groups` divide the chunks into files, which a store
         deletes separately. Raises CorruptionError if a chain replays to another state.
         """
-        self.sent_bytes, self.holder_seconds = 0, dict.fromkeys(self._holders, 0.0)
-        self.disk_seconds = dict.fromkeys(self._holders, 0.0)
-        digests, broken = [], set[int]()
-        for numbers in groups or [self._states]:
+        self.sent_bytes = 0
+        for connection in self._connections:
+            connection.busy_seconds = 0.0
+            self.disk_seconds[connection.holder] = 0.0
+        digests = []
+        broken = set[int]()
+        # A group without gradients needs no replay, so writing it last hides the others' replays.
+        segments = map(list, groups or [self._states])
+        for numbers in sorted(segments, key=gradients.keys().isdisjoint):
             digest, replies = self._write_segment(key, numbers, gradients)
             digests.append(digest)
             broken.update(*(reply.broken_chunks for reply in replies))
-        if self._replaying_holder and (numbers := sorted(gradients.keys() - broken)):
-            broken.update(self._replay_chains(self._replaying_holder, key, numbers))
+            self._request_replay(key, [n for n in numbers if n in gradients and n not in broken])
+        broken.update(self._finish_replays(key))
         if broken:
             _, replies = self._write_segment(key, sorted(broken), {})
         for reply in replies:
@@ -105,7 +126,7 @@ class StateWriter:
 
     def close(self) -> None:
         """Close the connections."""
-        for connection in self._connections.values():
+        for connection in filter(None, [*self._connections, self._replay_connection]):
             connection.close()
 
     def _write_segment(
@@ -127,25 +148,32 @@ class StateWriter:
         self._send_batch()
         self._verify_chunks([link.number for link in links])
         self._send_message(messages.SegmentEnd(sum_digests(checksums)))
-        return sum_digests(digests), list(map(self._receive_reply, self._holders))
+        return sum_digests(digests), list(map(self._receive_reply, self._connections))
 
-    def _replay_chains(self, holder: str, key: StateKey, numbers: list[int]) -> tuple[int, ...]:
-        """Return the chunks whose chains `holder` found broken. This is no part of its seconds."""
-        write_seconds = self.holder_seconds[holder]
-        reply_type = messages.ChainChecked | messages.ChainsReplayed | messages.Failure
-        with self._use_connection(holder) as connection:
-            connection.send(messages.ReplayChains(self._job_id, key, tuple(numbers), self._stream))
-            while isinstance(reply := connection.receive(reply_type), messages.ChainChecked):
-                self.progress_count += 1
-        self.holder_seconds[holder] = write_seconds
-        if not isinstance(reply, messages.ChainsReplayed):
-            raise StoreWriteError(holder, reply.reason)
-        if reply.wrong_chunks:
-            raise CorruptionError(
-                f"the redo log of chunk {reply.wrong_chunks[0]} at step {key.step} replays to "
-                f"another state on node {holder}"
-            )
-        return reply.broken_chunks
+    def _request_replay(self, key: StateKey, numbers: list[int]) -> None:
+        """Start the replay of the stored chains `numbers`, without waiting for its result."""
+        if self._replay_connection and numbers:
+            request = messages.ReplayChains(self._job_id, key, tuple(numbers), self._stream)
+            self._replay_connection.send_message(request)
+            self._pending_replay_count += 1
+
+    def _finish_replays(self, key: StateKey) -> list[int]:
+        """Wait for the requested replays, and return the chunks whose chains are broken."""
+        connection = self._replay_connection
+        broken: list[int] = []
+        while connection and self._pending_replay_count:
+            reply = connection.receive_reply(messages.ChainChecked | messages.ChainsReplayed)
+            self.progress_count += 1
+            if isinstance(reply, messages.ChainChecked):
+                continue
+            self._pending_replay_count -= 1
+            if reply.wrong_chunks:
+                raise CorruptionError(
+                    f"the redo log of chunk {reply.wrong_chunks[0]} at step {key.step} replays to "
+                    f"another state on node {connection.holder}"
+                )
+            broken += reply.broken_chunks
+        return broken
 
     def _build_link(
         self, number: int, step: int, gradient: AppliedGradient | None
@@ -185,46 +213,21 @@ class StateWriter:
 
     def _send_batch(self) -> None:
         self._wait_for_turn()
-        for holder in self._holders:
-            with self._use_connection(holder) as connection:
-                connection.send_buffers(self._batch)
+        for connection in self._connections:
+            connection.send_buffers(self._batch)
         self.progress_count += self._batch_bytes
         self.sent_bytes += self._batch_bytes
-        self._batch, self._batch_bytes = [], 0
+        self._batch = []
+        self._batch_bytes = 0
 
-    def _send_message(self, message: Any) -> None:
-        for holder in self._holders:
-            with self._use_connection(holder) as connection:
-                connection.send(message)
+    def _send_message(self, message: messages.StoreMessage) -> None:
+        for connection in self._connections:
+            connection.send_message(message)
 
-    def _receive_reply(self, holder: str) -> messages.SegmentStored:
-        with self._use_connection(holder) as connection:
-            reply = connection.receive(messages.SegmentStored | messages.Failure)
-        if isinstance(reply, messages.Failure):
-            raise StoreWriteError(holder, reply.reason)
-        self.disk_seconds[holder] += reply.disk_seconds
+    def _receive_reply(self, connection: HolderConnection) -> messages.SegmentStored:
+        reply: messages.SegmentStored = connection.receive_reply(messages.SegmentStored)
+        self.disk_seconds[connection.holder] += reply.disk_seconds
         return reply
-
-    @contextmanager
-    def _use_connection(self, holder: str) -> Iterator[Connection]:
-        try:
-            if holder not in self._connections:
-                self._connections[holder] = open_connection(
-                    self._holders[holder], self._secret, messages.STORE_LABEL, self._timeout_seconds
-                )
-            start_time = time.perf_counter()
-            yield self._connections[holder]
-            self.holder_seconds[holder] += time.perf_counter() - start_time
-        except OSError as error:
-            raise StoreWriteError(holder, self._read_refusal(holder) or error) from error
-
-    def _read_refusal(self, holder: str) -> str | None:
-        """Return the reason that a store sent before it closed the connection, if any."""
-        if connection := self._connections.get(holder):
-            with suppress(OSError):
-                connection.socket.setblocking(False)
-                return connection.receive(messages.Failure).reason
-        return None
 
 
 def _cut_pieces(buffers: Iterable[Any]) -> Iterator[memoryview]:
