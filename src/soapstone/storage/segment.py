@@ -36,8 +36,8 @@ from soapstone.storage.errors import CorruptDataError, DiskError, ReadError
 from soapstone.storage.ledger import SegmentId
 from soapstone.transport.frames import MAX_MESSAGE_BYTES
 
-# A piece of this size is hashed while it is still in the L2 cache.
-PIECE_BYTES = 512 << 10
+# A piece is hashed while it is still in the cache. Smaller ones would take the GIL more often.
+PIECE_BYTES = 1 << 20
 
 _FILE_NAME = re.compile(r"(\d+)-(\d+)-(\d+)\.segment")
 

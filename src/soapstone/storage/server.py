@@ -24,6 +24,7 @@ from soapstone.storage import messages
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.deletion_barrier import DeletionBarrier
+from soapstone.storage.disk import allocate_buffer
 from soapstone.storage.errors import StoreError
 from soapstone.storage.replay_check import ChainChecker
 from soapstone.storage.replayer import ChildFactory, Replayer, start_interpreter
@@ -190,6 +191,8 @@ class StoreServer:
 
     def _receive_segment(self, connection: Connection, request: messages.WriteSegment) -> None:
         job_id, key = request.job_id, request.key
+        if connection.ciphertext_buffer is None:
+            connection.ciphertext_buffer = allocate_buffer(PIECE_BYTES)
         before_write = DeletionBarrier(self._store, job_id, key).wait_for_space
         with self._store.write_segment(job_id, key.generation, key, before_write) as writer:
             total_bytes = sum(link.byte_count for link in request.links)

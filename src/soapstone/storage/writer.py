@@ -13,12 +13,13 @@ from soapstone.protocol.checkpoint import StateKey
 from soapstone.spec.errors import CorruptionError
 from soapstone.storage import messages
 from soapstone.storage.chain import LoggedUpdate, compute_checksum
+from soapstone.storage.disk import allocate_buffer
 from soapstone.storage.errors import StoreWriteError
 from soapstone.storage.holder_connection import HolderConnection
 from soapstone.storage.packed_gradients import iterate_records, measure_link_bytes
 from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.address import Address
-from soapstone.transport.connection import open_connection
+from soapstone.transport.connection import Connection, open_connection
 from soapstone.transport.frames import cast_to_bytes
 
 
@@ -67,9 +68,16 @@ class StateWriter:
         wait_for_turn: Callable[[], None] = lambda: None,
         stream: int = 0,
     ) -> None:
+        ciphertext_buffer = allocate_buffer(PIECE_BYTES)
+
+        def connect(holder: str) -> Connection:
+            address = holders[holder]
+            connection = open_connection(address, secret, messages.STORE_LABEL, timeout_seconds)
+            connection.ciphertext_buffer = ciphertext_buffer
+            return connection
+
         def create_connection(holder: str) -> HolderConnection:
-            arguments = holders[holder], secret, messages.STORE_LABEL, timeout_seconds
-            return HolderConnection(holder, partial(open_connection, *arguments))
+            return HolderConnection(holder, partial(connect, holder))
 
         self.progress_count = 0
         self.sent_bytes = 0
@@ -205,11 +213,11 @@ class StateWriter:
 
     def _send_pieces(self, buffers: Iterable[Any]) -> Iterator[memoryview]:
         for piece in _cut_pieces(buffers):
+            if self._batch_bytes + len(piece) > PIECE_BYTES:
+                self._send_batch()
             yield piece
             self._batch.append(piece)
             self._batch_bytes += len(piece)
-            if self._batch_bytes >= PIECE_BYTES:
-                self._send_batch()
 
     def _send_batch(self) -> None:
         self._wait_for_turn()

@@ -22,10 +22,15 @@ from soapstone.transport.encryption import (
 
 
 class Connection:
-    """A stream socket. Its timeout applies to each system call, so it bounds lack of progress."""
+    """A stream socket. Its timeout applies to each system call, so it bounds lack of progress.
+
+    The ciphertext of unframed bytes passes through `ciphertext_buffer`, or else through a temporary
+    buffer of `PIECE_BYTES`. A larger one takes the GIL less often (journal/commit-phases.md).
+    """
 
     def __init__(self, stream: socket.socket) -> None:
         self.socket = stream
+        self.ciphertext_buffer: memoryview | None = None
         self.ciphers: Ciphers | None = None  # None on a socket pair.
 
     def send(self, message: object) -> None:
@@ -40,9 +45,10 @@ class Connection:
             return
         encryptor = self.ciphers.outgoing
         views = frames.cast_to_bytes(buffers)
+        ciphertext = self._get_ciphertext_buffer(views)
         while views:
-            max_bytes = min(PIECE_BYTES, MAX_RECORD_BYTES - encryptor.payload_bytes)
-            self._send_bytes(encryptor.encrypt_payload(views, max_bytes))
+            piece = ciphertext[: MAX_RECORD_BYTES - encryptor.payload_bytes]
+            self._send_bytes([piece[: encryptor.encrypt_payload_into(views, piece)]])
             if encryptor.payload_bytes == MAX_RECORD_BYTES:
                 self._send_bytes([encryptor.finish_payload()])
 
@@ -124,13 +130,17 @@ class Connection:
 
     def _decrypt_into(self, buffer: Any, decryptor: Decryptor) -> None:
         views = frames.cast_to_bytes([buffer])
-        ciphertext = memoryview(bytearray(min(PIECE_BYTES, sum(map(len, views)))))
+        ciphertext = self._get_ciphertext_buffer(views)
         while views:
             piece = ciphertext[: min(len(views[0]), MAX_RECORD_BYTES - decryptor.payload_bytes)]
             self._fill_buffer(piece)
             decryptor.decrypt_payload(piece, views)
             if decryptor.payload_bytes == MAX_RECORD_BYTES:
                 decryptor.verify_payload(self._read_exactly(TAG_BYTES))
+
+    def _get_ciphertext_buffer(self, views: list[memoryview]) -> memoryview:
+        byte_count = min(PIECE_BYTES, sum(map(len, views)))
+        return self.ciphertext_buffer or memoryview(bytearray(byte_count))
 
     def _read_exactly(self, byte_count: int) -> bytearray:
         data = bytearray(byte_count)

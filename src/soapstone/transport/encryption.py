@@ -55,11 +55,19 @@ class Encryptor:
 
     def encrypt_payload(self, buffers: list[memoryview], max_bytes: int) -> list[bytes]:
         """Return the ciphertext of up to `max_bytes` of `buffers`, and remove those from it."""
-        if self._context is None:
-            self._context = _create_cipher(self._key, next(self._nonces)).encryptor()
-        parts = [self._context.update(view) for view in _take_views(buffers, max_bytes)]
+        context = self._open_payload()
+        parts = [context.update(view) for view in _take_views(buffers, max_bytes)]
         self.payload_bytes += sum(map(len, parts))
         return parts
+
+    def encrypt_payload_into(self, buffers: list[memoryview], output: memoryview) -> int:
+        """Return how many bytes of `buffers` were encrypted into `output`, and removed from it."""
+        context = self._open_payload()
+        offset = 0
+        for view in _take_views(buffers, len(output)):
+            offset += context.update_into(view, output[offset:])
+        self.payload_bytes += offset
+        return offset
 
     def finish_payload(self) -> bytes:
         """Return the tag of the unfinished payload, or no bytes if there is none."""
@@ -70,6 +78,11 @@ class Encryptor:
         self.payload_bytes = 0
         context.finalize()
         return context.tag
+
+    def _open_payload(self) -> AEADEncryptionContext:
+        if self._context is None:
+            self._context = _create_cipher(self._key, next(self._nonces)).encryptor()
+        return self._context
 
 
 class Decryptor:
