@@ -155,6 +155,14 @@ def compute_checksums(arrays: Iterable[NDArray[Any]]) -> list[int]:
     return _sum_entries(map(_build_entry, arrays), False, False)
 
 
+def compute_checksums_serially(arrays: Iterable[NDArray[Any]]) -> list[int]:
+    """Return `compute_checksum` of each of `arrays`, from one launch. Any thread may call this."""
+    entries = list(map(_build_entry, arrays))
+    checksums = np.zeros(len(entries), np.int64)
+    _add_elements.run_serial(*build_table(entries), checksums, False, False)
+    return list(map(int, checksums))
+
+
 def copy_with_checksums(pairs: Sequence[tuple[Float32Matrix, NDArray[Any]]]) -> list[int]:
     """Return the checksum that each target must have, and copy its source to it, on the pool.
 

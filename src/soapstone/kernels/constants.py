@@ -31,9 +31,14 @@ PACKED_BLOCK_SIZE = 64
 """Consecutive integers that `integers.pack_integers` stores with one bit width."""
 
 
+def count_blocks(element_count: int) -> int:
+    """Return the number of blocks of `PACKED_BLOCK_SIZE` that cover `element_count` elements."""
+    return -(-element_count // PACKED_BLOCK_SIZE)
+
+
 def get_max_packed_bytes(row_count: int, column_count: int, item_bytes: int = 8) -> int:
     """Return the buffer size that `integers.pack_integers` needs for a matrix of this shape."""
-    return -(-row_count * column_count // PACKED_BLOCK_SIZE) * (1 + item_bytes * PACKED_BLOCK_SIZE)
+    return count_blocks(row_count * column_count) * (1 + item_bytes * PACKED_BLOCK_SIZE)
 
 
 def get_max_delta_bytes(row_count: int, column_count: int, item_bytes: int) -> int:

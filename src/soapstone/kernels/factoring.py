@@ -11,8 +11,20 @@ from typing import Any
 import numpy as np
 
 from soapstone.kernels import simd
-from soapstone.kernels.constants import LANE_COUNT, PACKED_BLOCK_SIZE
-from soapstone.kernels.jit.compiler import Float32Array, Int32Array, UInt8Array, inline_function
+from soapstone.kernels.constants import (
+    LANE_COUNT,
+    PACKED_BLOCK_SIZE,
+    count_blocks,
+    get_max_packed_bytes,
+)
+from soapstone.kernels.integers import pack_blocks
+from soapstone.kernels.jit.compiler import (
+    Float32Array,
+    Int32Array,
+    Int32Matrix,
+    UInt8Array,
+    inline_function,
+)
 from soapstone.kernels.rowwise.rows import load_columns, store_columns
 from soapstone.kernels.threadpool.pool import kernel
 
@@ -66,9 +78,9 @@ def _restore_vector(integers: Any, exponent: int, unit: float) -> Any:
 
 @inline_function
 def _write_block(
-    integers: Int32Array, values: Float32Array, start: int, exponent: int, unit: float
+    address: int, values: Float32Array, start: int, exponent: int, unit: float
 ) -> bool:
-    """Write the block's integers for `exponent`, and return whether they restore its values."""
+    """Write the block's integers into the array at `address`. Return whether they are exact."""
     differences = simd.broadcast(np.int32, 0)
     for index in range(start, start + PACKED_BLOCK_SIZE, LANE_COUNT):
         bits = simd.bitcast(np.int32, load_columns(simd.get_address(values), index, len(values)))
@@ -79,25 +91,27 @@ def _write_block(
             )
             results = simd.convert(np.int32, multiples * _get_power(_MAX_EXPONENT + 1 - exponent))
         differences |= bits ^ simd.bitcast(np.int32, _restore_vector(results, exponent, unit))
-        simd.store_masked(simd.get_address(integers) + 4 * index, results, len(values) - index)
+        simd.store_masked(address + 4 * index, results, len(values) - index)
     return not simd.any_lane(differences != 0)
 
 
 @kernel
-def _factor_blocks(
+def _pack_values(
     item: int,
     scratch: int,
-    integers: Int32Array,
-    exponents: UInt8Array,
+    packed: UInt8Array,
+    integers: Int32Matrix,
     values: Float32Array,
     unit: float,
-) -> None:
-    for block in range(len(exponents)):
+) -> int:
+    block_count = (len(values) + PACKED_BLOCK_SIZE - 1) // PACKED_BLOCK_SIZE
+    for block in range(block_count):
         start = block * PACKED_BLOCK_SIZE
         exponent = _find_exponent(values, start, np.float32(1 / unit))
-        while not _write_block(integers, values, start, exponent, unit):
+        while not _write_block(simd.get_row_address(integers, 0), values, start, exponent, unit):
             exponent = _RAW_EXPONENT
-        exponents[block] = exponent
+        packed[block] = exponent
+    return pack_blocks(scratch, packed[block_count:], integers, np.uint32, 4, False)[0]
 
 
 @kernel
@@ -117,23 +131,22 @@ def _restore_blocks(
         store_columns(simd.get_address(values), index, len(values), restored)
 
 
-def _check_lengths(values: Float32Array, integers: Int32Array, exponents: UInt8Array) -> None:
-    expected = (len(values), -(-len(values) // PACKED_BLOCK_SIZE))
-    if (actual := (len(integers), len(exponents))) != expected:
-        raise ValueError(f"(integers, exponents) have lengths {actual}, expected {expected}")
+def pack_values(packed: UInt8Array, values: Float32Array, unit: float) -> int:
+    """Write an exponent for each block of `values` to `packed`, and then the packed integers.
 
-
-def factor_values(
-    integers: Int32Array, exponents: UInt8Array, values: Float32Array, unit: float
-) -> None:
-    """Write an integer for each of `values`, and an exponent for each block of them."""
-    _check_lengths(values, integers, exponents)
-    _factor_blocks.run_serial(1, integers, exponents, values, unit)
+    Return the size of the latter, which have the format of `integers.pack_integers`.
+    """
+    required_bytes = count_blocks(len(values)) + get_max_packed_bytes(1, len(values), 4)
+    if len(packed) < required_bytes:
+        raise ValueError(f"packed has {len(packed)} bytes, expected at least {required_bytes}")
+    return _pack_values.run_serial(1, packed, np.empty((1, len(values)), np.int32), values, unit)
 
 
 def restore_values(
     values: Float32Array, integers: Int32Array, exponents: UInt8Array, unit: float
 ) -> None:
-    """Write the `values` for which `factor_values` gave `integers` and `exponents`."""
-    _check_lengths(values, integers, exponents)
+    """Write the `values` for which `pack_values` gave `integers` and `exponents`."""
+    expected = (len(values), count_blocks(len(values)))
+    if (actual := (len(integers), len(exponents))) != expected:
+        raise ValueError(f"(integers, exponents) have lengths {actual}, expected {expected}")
     _restore_blocks.run_serial(1, values, integers, exponents, unit)

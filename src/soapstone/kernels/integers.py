@@ -113,7 +113,7 @@ def _read_planes(planes: int, first: int, unsigned: Any, bit_width: int) -> Any:
 
 
 @inline_function
-def _pack_blocks(
+def pack_blocks(
     scratch: int, packed: UInt8Array, matrix: Any, unsigned: Any, item_bytes: int, clears: bool
 ) -> tuple[int, int]:
     """Return the fields of `Packing`."""
@@ -189,7 +189,7 @@ def _pack_int32(
     results: Int64Array,
     clears: bool,
 ) -> None:
-    results[0], results[1] = _pack_blocks(scratch, packed, matrix, np.uint32, 4, clears)
+    results[0], results[1] = pack_blocks(scratch, packed, matrix, np.uint32, 4, clears)
 
 
 @kernel
@@ -201,7 +201,7 @@ def _pack_int64(
     results: Int64Array,
     clears: bool,
 ) -> None:
-    results[0], results[1] = _pack_blocks(scratch, packed, matrix, np.uint64, 8, clears)
+    results[0], results[1] = pack_blocks(scratch, packed, matrix, np.uint64, 8, clears)
 
 
 @kernel

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.kernels.constants import PACKED_BLOCK_SIZE, get_max_packed_bytes
+from soapstone.kernels.constants import count_blocks, get_max_packed_bytes
 
 _RECORD_ELEMENTS = 1 << 17
 _HEADER = struct.Struct("<dI")
@@ -37,16 +37,13 @@ def measure_link_bytes(values: Gradient, unit: float) -> int:
 
 def iterate_records(values: Gradient, unit: float) -> Iterator[memoryview]:
     """Yield the records of the packed link for `values`, each in memory of its own."""
-    from soapstone.kernels.factoring import factor_values
-    from soapstone.kernels.integers import pack_integers
+    from soapstone.kernels.factoring import pack_values
 
     for start in range(0, len(values), _RECORD_ELEMENTS):
         part = values[start : start + _RECORD_ELEMENTS]
-        integer_offset = _HEADER.size + _count_blocks(len(part))
+        integer_offset = _HEADER.size + count_blocks(len(part))
         record = np.empty(integer_offset + get_max_packed_bytes(1, len(part), 4), np.uint8)
-        integers = np.empty(len(part), np.int32)
-        factor_values(integers, record[_HEADER.size : integer_offset], part, unit)
-        byte_count, _ = pack_integers(record[integer_offset:], integers.reshape(1, -1))
+        byte_count = pack_values(record[_HEADER.size :], part, unit)
         _HEADER.pack_into(record.data, 0, unit, byte_count)
         yield record[: integer_offset + byte_count].data
 
@@ -88,12 +85,8 @@ def _unpack_record(values: Gradient, read_bytes: Callable[[int], NDArray[np.uint
     from soapstone.kernels.factoring import restore_values
     from soapstone.kernels.integers import add_packed_integers
 
-    head = read_bytes(_HEADER.size + _count_blocks(len(values)))
+    head = read_bytes(_HEADER.size + count_blocks(len(values)))
     unit, byte_count = _HEADER.unpack_from(head.data)
     integers = np.zeros(len(values), np.int32)
     add_packed_integers(integers.reshape(1, -1), read_bytes(byte_count))
     restore_values(values, integers, head[_HEADER.size :], unit)
-
-
-def _count_blocks(element_count: int) -> int:
-    return -(-element_count // PACKED_BLOCK_SIZE)

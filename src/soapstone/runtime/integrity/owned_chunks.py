@@ -1,6 +1,7 @@
 """Checksums of an owner's weights, moments and mean gradients, and the check of their update."""
 
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -10,7 +11,11 @@ from soapstone.failpoints import reach_failpoint
 from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.graph import Graph
 from soapstone.kernels.array_tables import group_entries
-from soapstone.kernels.checksums import compute_checksum, compute_checksums
+from soapstone.kernels.checksums import (
+    compute_checksum,
+    compute_checksums,
+    compute_checksums_serially,
+)
 from soapstone.kernels.rowwise.adamw import (
     UPDATE_CHECKSUM_COUNT,
     ChunkUpdate,
@@ -72,10 +77,12 @@ class OwnedChunkCheck(IntegrityCheck):
 
     def verify_chunks(self, numbers: Iterable[int], *, includes_gradients: bool) -> None:
         """Raise CorruptionError if the chunks `numbers` have changed. Any thread may call this."""
-        for number in numbers:
-            arrays = self._arrays[number][: _STATE_ARRAY_COUNT + includes_gradients]
-            for column, array in enumerate(arrays):
-                if compute_checksum(array) != self._checksums[self._rows[number], column]:
+        columns = range(_STATE_ARRAY_COUNT + includes_gradients)
+        for group in group_entries(numbers, lambda number: len(self._arrays[number][0])):
+            keys = list(product(group, columns))
+            checksums = compute_checksums_serially(self._arrays[n][column] for n, column in keys)
+            for (number, column), checksum in zip(keys, checksums, strict=True):
+                if checksum != self._checksums[self._rows[number], column]:
                     raise self._build_error(number, column)
 
     def verify_multipliers(self, expected: Mapping[int, NDArray[np.float32]]) -> None:
