@@ -16,7 +16,6 @@ EXCEPTION_STATUS = 1 << 62
 """The status bit of a work item that raised an exception."""
 
 MAX_ARGUMENT_BYTES = 1920
-CPU_MASK_BYTES = 1024
 
 _FUTEX_SYSCALL = 202 if IS_X86 else 98
 _FUTEX_WAIT_PRIVATE = 128
@@ -128,36 +127,6 @@ def yield_cpu(typing: Any) -> Any:
         emit_call(builder, "sched_yield", INT32, [])
 
     return types.none(), lower
-
-
-@intrinsic
-def get_current_core(typing: Any) -> Any:
-    """Return the CPU on which this thread runs."""
-
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        return builder.sext(emit_call(builder, "sched_getcpu", INT32, []), INT64)
-
-    return types.int64(), lower
-
-
-def _define_affinity_call(name: str) -> Any:
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        result = emit_call(builder, name, INT32, [INT32(0), INT64(CPU_MASK_BYTES), *values])
-        return builder.icmp_signed("==", result, INT32(0))
-
-    return types.boolean(types.int64), lower
-
-
-@intrinsic
-def get_affinity(typing: Any, address: Any) -> Any:
-    """Write this thread's CPU mask to `address`, and return whether that succeeded."""
-    return _define_affinity_call("sched_getaffinity")
-
-
-@intrinsic
-def set_affinity(typing: Any, address: Any) -> Any:
-    """Restrict this thread to the CPU mask at `address`, and return whether that succeeded."""
-    return _define_affinity_call("sched_setaffinity")
 
 
 @intrinsic

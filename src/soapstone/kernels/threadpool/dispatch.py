@@ -28,7 +28,6 @@ _UNCLAIMED = 0
 _ACTIVE_SLOT = 128
 FIRST_SCRATCH = 136
 RANGE_ROTATION = 144
-CALLER_CORE = 152  # Negative in a pool whose threads are not pinned.
 _UNFINISHED = 256  # The job's number times _TICKET_LIMIT, plus its unreturned tickets.
 _PENDING_COUNT = 384
 _COMPLETED_COUNT = 392
@@ -36,9 +35,7 @@ _WAKE_COUNT = 512
 _SLEEPER_COUNT = 520
 _IS_STOPPING = 528
 _IS_CALLER_ASLEEP = 536
-_CALLER_MASK = 640
-_SAVED_MASK = _CALLER_MASK + system.CPU_MASK_BYTES
-_SLOTS = _SAVED_MASK + system.CPU_MASK_BYTES
+_SLOTS = 640
 _SLOT_BYTES = 128 + system.MAX_ARGUMENT_BYTES
 _ADAPTER, _BODY, _ITEM_COUNT, _TICKET_COUNT, _RANGE_COUNT = 0, 8, 16, 24, 32  # Within a slot.
 _STATUS = 64
@@ -223,21 +220,6 @@ def _run_ticket(control: int, scratch: int) -> None:
             _wake_threads(control, _TICKET_LIMIT)
 
 
-@native_function
-def _move_caller(control: int) -> None:
-    """Move this thread to `CALLER_CORE`, without pinning it or the threads that it starts later.
-
-    Linux can leave it for seconds on the core of a pinned thread while its own core is idle. The
-    move waits for any thread that runs there, so it must not hold the GIL.
-    """
-    core = load_scalar(np.int64, control + CALLER_CORE)
-    if core < 0 or system.get_current_core() == core:
-        return
-    store(control + _CALLER_MASK + 8 * (core // 64), np.int64(1) << core % 64)
-    if system.get_affinity(control + _SAVED_MASK) and system.set_affinity(control + _CALLER_MASK):
-        system.set_affinity(control + _SAVED_MASK)
-
-
 def serve_jobs(control: int, scratch: int, job_count: int) -> int:
     """Run items until `job_count` jobs have completed or the pool stops; return how many have."""
     previous_mode = system.exchange_float_mode(system.KERNEL_FLOAT_MODE)
@@ -245,8 +227,6 @@ def serve_jobs(control: int, scratch: int, job_count: int) -> int:
     round_index = 0
     while not _has_finished(control, job_count, is_caller):
         if system.atomic_load(control + _UNCLAIMED) > 0:
-            if is_caller:
-                _move_caller(control)
             _run_ticket(control, scratch)
             round_index = 0
         elif round_index < _PAUSE_ROUNDS:

@@ -20,6 +20,7 @@ item should take 5 us or more.
 
 import atexit
 import contextlib
+import ctypes
 import functools
 import mmap
 import os
@@ -46,6 +47,7 @@ from soapstone.kernels.threadpool import dispatch
 
 _HUGE_PAGE_BYTES = 2 * 2**20
 _MAP_NORESERVE = 0x4000  # Pages that are never touched may exceed the machine's memory.
+_get_current_core = ctypes.PyDLL(None).sched_getcpu
 
 
 def allocate_huge_pages(byte_count: int) -> np.ndarray:
@@ -87,6 +89,7 @@ class ThreadPool:
 
     def __init__(self, thread_count: int, cores: Sequence[int] | None = None) -> None:
         self.thread_count = thread_count
+        self._caller_core = cores[0] if cores else None
         self._started_jobs: deque[PoolJob] = deque()
         self._job_count = 0
         self._serve_jobs = _compile_native(dispatch.serve_jobs).entry_point
@@ -100,9 +103,9 @@ class ThreadPool:
         self.control = self._control_memory.ctypes.data
         self._control_words = self._control_memory.data
         self._control_words[dispatch.FIRST_SCRATCH // 8] = self.scratch
-        self._control_words[dispatch.CALLER_CORE // 8] = cores[0] if cores else -1
         self._threads = [self._start_thread(index) for index in range(1, thread_count)]
         try:
+            self.move_caller()
             for index, thread in enumerate(self._threads if cores else [], start=1):
                 assert cores and thread.native_id
                 os.sched_setaffinity(thread.native_id, {cores[index % len(cores)]})
@@ -119,6 +122,16 @@ class ThreadPool:
         )
         thread.start()
         return thread
+
+    def move_caller(self) -> None:
+        """Move the calling thread to its core, without pinning it or the threads that it starts.
+
+        Linux can leave it for seconds on the core of a pinned thread while its own core is idle.
+        """
+        if self._caller_core is not None and _get_current_core() != self._caller_core:
+            allowed_cores = os.sched_getaffinity(0)
+            os.sched_setaffinity(0, {self._caller_core})
+            os.sched_setaffinity(0, allowed_cores)
 
     def count_progress(self) -> int:
         """Return a number that rises while a kernel makes progress. Any thread may call this."""
@@ -147,6 +160,7 @@ class ThreadPool:
             self._complete_jobs(job.number + 1)
 
     def _complete_jobs(self, job_count: int) -> None:
+        self.move_caller()
         self._read_statuses(self._serve_jobs(self.control, self.scratch, job_count))
 
     def _read_statuses(self, completed_count: int) -> None:
