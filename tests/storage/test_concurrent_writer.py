@@ -78,6 +78,43 @@ def test_a_wrong_log_in_any_stream_is_not_acknowledged(stores):
             writer.write_state(StateKey(2, 1), gradients)
 
 
+@pytest.mark.parametrize("number", [0, 6, 11])
+def test_a_wrong_log_in_any_group_is_not_acknowledged(stores, number):
+    use_replayer(stores[1], serve_replays)
+    states = generate_states(dict.fromkeys(range(12), 100))
+    with open_writer(stores, states, 1) as writer:
+        writer.write_state(StateKey(1, 1), {}, GROUPS)
+        gradients = update_states(states)
+        gradients[number].values[0] += 1
+        with pytest.raises(CorruptionError, match=f"chunk {number} at step 2 replays to another"):
+            writer.write_state(StateKey(2, 1), gradients, GROUPS)
+
+
+def test_the_group_of_snapshots_is_written_during_the_replay(stores):
+    is_replaying = threading.Event()
+    is_last_group_sent = threading.Event()
+
+    def serve_late(connection):
+        is_replaying.set()
+        assert is_last_group_sent.wait(TIMEOUT_SECONDS)
+        serve_replays(connection)
+
+    def verify_chunks(numbers):
+        if gradients and 0 in numbers:
+            assert is_replaying.wait(TIMEOUT_SECONDS)
+            is_last_group_sent.set()
+
+    use_replayer(stores[1], serve_late)
+    states = generate_states(dict.fromkeys(range(12), 100))
+    gradients = {}
+    with open_writer(stores, states, 1, verify_chunks=verify_chunks) as writer:
+        writer.write_state(StateKey(1, 1), gradients, GROUPS)
+        gradients = {n: item for n, item in update_states(states).items() if n not in GROUPS[0]}
+        writer.write_state(StateKey(2, 1), gradients, GROUPS)
+    link_counts = [len(stores[1].store.find_chain(JOB_ID, StateKey(2, 1), n)) for n in states]
+    assert link_counts == [1] * 6 + [2] * 6
+
+
 def test_streams_run_at_once_and_a_corruption_precedes_other_errors(stores):
     barrier = threading.Barrier(3, timeout=TIMEOUT_SECONDS)
 
@@ -98,7 +135,7 @@ def test_an_owner_without_chunks_stores_nothing():
 
 @pytest.mark.parametrize(
     ("core_count", "element_count", "expected"),
-    [(2, 10**9, 1), (16, 10**6, 1), (16, 10**9, 4), (64, 62 * 10**6, 3), (64, 10**9, 8)],
+    [(2, 10**9, 1), (16, 10**6, 1), (16, 10**9, 2), (64, 62 * 10**6, 3), (64, 10**9, 8)],
 )
 def test_only_large_nodes_with_large_states_have_streams(core_count, element_count, expected):
     assert count_commit_streams(core_count, element_count) == expected

@@ -2,7 +2,9 @@
 
 MAX_STREAM_COUNT = 8
 
-_CORES_PER_STREAM = 4
+_CORES_PER_STREAM = 8
+"""More streams end a commit no sooner, and slow the step (journal/commit-phases.md)."""
+
 _MIN_STREAM_ELEMENTS = 1 << 24
 """A stream stores the state of this many parameters in about 0.4 s."""
 

@@ -1,7 +1,7 @@
-"""Stores an owner's chunks over several streams at once (journal/many-threads.md).
+"""Stores an owner's chunks over several streams at once (journal/commit-phases.md).
 
-One stream hashes, packs, sends, writes and replays in turn, at about 0.5 GB/s beside the kernels.
-That is too slow for the state that a node with many cores owns.
+One stream hashes, packs, encrypts and sends on one thread. That is too slow for the state that a
+node with many cores owns.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence

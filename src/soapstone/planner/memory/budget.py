@@ -30,6 +30,9 @@ _OWNED_CHUNK_BYTES = 4096
 _REPLAYER_BYTES = 15 << 20
 """The private memory of a store's replayer, besides the state of one chunk."""
 
+_CIPHERTEXT_BYTES = 3 << 20
+"""A commit stream's ciphertext buffers: in the worker, and in the store for it and a partner."""
+
 _STREAM_BYTES = 14 << 20
 """A further commit stream's buffers in the worker, and in the store for it and for a partner."""
 
@@ -128,7 +131,8 @@ def _estimate_commit_bytes(problem: Problem) -> int:
     stream_count = count_commit_streams(core_count, problem.graph.parameter_count)
     replayer_bytes = _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
     replayer_count = stream_count if problem.snapshot_interval > 1 else 0
-    return replayer_count * replayer_bytes + (stream_count - 1) * _STREAM_BYTES
+    buffer_bytes = stream_count * _CIPHERTEXT_BYTES + (stream_count - 1) * _STREAM_BYTES
+    return replayer_count * replayer_bytes + buffer_bytes
 
 
 def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
