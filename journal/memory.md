@@ -104,3 +104,12 @@ Two comparisons do show an excess that is none:
   a repeat of those two runs that assigned each sample to its worker's plan, they were 37 to 69 MiB below it.
 
 Either could explain the figure, but that is not shown.
+
+## Kept workers exceeded their prediction by 0.5%
+
+On separate machines, two jobs were 30 MB below their predictions until a node was killed, and 33 and 56 MB above them afterwards, at 7 and 14 GB. The constant margin of 80 MB had shrunk as the program grew.
+
+Two local jobs on seven nodes of 2.1 to 2.3 GiB showed the same. The largest node was 12 and 1 MiB below its prediction before the kill, and 6 and 19 MiB above it afterwards. A kept worker's heap grew by up to 13 MiB,
+and an agent that served chunks by up to 10 MiB. Moving the resident weights to the new arena left no higher peak. I did not find what else grows on separate machines.
+
+Each node's prediction now includes 2% for a recovery, up to 128 MiB. That lies within the 3% that slots leave free, so few plans change.

@@ -36,6 +36,13 @@ _CIPHERTEXT_BYTES = 3 << 20
 _STREAM_BYTES = 14 << 20
 """A further commit stream's buffers in the worker, and in the store for it and for a partner."""
 
+_MAX_RECOVERY_BYTES = 128 << 20
+_RECOVERY_FRACTION = 0.02
+"""What a recovery adds to a node's memory: the store's buffers, and the heap of a kept worker.
+
+It is less than `RESERVED_FRACTION`, so it costs no slot (journal/memory.md).
+"""
+
 _PROTECTED_FRACTIONS = (1 / 6, 0.0)
 """Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
 slots that is possible. With less than a sixth, nodes idle."""
@@ -104,18 +111,19 @@ class MemoryBudget:
         return assign_owners(problem.chunk_sizes, self._users, limits, previous_owners)
 
     def measure_nodes(self, task_bytes: NDArray[np.int64], owners: Sequence[int]) -> list[int]:
-        """Return each node's memory, with exactly the arena that its worker allocates."""
+        """Return each node's memory, with exactly its worker's arena, and through a recovery."""
         graph = self._problem.graph
         owned = defaultdict[int, list[Chunk]](list)
         for chunk, owner in zip(graph.chunks, owners, strict=True):
             owned[owner].append(chunk)
         max_chunk_count = max(map(len, owned.values()))
-        return [
+        sizes = [
             self._measure_worker(templates.values(), int(task_bytes[node]), owned[node])
             + self._fixed_bytes[node]
             + self._estimate_chunk_bytes(len(owned[node]), max_chunk_count)
             for node, templates in enumerate(self._templates)
         ]
+        return [size + min(_MAX_RECOVERY_BYTES, int(_RECOVERY_FRACTION * size)) for size in sizes]
 
     def _estimate_chunk_bytes(self, owned_count: int, partner_count: int) -> int:
         """Return the worker's objects for owned chunks, and the store's for a partner's too."""
