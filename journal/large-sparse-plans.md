@@ -42,3 +42,6 @@ A repair after the loss of two nodes takes 3 CPU seconds, keeps the stages, and 
 - At batch 1,024, no plan is more efficient: 158 s with all micro-batches in slices, 173 s with only the first forward tasks, and 152 s with recomputation in the first ten layers instead.
   The search slices input gradients only up to 1.25 micro-batches a node, and finds 174 s.
 - With 7 GiB a node, one layer leaves no memory for slots, and the search finds nothing below 14 times the bound.
+- With the figures that such machines report (8 core-seconds a GB, 13.7 GiB, faster cores), the plan has 19 slots, and its nodes are busy for 38 s of 74 s. The first 6 s wait for the second stage's weights, and the
+  last 6 s for the first stages' gradients. Eight slices took 86 s. Giving the first layers 11 to 13 nodes, for their slots, took 73.6 to 74.7 s against 73.6 s.
+  The recomputation of the search's first candidate cost 10%, because deferral keeps the recomputed tensors, so the regular pipeline drops it.

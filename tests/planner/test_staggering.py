@@ -15,13 +15,13 @@ from soapstone.spec.plan import Split, Stage, Strategy
 from tests.support.planning import describe_cluster, describe_job
 
 
-def build_groups(problem, group_count):
+def build_groups(problem, group_count, recompute=False):
     """Return a pipeline with equally many operators on each of `group_count` separate groups."""
     operator_count = len(problem.graph.operators)
     size = len(problem.hardware) // group_count
     stages = [
         Stage(
-            (Split(),) * len(range(index, operator_count, group_count)),
+            (Split(recompute=recompute),) * len(range(index, operator_count, group_count)),
             tuple((node,) for node in range(index * size, (index + 1) * size)),
             defer_weight_gradients=True,
         )
@@ -52,9 +52,11 @@ def test_each_node_takes_consecutive_stages(node_count, windows):
 
 def test_the_embedding_of_a_memory_bound_pipeline_shares_its_nodes_only_with_attention():
     problem = Problem(describe_job(layer_count=10), describe_cluster(60))
-    (strategy,) = iterate_regular_pipelines(problem, build_groups(problem, 2), is_memory_bound=True)
+    recomputing = build_groups(problem, 2, recompute=True)
+    (strategy,) = iterate_regular_pipelines(problem, recomputing, is_memory_bound=True)
     check_strategy(problem.job, problem.graph, strategy, 60)
     assert len(strategy.stages) == 12
+    assert not any(split.recompute for stage in strategy.stages for split in stage.splits)
     last_operator = problem.graph.operators[len(strategy.stages[0].splits) - 1]
     assert last_operator.name == "layers.0.attention.residual"
 

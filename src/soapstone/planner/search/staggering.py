@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from soapstone.planner.cost.node_groups import Replicas
 from soapstone.planner.cost.rates import Work
 from soapstone.planner.problem import Problem
-from soapstone.spec.plan import Stage, Strategy
+from soapstone.spec.plan import Split, Stage, Strategy
 
 _MAX_CUT_RATIO = 1.25
 """A cut may send this multiple of the least bytes, which are the residual stream's."""
@@ -59,25 +59,27 @@ def iterate_regular_pipelines(
     for window in windows:
         count = max(1, round(layer_count / max(1, round(layer_count / group_count / window))))
         cuts = [layer_starts[layer_count * index // count] for index in range(count)]
+        splits = tuple(chain.from_iterable(stage.splits for stage in stages))
         if is_memory_bound and window == 1 and count == layer_count:
             cuts = [0, *starts[1::2]]
+            # Deferred weight gradients would keep recomputed tensors in the slots anyway.
+            splits = tuple(replace(split, recompute=False) for split in splits)
         cuts += [head_start, len(positions) - 1]
         is_member = _choose_members(positions[cuts], speeds / speeds.sum(), window)
         groups = [tuple((nodes[index],) for index in np.flatnonzero(row)) for row in is_member]
         if all(groups):
-            yield _build_pipeline(strategy, cuts, groups)
+            yield replace(strategy, stages=_build_stages(splits, cuts, groups))
 
 
-def _build_pipeline(
-    strategy: Strategy, cuts: Sequence[int], groups: Sequence[Replicas]
-) -> Strategy:
-    """Return `strategy` with `groups` between `cuts`. Equal neighbours become one stage."""
-    splits = tuple(chain.from_iterable(stage.splits for stage in strategy.stages))
+def _build_stages(
+    splits: tuple[Split, ...], cuts: Sequence[int], groups: Sequence[Replicas]
+) -> tuple[Stage, ...]:
+    """Return the stages of `groups` between `cuts`. Equal neighbours become one stage."""
     stages = []
     for replicas, items in groupby(zip(groups, pairwise(cuts), strict=True), lambda item: item[0]):
         ends = [end for _, pair in items for end in pair]
         stages.append(Stage(splits[ends[0] : ends[-1]], replicas, defer_weight_gradients=True))
-    return replace(strategy, stages=tuple(stages))
+    return tuple(stages)
 
 
 def _sum_work(problem: Problem) -> NDArray[np.float64]:
