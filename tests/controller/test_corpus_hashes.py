@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.services import corpus_hashes
+from soapstone.controller.upgrade import token_hashes
 from soapstone.data import dataset, fingerprints
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import DataChangedError
@@ -28,7 +28,7 @@ def unhashed_job(tmp_path, monkeypatch):
     """A job whose corpus has a differing `copy.bin`, with the same modification time."""
     monkeypatch.setattr(dataset, "FULL_SCAN_BYTES", 0)
     monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 0)
-    monkeypatch.setattr(corpus_hashes, "POLL_SECONDS", 0.05)
+    monkeypatch.setattr(token_hashes, "POLL_SECONDS", 0.05)
     data = {"full_hash": False, "validation_paths": ["validation.bin"]}
     job_path = write_job_file(tmp_path, data=data)
     shutil.copy(tmp_path / "tokens.bin", tmp_path / "validation.bin")

@@ -14,7 +14,7 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.messages import ToAgent
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.record import JobRecord
-from soapstone.protocol.specification_blobs import BlobTable
+from soapstone.protocol.specification_blobs import BlobTable, Segments
 from soapstone.protocol.speed import Speeds
 from soapstone.spec.cluster import Cluster
 
@@ -161,3 +161,6 @@ class Environment(Protocol):
 
     def request_history(self, request: HistoryRequest) -> None:
         """Start reading, and later call `handle_history` with `request` and at least its rows."""
+
+    def request_file_list(self, job_id: str, segments: Segments) -> None:
+        """Start reading the file list of `segments`, and later call `handle_file_list`."""

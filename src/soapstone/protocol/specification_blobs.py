@@ -31,7 +31,10 @@ _TRAILER = struct.Struct("<II16s16s")
 
 
 class Segments(NamedTuple):
-    """Consecutive parts of a blob. `tail` includes the trailer."""
+    """Consecutive parts of a blob. `tail` includes the trailer.
+
+    `file_list` is empty until it has been read from the metadata.
+    """
 
     head: bytes
     file_list: bytes
@@ -71,10 +74,15 @@ def split_segments(blob: bytes) -> Segments | None:
 
 def decode_segments(segments: Segments) -> Specification:
     """Return the specification, in a time that depends on its list only if that is not cached."""
+    _check_file_list(segments)
+    return add_files(decode_without_files(segments), _decode_file_list(segments.file_list))
+
+
+def decode_without_files(segments: Segments) -> Specification:
+    """Return the specification with an empty list of training files."""
     before = _inflate_segment(segments.head.removeprefix(_ZLIB_HEADER))
     encoded = before + _NO_FILES + _inflate_segment(segments.tail)
-    specification = msgspec.msgpack.decode(encoded, type=Specification)
-    return add_files(specification, _decode_file_list(segments.file_list))
+    return msgspec.msgpack.decode(encoded, type=Specification)
 
 
 class BlobTable(MutableMapping[str, bytes]):
@@ -108,7 +116,10 @@ class BlobTable(MutableMapping[str, bytes]):
 
     def __getitem__(self, blob_id: str) -> bytes:
         value = self._values[blob_id]
-        return b"".join(value) if isinstance(value, Segments) else value
+        if not isinstance(value, Segments):
+            return value
+        _check_file_list(value)
+        return b"".join(value)
 
     def __setitem__(self, blob_id: str, value: bytes | Segments) -> None:
         if segments := split_segments(value) if isinstance(value, bytes) else value:
@@ -124,6 +135,11 @@ class BlobTable(MutableMapping[str, bytes]):
 
     def __len__(self) -> int:
         return len(self._values)
+
+
+def _check_file_list(segments: Segments) -> None:
+    if not segments.file_list:
+        raise RuntimeError(f"the list of token files {segments.file_list_id} has not been read")
 
 
 def _deflate_segment(data: bytes, flush_mode: int) -> bytes:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from soapstone.spec.job import InputFile, Job
+from soapstone.spec.job import Dataset, InputFile, Job
 
 
 def find_edited_file(old: Job, new: Job) -> tuple[str, InputFile, InputFile] | None:
@@ -27,6 +27,11 @@ def iterate_input_files(job: Job) -> Iterator[tuple[str, InputFile]]:
         yield from (("--resume-from", file) for file in files)
 
 
+def list_datasets(job: Job) -> list[Dataset]:
+    """Return the training dataset of `job`, and its validation dataset if it has one."""
+    return [data for data in (job.data, job.validation) if data is not None]
+
+
 def list_corpus_files(job: Job) -> list[InputFile]:
     """Return the token files and indexes that `job` trains and validates on."""
-    return [file for data in (job.data, job.validation) if data for file in data.list_input_files()]
+    return [file for data in list_datasets(job) for file in data.list_input_files()]

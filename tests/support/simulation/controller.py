@@ -6,6 +6,7 @@ from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.log.witness_sets import describe_roles
 from soapstone.controller.metadata.archive import ArchiveStore
+from soapstone.controller.metadata.blobs import read_file_list
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.nodes.membership import Membership
@@ -153,6 +154,13 @@ class SimulatedController(Process):
         self._call_later(
             partial(self.metadata.read_history, *arguments),
             lambda rows: self.coordinator.handle_history(request, rows),
+            mean_seconds=0.3,
+        )
+
+    def request_file_list(self, job_id, segments):
+        self._call_later(
+            partial(read_file_list, self.metadata.store, segments.file_list_id),
+            lambda file_list: self.coordinator.handle_file_list(job_id, file_list),
             mean_seconds=0.3,
         )
 

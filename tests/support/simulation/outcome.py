@@ -26,7 +26,7 @@ def load_job(world, job_id):
 
     def is_loaded():
         controller = world.find_current_controller()
-        if not (controller and controller.coordinator.archive.load_job(job_id)):
+        if not (controller and controller.coordinator.load_job(job_id)):
             return False
         machine = controller.coordinator.jobs.get(job_id)
         return machine is None or is_served(machine)

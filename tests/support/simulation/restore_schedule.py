@@ -333,7 +333,7 @@ class RestoreSchedule(ProcessFaults):
             return
         controller = self.random.choice(controllers)
         job_id = self.random.choice(job_ids) if job_ids else None
-        is_loaded = job_id and controller.coordinator.archive.load_job(job_id)
+        is_loaded = job_id and controller.coordinator.load_job(job_id)
         machine = controller.coordinator.jobs.get(job_id) if is_loaded else None
         with contextlib.suppress(SoapstoneError):
             if machine is None or not is_served(machine):

@@ -232,7 +232,9 @@ class Schedule(ProcessFaults):
             controller = self.random.choice(controllers)
             with contextlib.suppress(InputError):
                 job_id = job_id or self.random.choice(self._job_ids)
-                command(job_commands.find_job(controller.coordinator, job_id), *arguments)
+                machine = job_commands.find_job(controller.coordinator, job_id)
+                if machine.specifications.load_file_list():  # The API waits for this.
+                    command(machine, *arguments)
 
     def _finish_jobs(self):
         """Undo the users' pauses, rebuild the lost steps, and return whether all is done."""

@@ -84,6 +84,15 @@ class Coordinator:
         if timeline not in (0, *registry.timelines):
             self.queue.update_registry(timelines=(*registry.timelines, timeline))
 
+    def load_job(self, job_id: str) -> bool:
+        """Return whether commands can act on `job_id`, and otherwise request what is missing.
+
+        They need the job restored from the archive, and its list of token files.
+        """
+        if not self.archive.load_job(job_id):
+            return False
+        return job_id not in self.jobs or self.jobs[job_id].specifications.load_file_list()
+
     def delete_job(self, job_id: str) -> None:
         """Replace the record of a job without workers by its tombstone."""
         self.verdicts.update_job(self.jobs[job_id])
@@ -249,6 +258,14 @@ class Coordinator:
         if (job := self.jobs.get(request.job_id)) is not None:
             job.recomputer.digests.handle_history(request, rows)
             job.backups.digests.handle_history(request, rows)
+
+    def handle_file_list(self, job_id: str, file_list: bytes) -> None:
+        """Pass `file_list`, which is empty if it is lost, to the job that asked for it."""
+        if (job := self.jobs.get(job_id)) is not None:
+            with job.isolate_errors():
+                job.handle_file_list(file_list)
+            job.writer.flush()
+            self.table.rotation.wake_jobs([job_id])
 
     def advance(self) -> None:
         """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""

@@ -81,7 +81,7 @@ class JobMachine:
         self.pin_timers = PinTimers()
         self.policy = FaultPolicy(context)
         self.participation = Participation(self.writer)
-        self._specifications = SpecificationCache(self.writer)
+        self.specifications = SpecificationCache(context.environment, self.writer)
         self.parent = ParentJob(self.writer, get_job)
         self.recomputer = Recomputer(
             context,
@@ -96,12 +96,14 @@ class JobMachine:
         self.queue_view = QueueView(
             context,
             self._execution,
-            self._specifications,
+            self.specifications,
             self.plans,
             self.policy.avoidance,
             self.recomputer,
         )
-        self._startup = Startup(context, self.replicas, self.plans, self.policy, self.queue_view)
+        self._startup = Startup(
+            context, self.specifications, self.replicas, self.plans, self.policy, self.queue_view
+        )
         self._controller = controller
         self._retry_at = 0.0
         self._stored_step: StoredStep | None = None
@@ -123,8 +125,8 @@ class JobMachine:
 
     @property
     def specification(self) -> Specification:
-        """The specification that the record refers to."""
-        return self._specifications.get_specification()
+        """The specification that the record refers to. It needs the list of token files."""
+        return self.specifications.get_specification()
 
     @property
     def job(self) -> Job:
@@ -132,9 +134,14 @@ class JobMachine:
         return self.specification.job
 
     @property
+    def settings(self) -> Job:
+        """The `job`, whose `data.files` may be empty. It is available without the file list."""
+        return self.specifications.get_settings().job
+
+    @property
     def job_hash(self) -> str:
         """The job's fingerprint."""
-        return self._specifications.get_fingerprint()
+        return self.specifications.get_fingerprint()
 
     @property
     def is_active(self) -> bool:
@@ -158,6 +165,9 @@ class JobMachine:
 
     def advance(self) -> None:
         """Apply timeouts, and start whatever can start."""
+        if self.specifications.unread_segments and self._needs_file_list():
+            self.specifications.load_file_list()
+            return
         self.plans.growth.record_offer(self.queue_view.cluster, self.context.environment.get_time())
         if self.run is not None:
             self._step_phase()
@@ -208,6 +218,12 @@ class JobMachine:
         record = self.writer.confirmed
         if self.run is not None and record is not None and self.run.is_awaiting_commit(record):
             self.run.release_step()
+
+    def handle_file_list(self, file_list: bytes) -> None:
+        """Take the job's list of token files. An active job fails if the metadata has lost it."""
+        self.specifications.handle_file_list(file_list)
+        if self.is_active:
+            self.specifications.get_specification()
 
     def restart(
         self,
@@ -286,11 +302,22 @@ class JobMachine:
             self.writer.update(state=state, reason=reason)
 
     def _take_over(self) -> None:
-        self._specifications.get_specification()  # The queue reads it outside of this job's events.
+        self.specifications.get_settings()  # The queue reads them outside of this job's events.
         self.queue_view.assign_planned_nodes()
         if self.phase is JobPhase.ADOPTING and self.plans.current is not None:
             self._execution.adoption = Adoption(self.context, self.plans.current.outline)
             self.writer.update(controller=self._controller)
+
+    def _needs_file_list(self) -> bool:
+        """Return whether the job is to be planned, backed up or continued, or needs its hash.
+
+        Before the first commit, the hash to compare with the stores' is computed from the files.
+        """
+        record = self.record
+        if self.queue_view.cluster.nodes or find_backup_pin(record.pins) or self.context.is_sealed:
+            return True
+        members = self.context.membership.members.values()
+        return record.latest is None and any(record.job_id in item.job_ids for item in members)
 
     def _abandon_previous_run(self) -> None:
         self.context.record_event("fault", "the controller changed")
@@ -354,7 +381,7 @@ class JobMachine:
             self._show_blocked(source)
             return
         backup = None if source else self.recomputer.get_backup()
-        outcome = self._startup.start_run(self.specification, source, backup)
+        outcome = self._startup.start_run(source, backup)
         if isinstance(outcome, BlockedReason):
             self._show_blocked(outcome)
         elif outcome is not None:
@@ -598,4 +625,4 @@ class JobMachine:
             return 0
         members = self.context.membership.members.values()
         nodes = [member.node for member in members if member.disk_name == target.disk_name]
-        return count_next_step_bytes(self.job, self.plans.current.outline, nodes)
+        return count_next_step_bytes(self.settings, self.plans.current.outline, nodes)

@@ -112,7 +112,7 @@ class QueueView:
         on its nodes if they may fit, and takes avoided ones last.
         """
         unfit_sets = self._plans.unfit_sets
-        max_nodes = self._specifications.get_specification().job.resources.max_nodes
+        max_nodes = self._specifications.get_settings().job.resources.max_nodes
         avoided = self.select_avoided_nodes({node.name for node in pools[-1]}, min_nodes)
         held = self.held_nodes
         inputs = (pools, min_nodes, avoided, held, unfit_sets, unfit_sets.version)

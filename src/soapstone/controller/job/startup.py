@@ -9,8 +9,8 @@ from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recovery import BlockedReason, Source, StartAttempt
 from soapstone.controller.job.run import Run
 from soapstone.controller.job_context import JobContext
+from soapstone.controller.records.specification import SpecificationCache
 from soapstone.controller.replication.replicas import Replicas
-from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import InitialState
 
@@ -24,6 +24,7 @@ class Startup:
     def __init__(
         self,
         context: JobContext,
+        specifications: SpecificationCache,
         replicas: Replicas,
         plans: PlanSelector,
         policy: FaultPolicy,
@@ -32,6 +33,7 @@ class Startup:
         self.partners = PartnerSelector(context)
         self.kept_seconds: float | None = None
         self._context = context
+        self._specifications = specifications
         self._replicas = replicas
         self._plans = plans
         self._policy = policy
@@ -40,7 +42,6 @@ class Startup:
 
     def start_run(
         self,
-        specification: Specification,
         source: Source | None,
         backup: tuple[int, InitialState] | None,
     ) -> Run | BlockedReason | None:
@@ -49,6 +50,7 @@ class Startup:
         The workers load `source`, or else the step and state `backup`, or else the initial weights.
         """
         view = self._queue_view
+        specification = self._specifications.get_settings()
         given_plan = specification.planning.plan
         job = specification.job
         start_step = job.start_step
@@ -75,6 +77,7 @@ class Startup:
         if not isinstance(outcome, tuple):
             return outcome
         run, start = outcome
+        job = replace(job, data=self._specifications.get_specification().job.data)
         run.start(compress_value(job), start, self.kept_seconds)
         self.continue_run(run)
         return run

@@ -60,7 +60,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     overrides: tuple[str, ...] = ()
     remaining_seconds = None
     with machine.isolate_errors():
-        job = machine.job
+        job = machine.settings
         if record.specification_id != machine.record.specification_id:  # An update is pending.
             job = decode_blob(machine.writer.blobs, record.specification_id).job
         priority = job.resources.priority

@@ -9,7 +9,7 @@
 
 import logging
 import zlib
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 
@@ -62,15 +62,19 @@ def _read_file_lists(store: MetadataStore, file_list_ids: Iterable[str]) -> dict
 
 
 def read_blobs(
-    store: MetadataStore, records: Sequence[JobRecord], known: Mapping[str, BlobTable] | None = None
+    store: MetadataStore,
+    records: Sequence[JobRecord],
+    known: Mapping[str, BlobTable] | None = None,
+    deferred_job_ids: Set[str] = frozenset(),
 ) -> list[BlobTable]:
     """Return the blobs of each of `records`, by id. `known` has a table for each blob to skip.
 
     A missing or corrupt blob is empty, so that decoding it fails only its own job.
+    The lists of token files of `deferred_job_ids` are not read, unless another job has them too.
     """
     known = known or {}
     unknown = [(r.job_id, {key for key in r.get_blob_ids() if key not in known}) for r in records]
-    tables = _read_tables(store, unknown)
+    tables = _read_tables(store, unknown, deferred_job_ids)
     for record, table in zip(records, tables, strict=True):
         for blob_id in filter(known.__contains__, record.get_blob_ids()):
             table.add_blobs(known[blob_id])
@@ -82,7 +86,9 @@ def read_specifications(store: MetadataStore, records: Sequence[JobRecord]) -> l
     return _read_tables(store, [(record.job_id, {record.specification_id}) for record in records])
 
 
-def _read_tables(store: MetadataStore, jobs: list[tuple[str, set[str]]]) -> list[BlobTable]:
+def _read_tables(
+    store: MetadataStore, jobs: list[tuple[str, set[str]]], deferred_job_ids: Set[str] = frozenset()
+) -> list[BlobTable]:
     """Each of `jobs` is a job id and ids of its blobs."""
     blob_ids = {get_blob_prefix(job_id, key): key for job_id, keys in jobs for key in keys}
     incomplete: dict[str, Segments] = {}
@@ -92,10 +98,19 @@ def _read_tables(store: MetadataStore, jobs: list[tuple[str, set[str]]]) -> list
             blobs[prefix] = data
         elif segments := split_segments(data):
             incomplete[prefix] = segments
-    file_lists = _read_file_lists(store, {item.file_list_id for item in incomplete.values()})
+    deferred = {
+        get_blob_prefix(job_id, key)
+        for job_id, keys in jobs
+        if job_id in deferred_job_ids
+        for key in keys
+    }
+    needed_ids = {item.file_list_id for key, item in incomplete.items() if key not in deferred}
+    file_lists = _read_file_lists(store, needed_ids)
     for prefix, segments in incomplete.items():
         if segments.file_list_id in file_lists:
             blobs[prefix] = segments._replace(file_list=file_lists[segments.file_list_id])
+        elif segments.file_list_id not in needed_ids:
+            blobs[prefix] = segments
     # These are read last, because a compaction may replace the parts meanwhile.
     shared_keys = [prefix + SHARED_PART for prefix in blob_ids if prefix not in blobs]
     shared_values = dict(_read_values(store, shared_keys))

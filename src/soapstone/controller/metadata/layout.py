@@ -218,14 +218,18 @@ class Metadata:
         return sorted(records, key=lambda record: record.submitted_at)
 
     def load_jobs(self) -> list[tuple[JobRecord, BlobTable]]:
-        """Return each unarchived record with its blobs, in order of submission, for a new term."""
+        """Return each unarchived record with its blobs, in order of submission, for a new term.
+
+        The list of token files of a job without workers is left to `read_file_list`.
+        """
         self._stored_records = {}
         for _, value in self.scan_prefix("jobs/", PAGE_SIZE):
             record = decode_stored(value, JobRecord)
             self._stored_records[record.job_id] = (record, value)
         records = [record for record, _ in self._stored_records.values()]
         records.sort(key=lambda record: record.submitted_at)
-        tables = read_blobs(self.store, records, self.prefetched)
+        idle_ids = {item.job_id for item in records if item.state not in ("starting", "running")}
+        tables = read_blobs(self.store, records, self.prefetched, idle_ids)
         self.prefetched = {}
         return list(zip(records, tables, strict=True))
 

@@ -38,6 +38,8 @@ class DeferredAdmission:
         for machine in unsized if cluster.nodes else ():
             specification_id = machine.record.specification_id
             if _build_key(machine, cluster) not in self._inconclusive:
+                if not machine.specifications.load_file_list():
+                    return None
                 return machine, SizingRequest(machine.writer.blobs[specification_id], cluster)
         return None
 
@@ -70,7 +72,7 @@ class DeferredAdmission:
         coordinator = self._coordinator
         membership = self._coordinator.membership
         least_count = max(
-            len(coordinator.get_known_cluster().nodes), machine.job.resources.min_nodes or 1
+            len(coordinator.get_known_cluster().nodes), machine.settings.resources.min_nodes or 1
         )
         has_started = machine.run is not None or machine.record.latest is not None
         return (
@@ -93,7 +95,7 @@ class DeferredAdmission:
             self._coordinator.queue.registry
         )[user]
         try:
-            check_limits(machine.job, sizing, user, limits, others, archived_bytes)
+            check_limits(machine.settings, sizing, user, limits, others, archived_bytes)
         except InputError as error:
             _refuse_job(machine, str(error))
         else:

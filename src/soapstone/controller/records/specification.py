@@ -1,4 +1,4 @@
-"""A job's specification, decoded on first use."""
+"""A job's specification, which is read and decoded on first use."""
 
 import zlib
 from collections.abc import Iterable
@@ -7,12 +7,18 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
+from soapstone.controller.environment import Environment
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.protocol.api import Specification
 from soapstone.protocol.file_lists import decode_specification
 from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.skip_steps import restore_skip_steps
-from soapstone.protocol.specification_blobs import BlobTable, Segments, decode_segments
+from soapstone.protocol.specification_blobs import (
+    BlobTable,
+    Segments,
+    decode_segments,
+    decode_without_files,
+)
 from soapstone.spec.fingerprint import compute_job_fingerprint
 
 MAX_PRELOADED_COUNT = 4
@@ -52,13 +58,48 @@ def _decode_blob(blob: bytes | Segments) -> Specification:
 
 
 class SpecificationCache:
-    """Follows the `specification_id` of the desired record."""
+    """Follows the `specification_id` of the desired record.
 
-    def __init__(self, writer: RecordWriter) -> None:
+    A new term reads no list of token files for jobs without workers. Until `load_file_list` has
+    returned True, `get_settings` works and `get_specification` raises an exception.
+    """
+
+    def __init__(self, environment: Environment, writer: RecordWriter) -> None:
+        self._environment = environment
         self._writer = writer
         self._decoded: tuple[str, Specification] | None = None
         self._skips_checked_for: tuple[str, StoredCheckpoint] | None = None
         self._fingerprint: str | None = None
+        self._settings: Specification | None = None
+        self._is_reading = False
+
+    @property
+    def unread_segments(self) -> Segments | None:
+        """The segments of the specification if its list of token files has not been read."""
+        segments = self._writer.blobs.get_segments(self._writer.desired.specification_id)
+        return segments if segments and not segments.file_list else None
+
+    def load_file_list(self) -> bool:
+        """Return whether the list of token files has been read, and otherwise request it."""
+        segments = self.unread_segments
+        if segments is not None and not self._is_reading:
+            self._is_reading = True
+            self._environment.request_file_list(self._writer.desired.job_id, segments)
+        return segments is None
+
+    def handle_file_list(self, file_list: bytes) -> None:
+        """Complete the specification with `file_list`. An empty one makes it a lost blob."""
+        if (segments := self.unread_segments) is not None:
+            blob = segments._replace(file_list=file_list) if file_list else b""
+            self._writer.blobs[self._writer.desired.specification_id] = blob
+
+    def get_settings(self) -> Specification:
+        """Return the specification, whose `job.data.files` may be empty."""
+        if (segments := self.unread_segments) is None:
+            return self.get_specification()
+        if self._settings is None:
+            self._settings = decode_without_files(segments)
+        return self._settings
 
     def get_specification(self) -> Specification:
         """Return the specification that the record refers to."""

@@ -63,7 +63,7 @@ def build_queue_model(coordinator: Coordinator) -> QueueModel:
 
 def _measure_step_seconds(machine: JobMachine, row: HistoryRow) -> float:
     """Return the mean of the run's recent steps, with their share of validation, or `row`'s."""
-    job = machine.job
+    job = machine.settings
     interval = job.validate_every if job.validation else None
     recent = machine.run.throughput.sum_recent_steps(interval or 1) if machine.run else None
     return recent.seconds / recent.step_count if recent else row.step_seconds
@@ -86,7 +86,9 @@ def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob |
     else:
         return None
     with machine.isolate_errors():
-        node_seconds *= compute_remaining_ratio(machine.job, record.step, is_predicted=not plan)
+        node_seconds *= compute_remaining_ratio(
+            machine.settings, record.step, is_predicted=not plan
+        )
     node_seconds = max(node_seconds, 1e-3)
     step_count = record.last_step - record.step
     running_at = now

@@ -49,7 +49,7 @@ def count_stored_bytes(machine: JobMachine) -> int:
     with machine.isolate_errors():
         sizes = _get_sizes(machine)
         log_count = sum(
-            not checkpoint_steps.is_checkpoint_step(machine.job, item.step)
+            not checkpoint_steps.is_checkpoint_step(machine.settings, item.step)
             for item in checkpoints
             if item.step not in snapshot_steps
         )
@@ -103,7 +103,7 @@ def check_limits(
     needed_bytes = count_peak_bytes(job, sizing, machine.record if machine else None)
     if machine is not None and machine.record.visible_state not in FINAL_STATES:
         previous_sizes = machine.record.sizing or _get_sizes(machine)
-        if needed_bytes <= count_peak_bytes(machine.job, previous_sizes, machine.record):
+        if needed_bytes <= count_peak_bytes(machine.settings, previous_sizes, machine.record):
             return
     used_bytes = archived_bytes + sum(map(_count_claimed_bytes, others))
     if used_bytes + needed_bytes > limits.storage_quota_bytes:
@@ -136,7 +136,7 @@ def find_exceeded_quotas(
 
 def compute_disk_demand(machine: JobMachine) -> DiskDemand:
     """Return the disk space that an active job needs beyond what it stores."""
-    job = machine.job
+    job = machine.settings
     sizes = _get_sizes(machine)
     required_count = checkpoint_steps.count_required_checkpoints(job)
     needed_bytes = min(_count_running_bytes(sizes, required_count), count_peak_bytes(job, sizes))
@@ -183,5 +183,5 @@ def _get_sizes(machine: JobMachine) -> Sizing | PlanOutline:
 def _count_claimed_bytes(machine: JobMachine) -> int:
     if machine.record.visible_state in FINAL_STATES:
         return count_stored_bytes(machine)
-    peak_bytes = count_peak_bytes(machine.job, _get_sizes(machine), machine.record)
+    peak_bytes = count_peak_bytes(machine.settings, _get_sizes(machine), machine.record)
     return max(peak_bytes, count_stored_bytes(machine))

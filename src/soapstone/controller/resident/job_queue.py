@@ -228,7 +228,7 @@ def _build_demand(
 
 def _count_min_nodes(machine: JobMachine, usable_count: int) -> int:
     """A job that needs more nodes than it can have is offered those, and the planner says why."""
-    resources = machine.job.resources
+    resources = machine.settings.resources
     sizing = machine.record.sizing
     count = min(sizing.min_nodes if sizing else 1, resources.max_nodes or usable_count)
     return max(resources.min_nodes or 1, min(count, usable_count))
@@ -238,12 +238,12 @@ def _get_sweep_key(machine: JobMachine) -> tuple[str, int, int]:
     """Return the owner, priority and model size, which the jobs of one sweep have in common."""
     record = machine.record
     state_bytes = record.sizing.state_bytes if record.sizing else 0
-    return record.owner, machine.job.resources.priority, state_bytes
+    return record.owner, machine.settings.resources.priority, state_bytes
 
 
 def _resolve_resources(machine: JobMachine, min_nodes: int, sweep_share: int | None) -> Resources:
     """Fill in the planner's limits. `sweep_share` is as in `_update_needs`."""
-    resources = machine.job.resources
+    resources = machine.settings.resources
     sizing = machine.record.sizing
     max_nodes = resources.max_nodes
     if max_nodes is None and sizing is not None and sweep_share is not None:

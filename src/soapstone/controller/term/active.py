@@ -26,6 +26,7 @@ from soapstone.controller.log.service import LogService
 from soapstone.controller.log.witness_sets import describe_roles
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
+from soapstone.controller.metadata.blobs import read_file_list
 from soapstone.controller.metadata.history import read_rows
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
 from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
@@ -45,12 +46,13 @@ from soapstone.controller.services.maintenance import MetadataMaintenance
 from soapstone.controller.services.read_grants import ReadGrants
 from soapstone.controller.services.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
+from soapstone.controller.upgrade.token_hashes import TokenHashMigration
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.request_order import choose_count_offset
-from soapstone.protocol.specification_blobs import BlobTable
+from soapstone.protocol.specification_blobs import BlobTable, Segments, decode_segments
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.size_limits import MAX_SPECIFICATION_BYTES
@@ -135,7 +137,7 @@ class ActiveController:
         self.listing = JobListing(self.coordinator)
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
-        self.corpus_hashes = CorpusHashes(self.coordinator, options.data_roots)
+        self.corpus_hashes = CorpusHashes(self.coordinator, self.wait_until)
         self.released_registry = registry
         self._usage_sequence: int | None = None
         self.maintenance = MetadataMaintenance(
@@ -170,7 +172,8 @@ class ActiveController:
         self._start_task(self.event_log.store_events_forever(self.wait_for_advance))
         self._start_task(self.estimates.size_deferred_jobs_forever())
         if not self.options.awaits_client:  # `train` hashes the files of its job itself.
-            self._start_task(self.corpus_hashes.upgrade_jobs_forever())
+            migration = TokenHashMigration(self.coordinator, self.options.data_roots)
+            self._start_task(migration.upgrade_jobs_forever())
         for loop in self.maintenance.list_loops():
             self._start_task(loop)
         try:
@@ -255,8 +258,8 @@ class ActiveController:
         await self._has_advanced.wait()
 
     async def load_job(self, job_id: str) -> None:
-        """Restore `job_id` if it is archived. It then stays restored until the request ends."""
-        await self.wait_until(lambda: self.coordinator.archive.load_job(job_id))
+        """Restore `job_id` if it is archived, until the request ends, and read its file list."""
+        await self.wait_until(lambda: self.coordinator.load_job(job_id))
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -297,6 +300,9 @@ class ActiveController:
 
     def request_history(self, request: HistoryRequest) -> None:
         self._start_job_task(request.job_id, partial(self._read_history, request))
+
+    def request_file_list(self, job_id: str, segments: Segments) -> None:
+        self._start_job_task(job_id, partial(self._read_file_list, job_id, segments))
 
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         member = self.coordinator.membership.members[name]
@@ -433,6 +439,14 @@ class ActiveController:
         arguments = (request.job_id, request.steps.start - 1, len(request.steps))
         rows = await self._repeat_call(self.metadata.read_history, *arguments)
         self.coordinator.handle_history(request, rows)
+        self._has_event.set()
+
+    async def _read_file_list(self, job_id: str, segments: Segments) -> None:
+        """The list's id is its hash, so it can be read while the log cannot release."""
+        file_list = await self._repeat_call(read_file_list, self._log.store, segments.file_list_id)
+        with suppress(Exception):  # This fills a cache. An invalid list fails its job below.
+            await asyncio.to_thread(decode_segments, segments._replace(file_list=file_list))
+        self.coordinator.handle_file_list(job_id, file_list)
         self._has_event.set()
 
     async def _store_registry_forever(self) -> None:
