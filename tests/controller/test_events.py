@@ -9,6 +9,7 @@ from soapstone.controller.events import index
 from soapstone.controller.events.log import EVENT_PREFIX
 from tests.support.commands import BackgroundCommand, get_refusal, run_command, wait_until
 from tests.support.controllers import TOKEN
+from tests.support.metadata_writes import build_sweep_job
 from tests.support.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
 from tests.support.witnessed_cluster import WitnessedCluster
@@ -101,3 +102,19 @@ def test_the_command_filters_follows_and_refuses_unknown_names(tmp_path):
         controller.client.delete_job(job_id)
         lines = run_command("events", job_id, "--json", environment=environment).stdout.splitlines()
         assert [json.loads(line)["kind"] for line in lines] == [*kinds, "deleted"]
+
+
+def test_a_new_term_continues_a_recovery_from_the_stored_events(tmp_path):
+    def record_fault(active):
+        active.coordinator.jobs[job_id].context.record_event("fault", "a worker crashed")
+        active.event_log.take_pending_events()
+        return active.event_log.index.last_number
+
+    with ThreadedController(tmp_path) as controller:
+        job_id = controller.client.submit_job(build_sweep_job(0))
+        number = controller.call_in_loop(record_fault)
+        wait_until(lambda: controller.controller.active.event_log.stored_number >= number)
+    with ThreadedController(tmp_path) as controller:
+        recorder = controller.controller.active.coordinator.membership.events
+        wait_until(lambda: job_id in recorder.interrupted_at)
+        assert list(recorder.interrupted_at) == [job_id]

@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.recomputation_commands import verify_job
 from soapstone.controller.job import loss_spikes
+from soapstone.controller.resident.changes import continue_recoveries
 from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint, Resources
+from soapstone.spec.units import format_seconds
 from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.world import World
@@ -75,6 +77,22 @@ def test_a_node_that_is_lost_with_the_controller_is_named_by_the_next_one(world)
     (event,) = (item for item in list_events(world, job_id) if item.nodes)
     assert (event.kind, event.nodes, event.step) == ("node_missing", ("node3",), step)
     assert list_kinds(world, job_id).count("recovered") == 1
+
+
+def test_a_recovery_that_spans_a_failover_ends_with_its_event(world):
+    job_id = start_job(world, last_step=1000)
+    world.plan_seconds = 5.0
+    world.agents["node3"].kill()
+    step = world.wait_for_status(job_id, "starting").step
+    stored_events = list_events(world, job_id)
+    world.controllers[-1].kill()
+    world.queue.run_for(0.5)
+    world.take_over()
+    continue_recoveries(world.coordinator.membership.events, stored_events, world.coordinator.jobs)
+    world.wait_for_status(job_id, "running", step + 2)
+    (event,) = list_events(world, job_id)
+    assert event.kind == "recovered"
+    assert f"{format_seconds(event.time - stored_events[-1].time)} after" in event.message
 
 
 def test_an_idle_node_names_no_job(world):

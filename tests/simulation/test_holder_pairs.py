@@ -39,16 +39,16 @@ def check_pairs(world, job_id):
     assert newest.isdisjoint(other)
 
 
-def record_copies(world):
-    copies = []
+def record_messages(world, message_type):
+    recorded = []
     send = world.controllers[-1].send
 
     def record_and_send(names, message):
-        copies.extend([message] if isinstance(message, messages.CopyChunks) else [])
+        recorded.extend([message] if isinstance(message, message_type) else [])
         send(names, message)
 
     world.controllers[-1].send = record_and_send
-    return copies
+    return recorded
 
 
 @pytest.mark.parametrize("keep_latest", [1, 3])
@@ -119,7 +119,7 @@ def test_a_rebuild_after_two_lost_disks_starts_from_a_recent_kept_step(names):
 @pytest.mark.parametrize("node_count", [2, 3])
 def test_nothing_is_copied_without_another_pair(node_count):
     world = World(seed=1, node_count=node_count)
-    copies = record_copies(world)
+    copies = record_messages(world, messages.CopyChunks)
     finish_job(world, start_job(world, checkpoint=Checkpoint(keep_every=5)))
     world.queue.run_for(60)
     assert not copies
@@ -175,3 +175,17 @@ def test_a_resume_evicts_the_rack_copies_that_took_the_space_of_its_next_step():
     world.run_until(lambda: world.coordinator.jobs[job_id].run is not None)
     assert disk.count_free_bytes() >= world.coordinator.jobs[job_id].run.step_bytes["node2"]
     world.wait_for_status(job_id, "running", world.get_status(job_id).step + 3)
+
+
+def test_an_adopted_generation_trims_only_steps_that_no_earlier_controller_knows():
+    world = World(seed=1)
+    job_id = start_job(world, last_step=1000, checkpoint=Checkpoint(keep_every=KEPT_INTERVAL))
+    world.wait_for_status(job_id, min_step=2 * KEPT_INTERVAL)
+    world.controllers[-1].kill()
+    inherited = world.checker.records[job_id]
+    world.take_over()
+    discards = record_messages(world, messages.DiscardChunks)
+    status = world.wait_for_status(job_id, min_step=5 * KEPT_INTERVAL - 1, seconds=300)
+    assert status.generation == inherited.generation
+    assert min(message.holding.key.step for message in discards) > inherited.step + 1
+    check_pairs(world, job_id)

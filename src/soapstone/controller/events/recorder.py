@@ -16,6 +16,8 @@ MAX_EVENT_COUNT = 100_000
 MAX_MESSAGE_LENGTH = 500
 MAX_JOB_NAME_LENGTH = 100
 MAX_NODE_COUNT = 32
+# The events that interrupt a job until its event `recovered`.
+FAULT_KINDS = ("node_lost", "fault")
 
 
 class EventRecorder:
@@ -57,6 +59,11 @@ class EventRecorder:
         else:
             self._unconfirmed.setdefault(record.job_id, []).append((record.sequence, event))
 
+    def set_interruption_time(self, job_id: str, unix_time: float) -> None:
+        """Record that the job `job_id` has been recovering since `unix_time`."""
+        elapsed_seconds = max(0.0, self._environment.get_unix_time() - unix_time)
+        self.interrupted_at[job_id] = self._environment.get_time() - elapsed_seconds
+
     def release_events(self, record: JobRecord) -> None:
         """Move the events that have waited for the confirmed `record` to `pending`."""
         for sequence, event in self._unconfirmed.pop(record.job_id, ()):
@@ -73,7 +80,7 @@ class EventRecorder:
         record: JobRecord | None,
         step: int | None,
     ) -> Event:
-        if record is not None and kind in ("node_lost", "fault"):
+        if record is not None and kind in FAULT_KINDS:
             self.interrupted_at.setdefault(record.job_id, self._environment.get_time())
         redacted = json.loads(redact_urls(json.dumps(message).encode()))
         return Event(

@@ -44,7 +44,6 @@ class Replicas:
         self._is_new = context.writer.confirmed is None
         record = context.writer.desired
         self._inherited_key = record.latest.checkpoint.key if record.latest else None
-        # The previous controller may still delete surplus copies in an adopted generation.
         self._adopted_generation = record.generation if record.state == "running" else None
         self._begin_survey()
 
@@ -85,10 +84,19 @@ class Replicas:
             self._paused_steps,
             self._reserve_taken_at,
         )
-        self.trimming = Trimming(self._context, self.survey)
+        self.trimming = Trimming(self._context, self.survey, self._get_first_trimmed_step())
         self._retain: Retain | None = None
         self._informed: set[str] = set()
         self._min_current_copy_id = 0  # Copies with lower ids began under an earlier `Retain`.
+
+    def _get_first_trimmed_step(self) -> int:
+        """Return the first step whose surplus copies no other controller can be deleting.
+
+        The previous one may still trim in an adopted generation. It knows at most one step beyond
+        the record, because workers build only on released steps.
+        """
+        is_adopted = self.survey.generation == self._adopted_generation
+        return self._context.writer.desired.step + 2 if is_adopted else 0
 
     def advance(self, may_repair: bool, is_loading: bool = False) -> None:
         """Fence the stores, tell them what to keep, and if `may_repair`, restore lost copies.
@@ -103,8 +111,7 @@ class Replicas:
         self.send_retain()
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
-            is_adopted = self.survey.generation == self._adopted_generation
-            if not (self._context.is_sealed or self.conflict or is_adopted or is_loading):
+            if not (self._context.is_sealed or self.conflict or is_loading):
                 self.trimming.advance()
 
     def handle_report(

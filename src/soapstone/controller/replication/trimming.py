@@ -118,10 +118,12 @@ class Trimming:
 
     A copy stops counting when its deletion is sent. A store may keep it, so the delay before a
     round doubles until none is left, or until `MAX_ROUND_COUNT` rounds have had the same inputs.
+    States before `min_step` keep their surplus copies.
     """
 
-    def __init__(self, context: JobContext, survey: Survey) -> None:
+    def __init__(self, context: JobContext, survey: Survey, min_step: int) -> None:
         self._context = context
+        self._min_step = min_step
         self._survey = survey
         self._trims: dict[StateKey, Trim] = {}
         self._verifications: dict[int, Copy] = {}
@@ -253,6 +255,10 @@ class Trimming:
         return [item.checkpoint for item in stored if is_stopped or item.step < record.step]
 
     def _plan_trims(self) -> dict[StateKey, Trim]:
+        trims = self._find_surplus()
+        return {key: trim for key, trim in trims.items() if key.step >= self._min_step}
+
+    def _find_surplus(self) -> dict[StateKey, Trim]:
         survey = self._survey
         record = self._context.writer.desired
         if record.latest is None and not survey.confirmed:

@@ -1,13 +1,13 @@
 """Derives events from the changes of job records, of the registry and of the members."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from soapstone.controller.backups.backup_schedule import list_missing_steps
-from soapstone.controller.events.recorder import EventRecorder
+from soapstone.controller.events.recorder import FAULT_KINDS, EventRecorder
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Membership, abbreviate_list
-from soapstone.protocol.events import EventKind
+from soapstone.protocol.events import Event, EventKind
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.spec.units import format_seconds
@@ -59,6 +59,23 @@ class MissingWorkers:
             for name, record in sorted(self._records.items()):
                 self._membership.events.record_event("node_missing", message, [name], record)
             self._records = {}
+
+
+def continue_recoveries(
+    recorder: EventRecorder, events: Iterable[Event], machines: Mapping[str, JobMachine]
+) -> None:
+    """Have `recovered` end each recovery that the `events` of earlier terms have left open."""
+    first_faults: dict[str | None, Event] = {}
+    for event in events:
+        if event.kind in FAULT_KINDS:
+            first_faults.setdefault(event.job_id, event)
+        elif event.kind in ("recovered", "started", "resumed"):
+            first_faults.pop(event.job_id, None)
+    for job_id, machine in machines.items():
+        fault = first_faults.get(job_id)
+        # One commit can be in flight at a fault. After a further one, `recovered` was not stored.
+        if fault and machine.is_active and machine.record.step <= (fault.step or 0) + 1:
+            recorder.set_interruption_time(job_id, fault.time)
 
 
 def record_registry_change(events: EventRecorder, previous: Registry, registry: Registry) -> None:

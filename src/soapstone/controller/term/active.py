@@ -38,7 +38,7 @@ from soapstone.controller.planning.planners import Planners
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.reports.listing import JobListing
 from soapstone.controller.reports.listing_cache import ListingCache
-from soapstone.controller.resident.changes import record_registry_change
+from soapstone.controller.resident.changes import continue_recoveries, record_registry_change
 from soapstone.controller.services.backup_reader import BackupReader
 from soapstone.controller.services.corpus_hashes import CorpusHashes
 from soapstone.controller.services.entry_reader import EntryReader
@@ -170,6 +170,7 @@ class ActiveController:
         self._start_task(self._write_batches_forever())
         self._start_task(self._store_registry_forever())
         self._start_task(self.event_log.store_events_forever(self.wait_for_advance))
+        self._start_task(self._continue_recoveries())
         self._start_task(self.estimates.size_deferred_jobs_forever())
         if not self.options.awaits_client:  # `train` hashes the files of its job itself.
             migration = TokenHashMigration(self.coordinator, self.options.data_roots)
@@ -448,6 +449,12 @@ class ActiveController:
             await asyncio.to_thread(decode_segments, segments._replace(file_list=file_list))
         self.coordinator.handle_file_list(job_id, file_list)
         self._has_event.set()
+
+    async def _continue_recoveries(self) -> None:
+        await self.wait_until(lambda: self.event_log.is_loaded)
+        self.event_log.take_pending_events()
+        events = (event for block in self.event_log.index.blocks for event in block.events)
+        continue_recoveries(self.coordinator.membership.events, events, self.coordinator.jobs)
 
     async def _store_registry_forever(self) -> None:
         """Write an operator's change at once, and usage periodically while jobs hold nodes."""
