@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from soapstone.controller.archive.archiver import RESIDENT_JOB_COUNT
 from soapstone.controller.environment import RecordWrite
-from soapstone.controller.job.plans import StoredPlan, build_offer
+from soapstone.controller.job.plans import build_offer
+from soapstone.controller.job.stored_plan import StoredPlan
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.history import pack_block, read_rows

@@ -40,7 +40,7 @@ ROOTS = {
         "storage.segment",
     ),
     "Metadata": (
-        "controller.job.plans:StoredPlan",
+        "controller.job.stored_plan:StoredPlan",
         "controller.metadata.blobs",
         "controller.metadata.layout:Term",
         "protocol.api:Specification",

@@ -32,19 +32,23 @@ class RecordWrite(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
+    """Asks the planner for a plan."""
 
-    A request in the background must not delay the others. It is to replace the `running` plan.
-    `speeds` correct the profiles in `cluster`. A repair `keeps_stages` for workers with kept work.
-    """
-
+    # The job to plan.
     job_id: str
+    # Its compressed `Specification`.
     specification: bytes
+    # The nodes that the plan may use.
     cluster: Cluster
+    # The compressed plan to repair, or None for a search.
     previous: bytes | None
+    # True if the job is running meanwhile. Such a request must not delay the others.
     is_background: bool
+    # The measured speeds, which correct the profiles in `cluster`.
     speeds: Speeds = {}
+    # The compressed plan that the result is to replace, and is compared with.
     running: bytes | None = None
+    # True if a repair must keep the stages, because workers keep their finished work.
     keeps_stages: bool = False
 
 
@@ -59,26 +63,31 @@ Request = PlanRequest | SizingRequest
 
 
 class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """A compressed `Plan`, and the few facts about it that the controller needs.
+    """A plan, and the few facts about it that the controller needs."""
 
-    `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
-    which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
-    `running` plan at the same speeds. `owned_bytes` divides `state_bytes` among `nodes`, and is
-    empty in a plan that an earlier release stored. If it `may_improve`, a longer search can pay.
-    Losses are expected to cost a step `saved_loss_seconds` less than the `running` plan's.
-    """
-
+    # The compressed `Plan`.
     plan: bytes
+    # The names of the nodes that run workers.
     nodes: tuple[str, ...]
+    # The plan's `node_count`.
     node_count: int
+    # The chunks of each of `nodes`.
     owned_chunks: tuple[ChunkRanges, ...]
+    # The number of chunks in a state.
     chunk_count: int
+    # The size of one copy of one step.
     state_bytes: int
+    # The part of `state_bytes` on each of `nodes`. A stored plan may lack it.
     owned_bytes: tuple[int, ...] = ()
+    # The most that the redo log adds to `state_bytes`.
     log_bytes: int = 0
+    # The predicted time of a step.
     step_seconds: float
+    # The same for the request's `running` plan, at the same speeds.
     running_step_seconds: float | None = None
+    # True if a longer search may find a faster plan.
     may_improve: bool = False
+    # By how much less node losses are expected to delay a step than with the `running` plan.
     saved_loss_seconds: float = 0.0
 
 

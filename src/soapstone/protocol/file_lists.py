@@ -65,7 +65,7 @@ def decode_submission(data: bytes) -> Submission:
 
 
 def _decode_value(data: bytes, value_type: type[T], format_name: Format) -> T:
-    """JSON comes from a request, and MessagePack from the metadata."""
+    """Return the decoded `data`. Refuse unknown keys in JSON, which comes from a request."""
     value: T = _CODECS[format_name].decode(data, type=value_type)
     if format_name == "json":
         check_known_keys(data, value_type)

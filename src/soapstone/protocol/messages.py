@@ -329,12 +329,13 @@ class Inventories(Message, frozen=True, kw_only=True):
 
 
 class Retain(JobMessage, frozen=True, kw_only=True):
-    """`confirmed` is committed. Store it durably, then delete each state that `is_obsolete`.
+    """Tells a store which states of a job to keep.
 
-    A store ignores this message unless `generation` is its own and `confirmed.key` is at least
-    that of its confirmed checkpoint. There is no answer.
-    A generation that `is_recomputing` writes steps up to the confirmed one, and pins each in turn.
-    Apart from those, all states of generations up to `protected_generation` stay.
+    `confirmed` is committed. Store it durably, then delete each state that `is_obsolete`. A store
+    ignores this message unless `generation` is its own and `confirmed.key` is at least that of its
+    confirmed checkpoint. There is no answer. A generation that `is_recomputing` writes steps up to
+    the confirmed one, and pins each in turn. Apart from those, all states of generations up to
+    `protected_generation` stay.
     """
 
     confirmed: CheckpointMetadata
@@ -509,7 +510,10 @@ class RunSteps(JobMessage, frozen=True, kw_only=True):
 
 
 class TaskSpan(msgspec.Struct, frozen=True, array_like=True):
-    """`task_count` tasks from `task` on, or the whole step. Time 0 is the end of the step."""
+    """The measured time of consecutive tasks.
+
+    `task_count` tasks from `task` on, or the whole step. Time 0 is the end of the step.
+    """
 
     start_seconds: float
     stop_seconds: float

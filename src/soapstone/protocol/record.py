@@ -45,18 +45,19 @@ class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
 
 class Sizing(msgspec.Struct, frozen=True, tag=True):
-    """The planner's estimates at submission.
+    """The planner's estimates at submission."""
 
-    The job fits on `min_nodes`, and its scaling flattens at `max_nodes` (None: not within the
-    cluster), where a step takes `step_node_seconds`. `state_bytes` is one copy of one step, to
-    which a redo log adds at most `log_bytes`. Scaling is nearly linear up to `efficient_nodes`.
-    """
-
+    # The least node count on which the job fits.
     min_nodes: int
+    # The node count at which scaling flattens, or None if that is beyond the cluster.
     max_nodes: int | None
+    # The size of one copy of one step.
     state_bytes: int
+    # The time of a step on `max_nodes`, multiplied by the node count.
     step_node_seconds: float
+    # The most that a redo log adds to `state_bytes`.
     log_bytes: int = 0
+    # The node count up to which scaling is nearly linear.
     efficient_nodes: int | None = None
 
 
@@ -64,12 +65,11 @@ StepRanges = tuple[tuple[int, int, int], ...]
 
 
 class MissingBackups(msgspec.Struct, frozen=True):
-    """`count` steps that were due and have no backup. `ranges` lists them, or the newest ones.
+    """The steps that were due for a backup and have none."""
 
-    Each is the start, stop and stride of a `range`.
-    """
-
+    # The number of all such steps.
     count: int = 0
+    # The steps, or the newest ones, each as the start, stop and stride of a `range`.
     ranges: StepRanges = ()
 
 
@@ -83,26 +83,31 @@ class InactiveState(msgspec.Struct, frozen=True):
 
 
 class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
-    """A `rebuild` or a `verify` of the committed steps from `first_step` to `last_step`.
+    """A `rebuild` or a `verify` of committed steps."""
 
-    It has reached `step`, and `matched_step` is the last one whose digest equalled the history's.
-    It has failed if there is an `error`. `number` rises with each recomputation of the job. If
-    `has_shared_nodes`, a node has recomputed steps that it had computed before. Afterwards the job
-    returns to its previous plan, and to the state `previous`; without one it trains on. If it
-    `is_automatic`, a quarantine has started it.
-    """
-
+    # The command that it serves.
     purpose: Literal["rebuild", "verify"]
+    # Rises with each recomputation of the job.
     number: int
+    # The first step to compute again.
     first_step: int
+    # The last step to compute again.
     last_step: int
+    # The step that it has reached.
     step: int
+    # The last step whose digest equalled the history's.
     matched_step: int
+    # False once it has ended.
     is_active: bool = True
+    # Why it has failed, if it has.
     error: str | None = None
+    # True if a node has recomputed steps that it had computed before.
     has_shared_nodes: bool = False
+    # The state to which the job returns afterwards. Without one, the job trains on.
     previous: InactiveState | None = None
+    # The blob with the plan to which the job returns afterwards.
     previous_plan_id: str | None = None
+    # True if a quarantine has started it.
     is_automatic: bool = False
     # The blob with the step and the `InitialState` of the backup that a rebuild starts from.
     backup_id: str | None = None
@@ -164,69 +169,96 @@ def get_origin_step(start_step: int) -> int:
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """The durable state of a job. Fields that end in `_id` name immutable blobs.
+    """The durable state of a job.
 
-    The record of a deleted job stays, so that a node that returns later deletes its chunks too.
+    The record of a deleted job stays as a tombstone, so that a node that returns later deletes its
+    chunks too. All times are Unix seconds. A blob is immutable, and its id is its hash.
     """
 
+    # Derived from the owner, the idempotency key and the timeline.
     job_id: str
+    # The name that users see. An update can change it.
     name: str
+    # The time of the submission, which orders the queue.
     submitted_at: float
+    # The step of the initial state. The job trains the steps after it.
     start_step: int
+    # The step with which the job finishes.
     last_step: int
+    # The blob with the `Specification`.
     specification_id: str
+    # The name of the account that submitted the job.
     user: str = OPERATOR
+    # Tells that account from others that have had the name `user`.
     account_id: int | None = None
     # The accounts, as `owner` names them, that may export the job and resume from it.
     readers: tuple[str, ...] = ()
+    # The planner's estimates, or None until the job has been sized.
     sizing: Sizing | None = None
     # Tells a repeated submission from another with the same idempotency key. None accepts any.
     submission_hash: str | None = None
 
-    # The state that the job starts from, its digest if that is known, and the steps before it.
+    # The stored step of another job that this job starts from.
     origin: Origin | None = None
+    # The digest that the state `origin` must have, if it is known.
     origin_digest: str | None = None
+    # The steps of other jobs that the initial weights descend from, oldest first.
     ancestors: tuple[Ancestor, ...] = ()
 
-    # Rises with every write, so no two writes have equal values.
+    # Rises with every change, so no two writes have equal values.
     sequence: int = 0
+    # Rises with every restart. Stores refuse the workers of lower generations.
     generation: int = 0
+    # The name of the controller that has begun or adopted the generation.
     controller: str = ""
+    # The state of the job's workers. Users see `visible_state`.
     state: JobState = "queued"
+    # Why the job is in `state`.
     reason: str | None = None
     # True from a user's pause to the resume.
     is_held: bool = False
-    # Marks a failure that bad input has caused.
+    # True if bad input has caused the job's failure.
     is_input_error: bool = False
+    # True in a tombstone.
     is_deleted: bool = False
-    # When the `visible_state` became final, unless it is not, or an earlier release ended the job.
+    # When the `visible_state` became final. None if it is not final, or the time is unknown.
     ended_at: float | None = None
     # The current or the last `rebuild` or `verify`.
     recomputation: Recomputation | None = None
-    # The job that continues this sealed one, and whether that job has yet to be created.
+    # The job that continues this sealed one.
     successor_job_id: str | None = None
+    # True while that job has yet to be created.
     is_successor_due: bool = False
-    # The job's `RequestLog`.
+    # The ids of the latest commands, as in `RequestLog`.
     request_ids: tuple[str, ...] = ()
+    # The number of commands so far, as in `RequestLog`.
     request_count: int = 0
 
     # The last committed step. The data cursor is a function of it (`Job.get_positions`).
     latest: StoredCheckpoint | None = None
+    # The further steps that stay stored, and the pending backups.
     pins: tuple[Pin, ...] = ()
     # Stores keep all states up to this generation, because the record may lack pins on them.
     protected_generation: int = 0
+    # The steps that were due for a backup and have none.
     missing_backups: MissingBackups = MissingBackups()
+    # The blob with the `StoredPlan` of the current or the last run.
     plan_id: str | None = None
+    # How often a fault has interrupted the running job.
     recovery_count: int = 0
     # The time of the steps committed since the submission or the last resume.
     used_seconds: float = 0.0
-    # The sums over all committed steps that were not skipped.
+    # The input tokens of all committed steps that were not skipped.
     trained_tokens: int = 0
+    # The time of those steps.
     trained_seconds: float = 0.0
+    # The most memory that the job has used on any node.
     peak_memory_bytes: int = 0
-    # The last validation loss, and the latest spike of the training loss.
+    # The loss of the last validation.
     validation_loss: float | None = None
+    # The recent training loss, against which spikes are detected.
     loss_trend: LossTrend = LossTrend()
+    # The latest spike of the training loss.
     loss_spike: LossSpike | None = None
 
     # The first step that a recomputation has proved wrong, or `get_origin_step` if an ancestor is.
@@ -235,14 +267,17 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     suspect_steps: tuple[int, int] | None = None
     # True until the controller starts the verification of `suspect_steps`.
     is_verification_due: bool = False
-    # The node name and start time of each examined quarantine that concerns a step, or none.
+    # The node name and start time of each quarantine that has made steps of the job suspect.
     quarantine_ids: tuple[tuple[str, float], ...] = ()
+    # The same for the quarantines that were examined, and concern no step.
     unrelated_quarantines: tuple[tuple[str, float], ...] = ()
+    # The oldest suspect steps of an ancestor.
     inherited_suspicion: InheritedSuspicion | None = None
-    # The steps that each node has computed, complete up to `participation_step`.
+    # The blob with the steps that each node has computed.
     participation_id: str | None = None
+    # The last step that this blob covers.
     participation_step: int | None = None
-    # What a tombstone keeps for later quarantines.
+    # What a tombstone keeps about its steps, for later quarantines.
     deleted_steps: DeletedSteps | None = None
 
     @property

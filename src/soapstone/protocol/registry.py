@@ -116,41 +116,48 @@ def limit_verdicts(verdicts: Mapping[str, Verdict]) -> dict[str, Verdict]:
 
 
 class Registry(msgspec.Struct, frozen=True, kw_only=True):
-    """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
+    """The durable state of a cluster, apart from its jobs and the profiles of its nodes."""
 
-    `blocked_seconds` has, by job id, the time for which other jobs have passed a waiting job.
-    `leases` has, by job id, the node counts of the queue's last decision.
-    `cluster_id` is that of the first node that joined, and is stored in every node's directory.
-    `merged_cluster_ids` are the other ids of directories that metadata version 3 had adopted.
-    `account_ids` tells each account from earlier ones with its name. Some old ones have no id.
-    `lifted_quarantines` has each node's last one, `clean_times` is that of the `CheckLedger`, and
-    `verdicts` are by job id, or by sort key for steps that a restore had lost before metadata
-    version 4. Those beyond the limit are only in the records and tombstones.
-    `request_count` and `request_ids` are the registry's `RequestLog`. `refused_submissions` has the
-    reasons of the last refusals, by a hash of the job id and the request id.
-    `timelines` has the id of each timeline that `recover --accept-loss` has begun, oldest first.
-    The metadata `is_migrated` if an earlier release has created it.
-    """
-
+    # Rises with every change.
     sequence: int = 0
+    # By user name.
     accounts: dict[str, Account] = {}
+    # By reservation name.
     reservations: dict[str, Reservation] = {}
+    # The nodes that an operator has taken out of service.
     drained_nodes: tuple[str, ...] = ()
+    # By node name.
     quarantines: dict[str, Quarantine] = {}
+    # By user name, as of `charged_at`.
     usages: dict[str, Usage] = {}
+    # The Unix time up to which `usages` are charged.
     charged_at: float | None = None
+    # By job id, the time for which other jobs have passed a waiting job.
     blocked_seconds: dict[str, float] = {}
+    # By job id, the node count of the queue's last decision.
     leases: dict[str, int] = {}
+    # The id of the first node that joined. It is stored in every node's directory.
     cluster_id: str | None = None
+    # By user name, what tells the account from earlier ones with that name, if it has an id.
     account_ids: dict[str, int] = {}
+    # By node name, the last quarantine that an operator has ended.
     lifted_quarantines: dict[str, Quarantine] = {}
+    # By node name, the time of its last clean check, from the `CheckLedger`.
     clean_times: dict[str, float] = {}
+    # By job id, or by sort key for the lost steps that the migration has kept. Verdicts beyond
+    # `MAX_VERDICT_COUNT` are only in the records and tombstones.
     verdicts: dict[str, Verdict] = {}
+    # The ids of the latest commands, as in `RequestLog`.
     request_ids: tuple[str, ...] = ()
+    # The number of commands so far, as in `RequestLog`.
     request_count: int = 0
+    # The reasons of the last refusals, by a hash of the job id and the request id.
     refused_submissions: dict[str, str] = {}
+    # Further ids that the directories of this cluster may have. Only the migration sets it.
     merged_cluster_ids: tuple[str, ...] = ()
+    # The id of each timeline that `recover --accept-loss` has begun, oldest first.
     timelines: tuple[int, ...] = ()
+    # True if the migration has converted this metadata from an earlier version.
     is_migrated: bool = False
 
     def list_quarantines(self, since: float) -> list[tuple[str, Quarantine]]:

@@ -32,9 +32,10 @@ class Attempt(NamedTuple):
 
 
 class RequestLog(Protocol):
-    """`request_ids` has the last `RECENT_ID_COUNT` of `request_count` requests.
+    """The requests that have applied to a job or to the registry.
 
-    A request that was refused, or that had no id, has the empty id.
+    `request_ids` has the last `RECENT_ID_COUNT` of `request_count` requests. A request that was
+    refused, or that had no id, has the empty id.
     """
 
     @property

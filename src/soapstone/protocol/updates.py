@@ -107,7 +107,10 @@ def _list_values(table: msgspec.Struct, prefix: _Key = ()) -> dict[_Key, object]
 
 
 def _hash_values(values: dict[_Key, object]) -> dict[_Key, int]:
-    """A client may read many jobs, and a list of files can take megabytes."""
+    """Return a hash of each of `values`, which is all that a client keeps of a job it has read.
+
+    A list of files can take megabytes.
+    """
     try:
         return {key: xxhash.xxh3_128_intdigest(msgspec.json.encode(v)) for key, v in values.items()}
     except ValueError as error:

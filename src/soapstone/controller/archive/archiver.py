@@ -180,7 +180,10 @@ class Archiver:
             self._send_next_read()
 
     def _may_be_archived(self, job_id: str) -> bool:
-        """The index does not decide this: it may be incomplete, or have lost a corrupt entry."""
+        """Return whether `job_id` is not resident, and not known to be absent from the archive.
+
+        The index is not consulted, because it may be incomplete or have lost a corrupt entry.
+        """
         is_resident = job_id in self._table
         return self.totals.sequence > 0 and not is_resident and job_id not in self._absent_ids
 

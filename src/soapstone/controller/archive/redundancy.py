@@ -21,8 +21,9 @@ REPAIR_RETRY_SECONDS = 300.0
 
 
 class RedundancyMonitor:
-    """`degraded_ids` are the archived jobs with a chunk on too few reliable hosts or racks.
+    """Tracks the archived jobs that need a repair.
 
+    `degraded_ids` are the archived jobs with a chunk on too few reliable hosts or racks.
     `underreplicated_ids` are those of them with a chunk on fewer than two connected hosts, and
     `lost_ids` those with a chunk on none. Only the jobs of a node that has changed are examined. In
     a cluster with one rack, one suffices.

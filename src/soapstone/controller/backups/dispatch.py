@@ -44,10 +44,11 @@ RESERVED_STEP_COUNT = 2
 
 
 class Backups:
-    """A backup is repeated until it succeeds, and never stops the job.
+    """Has nodes write one job's pending backups.
 
-    Its pin is the durable note that it is pending. `error` says why the last attempt failed.
-    A backup to a path stays pending until another host has it too: see `BackupVisibility`.
+    A backup is repeated until it succeeds, and never stops the job. Its pin is the durable record
+    that it is pending. `error` says why the last attempt failed. A backup to a path stays pending
+    until another host has found it too: see `BackupVisibility`.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -227,7 +228,10 @@ class Backups:
                 abandon_backups(context.writer, [pin])
 
     def _start_next_backup(self, job: Job, url: str, pins: list[Pin], survey: Survey) -> None:
-        """A written backup delays no later one while other hosts are absent, or fail to write."""
+        """Start the first due backup of `pins`, preferring available steps without a failure.
+
+        A written backup that waits for other hosts to confirm it delays no later one.
+        """
         membership = self._context.membership
         if ready := [p for p in pins if not self._get_visibility(p).is_awaiting_host(membership)]:
             now = self._context.environment.get_time()
@@ -325,7 +329,10 @@ class Backups:
         return sorted(members, key=lambda m: m.node.host in self._unshared_hosts)
 
     def _note_failure(self, error: str) -> None:
-        """A failed check is no error: another host repeats it, or writes the backup."""
+        """End the active attempt, and schedule a retry.
+
+        A failed check sets no `error`: another host repeats it, or writes the backup.
+        """
         if self._active is not None and self._is_check_only:
             self._get_visibility(self._active[2]).failed_hosts.add(self._last_host)
             self._unshared_hosts.add(self._last_host)
@@ -359,5 +366,8 @@ class Backups:
 
 
 def _get_backoff_factor(failure_count: int) -> float:
-    """The timeout doubles too, so that a destination that is only slow finally succeeds."""
+    """Return the factor on the retry delay and on the timeout after `failure_count` failures.
+
+    The timeout grows too, so that a destination that is only slow finally succeeds.
+    """
     return 2.0 ** min(failure_count, MAX_RETRY_DOUBLINGS)

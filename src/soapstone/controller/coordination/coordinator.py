@@ -18,6 +18,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.nodes.node_identity import (
     build_foreign_refusal,
+    build_legacy_refusal,
     is_foreign_directory,
     remove_foreign_files,
 )
@@ -133,12 +134,7 @@ class Coordinator:
         if join.job_ids and is_foreign_directory(join, self.queue.registry):
             return build_foreign_refusal(join)
         if join.has_legacy_jobs and not self.queue.registry.is_migrated:
-            reason = (
-                f"node {name} has jobs of an earlier release, but the metadata is new, and only "
-                "that release can restore them from the nodes. Nothing was changed: run it with "
-                "empty metadata, and then upgrade; or give the node an empty directory"
-            )
-            return messages.Refusal(reason=reason, is_permanent=True)
+            return build_legacy_refusal(join)
         disk_user = self.membership.find_disk_user(join.disk_id)
         if disk_user == (name if name in self.membership.members else None):
             return None

@@ -73,7 +73,10 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
 
 
 def _list_possible_holders(machine: JobMachine, stored: StoredCheckpoint, name: str) -> list[str]:
-    """A step adopted from the stores has no recorded holders, so node `name` may be one."""
+    """Return the recorded holders of the chunks of `stored` that have no connected holder.
+
+    A step adopted from the stores has no recorded holders, so node `name` counts as one.
+    """
     shards = machine.replicas.survey.list_missing_shards(stored)
     return [holder for shard in shards for holder in shard.holders or [name]]
 

@@ -14,10 +14,11 @@ READ_BUDGET_SECONDS = 0.5
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True):
-    """`step_count` consecutive steps that end at `step`.
+    """One point of a curve.
 
-    `loss` and `step_seconds` are means. `validation_loss` is the last one among the steps.
-    The losses leave out the `skipped_count` skipped steps, and are None if those are all.
+    `step_count` consecutive steps that end at `step`. `loss` and `step_seconds` are means.
+    `validation_loss` is the last one among the steps. The losses leave out the `skipped_count`
+    skipped steps, and are None if those are all.
     """
 
     step: int

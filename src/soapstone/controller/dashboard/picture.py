@@ -203,7 +203,10 @@ def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]
 
 
 def _build_task_boxes(plan: Plan, tops: range, height: float) -> Iterator[Box]:
-    """A stage's row has all tasks of one of its nodes, which may be in other stages too."""
+    """Yield a box for each task of `plan`.
+
+    A stage's row has all tasks of one of its nodes, which may be in other stages too.
+    """
     spans = time_tasks(plan)
     kinds = list(PHASE_KINDS)
     stages = plan.strategy.stages

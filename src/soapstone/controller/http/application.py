@@ -107,9 +107,10 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
     large_request_lock = asyncio.Lock()
 
     async def handle_request(request: web.Request) -> web.Response:
-        """No body is read before its sender and its size are accepted.
+        """Authorize `request`, read its body, and call `handler`.
 
-        A body can take any time to arrive, so the term and the sender are checked after it.
+        No body is read before its sender and its size are accepted. A body can take any time to
+        arrive, so the term and the sender are checked after it.
         """
         await check_availability(controller, request, path)
         if path == "/nodes" and controller.active is None:

@@ -54,7 +54,7 @@ async def check_read_access(active: ActiveController, user: str, job_id: str) ->
 
 
 def _is_pin_route(request: web.Request) -> bool:
-    """Only these have both a job and a name."""
+    """Return whether the path names a pin. No other route has both a `job_id` and a `name`."""
     return {"job_id", "name"} <= request.match_info.keys()
 
 

@@ -83,7 +83,10 @@ async def _describe_backup(active: ActiveController, url: str, user: str) -> Bac
 async def _check_backup_owner(
     active: ActiveController, backup: BackupLocation, key: str, user: str
 ) -> None:
-    """The backup of a job that this cluster does not know belongs to the account that it names."""
+    """Raise `HTTPForbidden` unless `user` may use `backup`.
+
+    The backup of a job that this cluster does not know belongs to the account that it names.
+    """
     prefix = f"{key}: {backup.url} is another user's backup"
     advice = "Its owner can share the result of `export --full-state`"
     try:

@@ -126,7 +126,11 @@ async def accept_loss(controller: Controller, request: web.Request) -> api.Recov
 
 
 async def _authorize_request(controller: Controller, request: web.Request) -> None:
-    """Until the metadata is served, any account may be a revoked one."""
+    """Raise unless the caller of `request` may use its route.
+
+    While the metadata is not served, only the operator's token is accepted, because any account may
+    have been revoked.
+    """
     if controller.active is not None:
         await authorize_request(controller.active, request)
     elif controller.problem is None or not has_operator_token(controller.options, request):

@@ -102,7 +102,10 @@ def _get_refusal_key(request: web.Request, job_id: str) -> str | None:
 def _run_command(
     request: web.Request, command: Callable[[], object], record_request: Callable[[str], None]
 ) -> None:
-    """A refusal and a command without effect count too, so that no delayed attempt applies."""
+    """Call `command`, and enter `request` in the request log.
+
+    A refusal and a command without effect count too, so that no delayed attempt applies.
+    """
     try:
         command()
     except (InputError, web.HTTPException):

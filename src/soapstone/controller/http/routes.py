@@ -118,10 +118,7 @@ async def confirm_registry_value(active: ActiveController, value: T) -> T:
 
 async def confirm_job(active: ActiveController, job_id: str) -> None:
     """Wait until all changes so far of the job `job_id` are durable, if there is such a job."""
-    machine = active.coordinator.jobs.get(job_id)
-    if (
-        writer := machine.writer if machine else active.coordinator.deleted.get(job_id)
-    ) is not None:
+    if (writer := active.coordinator.table.get_writer(job_id)) is not None:
         await active.confirm_changes(writer)
 
 

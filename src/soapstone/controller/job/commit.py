@@ -47,7 +47,11 @@ def record_workers(
 
 
 def _has_disk(context: JobContext, run: Run) -> bool:
-    """Steps count as unreported from `silence_seconds` before the holders' oldest heartbeat."""
+    """Return whether the holders of `run` have the disk space to keep another step.
+
+    Heartbeats may not yet count the steps that were pinned since `silence_seconds` before the
+    oldest heartbeat, so their space is subtracted.
+    """
     holders = [context.membership.members[name] for name in run.holdings]
     now = context.environment.get_unix_time()
     heartbeat_age = context.environment.get_time() - min(item.heartbeat_at for item in holders)

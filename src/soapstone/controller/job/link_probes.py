@@ -11,7 +11,10 @@ MAX_PEER_COUNT = 8
 
 @dataclass
 class _Probe:
-    """`fault_nodes` took part in the node's faults. `pending_links` are (source, target) pairs."""
+    """The test of one avoided node's links.
+
+    `fault_nodes` took part in the node's faults. `pending_links` are (source, target) pairs.
+    """
 
     fault_nodes: set[str] = field(default_factory=set)
     pending_links: set[tuple[str, str]] = field(default_factory=set)

@@ -620,7 +620,10 @@ class JobMachine:
         self.writer.update(state="starting", reason=f"recovering: {reason}", recovery_count=count)
 
     def _count_reserved_bytes(self, target: Member) -> int:
-        """Copies are deleted only after a commit, so they must leave disk space for the step."""
+        """Return the bytes that copies must leave free on `target` for the job's next step.
+
+        Obsolete copies are deleted only after a commit, which needs that space first.
+        """
         if self.record.state == "finished" or self.plans.current is None:
             return 0
         members = self.context.membership.members.values()

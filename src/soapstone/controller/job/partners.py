@@ -11,7 +11,10 @@ from soapstone.spec.job import Job
 
 
 class PartnerSelector:
-    """`current` has the second holder of each owner of the job's last run."""
+    """Chooses the node that stores the second copy of each owner's chunks.
+
+    `current` has the second holder of each owner of the job's last run.
+    """
 
     def __init__(self, context: JobContext) -> None:
         self.current: dict[str, str] = {}

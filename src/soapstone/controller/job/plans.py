@@ -12,6 +12,7 @@ from soapstone.controller.job.growth import GrowthSelector
 from soapstone.controller.job.loss_rate import LossRate
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.store_memory import add_store_memory, estimate_unplanned_bytes
+from soapstone.controller.job.stored_plan import Offer, StoredPlan
 from soapstone.controller.job.unfit_sets import UnfitSets
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.speeds import MIN_SAMPLE_SECONDS, SpeedSampler
@@ -28,9 +29,6 @@ from soapstone.protocol.speed import Speeds
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.plan import Plan
 
-# The nodes that the planner could choose from, as (name, cores, memory bytes).
-Offer = frozenset[tuple[str, int, int]]
-
 MAX_PLANNER_FAILURES = 3
 LONG_STEP_STARTS = 2
 RECENT_STEP_COUNT = 3
@@ -39,21 +37,6 @@ MIN_ADDED_NODE_EFFICIENCY = 0.25
 # A search that weighed this many losses a step is repeated once their rate has fallen this much.
 MIN_WEIGHED_LOSS_COUNT = 0.1
 LOSS_RATE_DECLINE = 4
-
-
-class StoredPlan(msgspec.Struct, frozen=True):
-    """A plan, and the specification, nodes and speeds that it was made for.
-
-    `given_plan_hash` is the hash of the plan that the user had given, empty if there was none, or
-    None if an earlier release stored this.
-    """
-
-    outline: PlanOutline
-    specification_id: str
-    offer: Offer
-    is_repair: bool
-    speeds: Speeds = {}
-    given_plan_hash: str | None = None
 
 
 class TracedStep(msgspec.Struct, frozen=True):
@@ -145,11 +128,7 @@ class PlanSelector:
         if failure is not None:
             return failure
         given_plan_hash = self._hash_given_plan(given_plan)
-        if (
-            given_plan_hash
-            and self.current
-            and self.current.given_plan_hash in (None, given_plan_hash)
-        ):
+        if given_plan_hash and self.current and self.current.may_derive_from(given_plan_hash):
             current = self.current
         self._abandon_stale_repair(offer)
         self._request_plan(cluster, current.outline.plan if current else None, False)
@@ -158,9 +137,9 @@ class PlanSelector:
     def handle_exceeded_memory(self, names: Sequence[str]) -> None:
         """Plan again if the stores of the nodes `names` may have grown since the last plan.
 
-        So does a plan of an earlier release, whose planner counted less memory.
+        Also plan again if the plan `is_outdated`.
         """
-        is_outdated = self.current is not None and self.current.given_plan_hash is None
+        is_outdated = self.current is not None and self.current.is_outdated
         has_grown = any(estimate_unplanned_bytes(self._context, name) for name in names)
         self._is_repair_due = is_outdated or has_grown
 
@@ -367,7 +346,10 @@ class PlanSelector:
         return self._given_plan_hashes[specification_id]
 
     def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
-        """The part of a gain that added nodes explain needs no margin for prediction errors."""
+        """Return the fraction of a step's time that `candidate` must save to replace `current`.
+
+        The part of a gain that added nodes explain needs no margin for prediction errors.
+        """
         outline = candidate.outline
         tracker = self._context.membership.speeds
         added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
@@ -391,7 +373,11 @@ class PlanSelector:
         return self.losses.compute_rate(self._context.environment.get_time(), step_seconds)
 
     def _get_speeds(self, names: Sequence[str]) -> Speeds:
-        """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
+        """Return the speeds of the nodes `names` to plan with.
+
+        These are the recent speeds if one step costs more than a restart, and else the lasting
+        ones.
+        """
         tracker = self._context.membership.speeds
         speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
         return tracker.apply_calibration(tracker.discount_speeds(speeds), names)

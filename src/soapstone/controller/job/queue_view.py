@@ -24,7 +24,10 @@ PHASES_WITH_NODES = (
 
 
 class QueueView:
-    """`grant` is the queue's last decision, and `cluster` has the nodes that are usable now."""
+    """One job's side of the queue.
+
+    `grant` is the queue's last decision, and `cluster` has the nodes that are usable now.
+    """
 
     def __init__(
         self,

@@ -300,12 +300,15 @@ class Recomputer:
         return selected + _select_all_or_half(others, max_count - len(selected))
 
     def _pin_origin(self) -> None:
-        """The parent may have released the step that the job began with, and may drop it."""
+        """Have the parent keep the job's initial step, while the recomputation starts from it."""
         if self.current.step == self._writer.desired.start_step:
             self._parent.pin_origin()
 
     def _extend_to_next_step(self) -> Restart | None:
-        """The history lacks the digest of the last step, so only a later one can confirm it."""
+        """Extend the recomputation by one step, or end it if that step is known to be wrong.
+
+        The history lacks the digest of the last step, so only a later one can confirm it.
+        """
         step = self.current.last_step
         if step + 1 == self._writer.desired.wrong_step:
             return self.finish(f"the history has no digest of step {step} to compare with")
@@ -339,14 +342,21 @@ class Recomputer:
         self._writer.update(suspect_steps=steps)
 
     def _list_original_nodes(self) -> list[str]:
-        """An automatic verification distrusts only the quarantined node, which gets no work."""
+        """Return the nodes that first computed the steps that a user's `verify` repeats.
+
+        An automatic verification has none: it distrusts only the quarantined node, which gets no
+        work.
+        """
         current = self.current
         if current.purpose != "verify" or current.is_automatic:
             return []
         return self._participation.list_nodes(current.first_step, current.last_step)
 
     def _time_wait(self, has_grant: bool) -> None:
-        """Other jobs may hold all other nodes for weeks, while the original ones are idle."""
+        """Allow the original nodes again once the job has waited `exclusion_seconds` for others.
+
+        Other jobs may hold all other nodes for weeks, while the original ones are idle.
+        """
         context = self._context
         now = context.environment.get_time()
         members = context.membership.list_writable()
@@ -426,7 +436,7 @@ class Recomputer:
 
 
 def find_verified_pin(record: JobRecord) -> Pin | None:
-    """Return the pin of the job's verdict. In version 1, users could give pins such names too."""
+    """Return the pin of the last correct step before the job's `wrong_step`, or None."""
     pins = (
         pin
         for pin in record.pins

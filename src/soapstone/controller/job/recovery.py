@@ -116,7 +116,10 @@ class StartAttempt:
         return self._wait_for_nodes(reason)
 
     def _explain_plan_failure(self, failure: PlanFailure) -> BlockedReason:
-        """`_check_nodes` has found that a job that does not fit has other nodes left to try."""
+        """Return "failed" if the planner has failed, and "queued" if no plan fits the offer.
+
+        `_check_nodes` has found that a job that does not fit has other nodes left to try.
+        """
         if not failure.is_input_error:
             return BlockedReason("failed", failure.reason)
         return BlockedReason("queued", f"no plan fits the {len(self.cluster.nodes)} free nodes")

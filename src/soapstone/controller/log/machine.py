@@ -281,7 +281,10 @@ class MetadataLog:
         self._selected_at = now
 
     def _prepare_write(self) -> None:
-        """Changes of the witnesses do not wait for a release, because they may be what it needs."""
+        """Begin the log's next write, if a transaction or a change of witnesses is due.
+
+        Changes of the witnesses do not wait for a release, because they may be what it needs.
+        """
         assert self.state is not None
         state = self.state
         is_released = state.released == state.position

@@ -123,7 +123,7 @@ class LogService:
         return self.store.read_used_fraction()
 
     def close(self) -> None:
-        """The `store` outlives the term."""
+        """Do nothing, because the `store` outlives the term."""
 
     def _confirm_read(self, result: T, prefixes: Sequence[str]) -> T:
         """Return `result` once every write of `prefixes` that it may contain is released."""

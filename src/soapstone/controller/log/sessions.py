@@ -28,9 +28,10 @@ PAGE_POLL_SECONDS = 0.01
 
 
 class WitnessSessions:
-    """`hellos` has each connected node's, with its last status. All methods run in the event loop.
+    """The witness sessions of one controller. All methods run in the event loop.
 
-    Every node is asked for its status each `probe_seconds`.
+    `hellos` has the `WitnessHello` of each connected node, with its last status. Every node is
+    asked for its status each `probe_seconds`.
     """
 
     def __init__(self, probe_seconds: float) -> None:

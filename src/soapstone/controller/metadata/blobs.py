@@ -89,7 +89,7 @@ def read_specifications(store: MetadataStore, records: Sequence[JobRecord]) -> l
 def _read_tables(
     store: MetadataStore, jobs: list[tuple[str, set[str]]], deferred_job_ids: Set[str] = frozenset()
 ) -> list[BlobTable]:
-    """Each of `jobs` is a job id and ids of its blobs."""
+    """Return a table for each of `jobs`, which are pairs of a job id and its blob ids."""
     blob_ids = {get_blob_prefix(job_id, key): key for job_id, keys in jobs for key in keys}
     incomplete: dict[str, Segments] = {}
     blobs: dict[str, bytes | Segments] = {}

@@ -153,7 +153,10 @@ class EtcdStore(ChecksummedStore):
         return self._try_members(lambda member: member.post_request(path, request))
 
     def _disarm_alarm(self, member: EtcdMember) -> None:
-        """etcd's CORRUPT alarm stops all members. Confirmed reads make that unnecessary."""
+        """Disarm etcd's CORRUPT alarm, which stops all members.
+
+        The alarm is unnecessary, because a second member confirms each read.
+        """
         logger.error("etcd has raised its CORRUPT alarm; disarming it")
         self.alarm_seen_at = time.monotonic()
         disarm_alarm(member, "CORRUPT")
@@ -180,7 +183,10 @@ class EtcdStore(ChecksummedStore):
         return result.entries, self._confirm_revision(result.revision)
 
     def _needs_witness(self) -> bool:
-        """One member may be corrupt. Once that is known, any other is believed alone."""
+        """Return whether a second member must confirm each read.
+
+        At most one member is assumed to be corrupt. Once that one is known, any other suffices.
+        """
         return len(self.members) > 1 and not self.corrupt_members
 
     def _is_witnessed(self, member: EtcdMember, transaction: Transaction, revision: int) -> bool:
@@ -224,7 +230,10 @@ class EtcdStore(ChecksummedStore):
             yield from ((pending.pop(answer), answer) for answer in answers)
 
     def _is_dispensable(self, witness: EtcdMember) -> bool:
-        """Once the corrupt member is known, no read waits for a witness that has just failed."""
+        """Return whether a read may skip `witness`.
+
+        It may if the corrupt member is known, and `witness` has just failed.
+        """
         elapsed_seconds = time.monotonic() - self._failed_at[witness]
         return bool(self.corrupt_members) and elapsed_seconds < WITNESS_RETRY_SECONDS
 

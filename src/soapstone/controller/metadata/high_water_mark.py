@@ -4,8 +4,9 @@ import threading
 
 
 class HighWaterMark:
-    """`revision` is 0 while nothing is known. The store `is_rolled_back` once it has a lower one.
+    """Detects a rollback of the metadata store by its revision.
 
+    `revision` is 0 while nothing is known. The store `is_rolled_back` once it has a lower one.
     `cluster_id` is that of etcd's last response. Another one also means a rollback.
     """
 

@@ -18,7 +18,7 @@ METADATA_RETRY_SECONDS = 0.1
 
 
 class CallKind(Enum):
-    """Each kind has a thread pool of its own."""
+    """The kinds of metadata calls. Each has its own thread pool."""
 
     HEARTBEAT = auto()
     TERM_READ = auto()

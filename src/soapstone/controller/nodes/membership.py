@@ -102,12 +102,6 @@ class Exclusion:
 class Membership:
     """The connected `members`, and the profiles of all nodes that have ever joined (`known`).
 
-    `version` rises whenever a member comes, goes, or changes in whether it can be given work.
-    `link_version` rises whenever a repeated measurement changes a profile. All members
-    last repeated theirs together at `links_remeasured_at`.
-    `step_bytes` has, by running job and by holder, the disk space of one step.
-    The metadata log needs the replicas of `needed_witnesses`. While it has a `log_problem`, too
-    few of them can store, and no write is confirmed.
     If `is_failover`, the nodes are running already, so one that is late has failed.
     """
 
@@ -121,6 +115,7 @@ class Membership:
     ) -> None:
         self.members: dict[str, Member] = {}
         self.known = {node.name: node for node in known}
+        # The drained and the quarantined nodes.
         self.drained: frozenset[str] = frozenset()
         self.drained_by_operator: frozenset[str] = frozenset()  # Only these may never return.
         self.leaving: set[str] = set()  # The members that are `is_leaving`.
@@ -128,11 +123,16 @@ class Membership:
         self.checks = CheckLedger()
         self.events = EventRecorder(environment)
         self.speeds = SpeedTracker()
+        # By running job and by holder, the disk space of one step.
         self.step_bytes: dict[str, dict[str, int]] = {}
+        # The nodes whose replicas the metadata log needs.
         self.needed_witnesses: frozenset[str] = frozenset()
         self.cluster_id: str | None = None
+        # Set while too few witnesses can store, so that no write is confirmed.
         self.log_problem: str | None = None
+        # Rises whenever a member comes, goes, or changes in whether it can be given work.
         self.version = 0
+        # Rises whenever a repeated measurement changes a profile.
         self.link_version = 0
         self.may_start_workers = True
         self.pause_reason: str | None = None  # While it is set, no job of any member commits.
@@ -157,6 +157,7 @@ class Membership:
         now = self._environment.get_time()
         self.started_at = now
         self._checked_at = now
+        # When all members last repeated their link measurements together.
         self.links_remeasured_at = now
         self._first_join_at = now
         self._last_join_at = now

@@ -30,6 +30,17 @@ def build_foreign_refusal(join: Join) -> Refusal:
     return Refusal(reason=reason, is_permanent=False, is_foreign=True)
 
 
+def build_legacy_refusal(join: Join) -> Refusal:
+    """Return the refusal of a node with jobs that no migration of the metadata has converted."""
+    name = join.node.name
+    reason = (
+        f"node {name} has jobs of an earlier release, but the metadata is new, and only "
+        "that release can restore them from the nodes. Nothing was changed: run it with "
+        "empty metadata, and then upgrade; or give the node an empty directory"
+    )
+    return Refusal(reason=reason, is_permanent=True)
+
+
 def remove_foreign_files(join: Join) -> Join:
     """Return `join` as that of a new directory. Its own is another cluster's, and has no jobs."""
     cluster_id = hash_bytes(f"{join.cluster_id} {join.disk_id}".encode())[:16]

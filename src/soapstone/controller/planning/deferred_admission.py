@@ -68,7 +68,10 @@ class DeferredAdmission:
         return limits.node_quota is not None or limits.storage_quota_bytes is not None
 
     def _is_conclusive(self, machine: JobMachine, request: SizingRequest) -> bool:
-        """A job that has started does fit. One with `min_nodes` waits for that many to join."""
+        """Return whether a failed sizing proves that the job can never run.
+
+        A job that has started does fit. One with `min_nodes` waits for that many to join.
+        """
         coordinator = self._coordinator
         membership = self._coordinator.membership
         least_count = max(
@@ -82,7 +85,10 @@ class DeferredAdmission:
         )
 
     def _apply_limits(self, machine: JobMachine, sizing: Sizing) -> None:
-        """Active jobs that are still unsized do not count, because they were submitted later."""
+        """Record `sizing`, or fail the job if it exceeds a quota of its user.
+
+        Active jobs that are still unsized do not count, because they were submitted later.
+        """
         user = self._coordinator.queue.registry.get_charged_user(machine.record.owner)
         others = [
             other

@@ -101,7 +101,10 @@ def _find_node_range(
         return _find_best_seconds(problem, strategy)
 
     def is_fitting(count: int) -> bool:
-        """An estimate can be far below the memory of the assembled plan, as for deep models."""
+        """Return whether an assembled plan fits the first `count` nodes.
+
+        An estimate can be far below the memory of the assembled plan, as for deep models.
+        """
         if estimate_seconds(count) is None:
             return False
         try:

@@ -135,7 +135,7 @@ class QueueModel:
         return finished
 
     def _get_demand(self, job: ModelledJob) -> Demand:
-        """A job's demand is constant until its first start."""
+        """Return the demand of `job`. It is constant, and cached, until the job's first start."""
         if job.nodes or job.start_count or job.avoided_until:
             return job.build_demand(self.now)
         if job.job_id not in self._first_demands:

@@ -69,7 +69,10 @@ def find_inherited_suspicion(
 def _match_verdicts(
     ancestors: Sequence[Ancestor], verdicts: Mapping[str, Verdict]
 ) -> list[tuple[Ancestor, Verdict]]:
-    """A backup of another cluster may name a job with the same id, but not the same time."""
+    """Return each of `ancestors` that has a verdict, with that verdict.
+
+    The submission times must match too, because another cluster's job may have the same id.
+    """
     return [
         (ancestor, verdict)
         for ancestor in ancestors
@@ -83,7 +86,10 @@ def _match_verdicts(
 
 
 def _list_verdict_keys(ancestor: Ancestor) -> tuple[str, ...]:
-    """Steps that a restore had lost before version 4 have no digest, and a verdict by sort key."""
+    """Return the keys that the verdicts on `ancestor` can have in the stored registry.
+
+    The migration to version 4 keeps the verdicts on lost steps, which have no digest, by sort key.
+    """
     if ancestor.submitted_at is None or ancestor.digest is not None:
         return (ancestor.job_id,)
     return ancestor.job_id, format_sort_key(ancestor.submitted_at, ancestor.job_id)

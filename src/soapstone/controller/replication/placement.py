@@ -297,7 +297,10 @@ def _choose_target(
     stored_loads: Mapping[str, int] = {},
     contended_names: Container[str] = (),
 ) -> Member | None:
-    """One unit of `loads` takes `load_bytes` of disk space. `stored_loads` have taken theirs."""
+    """Return the best of `candidates` for a further copy beside `holders`, or None.
+
+    One unit of `loads` takes `load_bytes` of disk space. `stored_loads` have taken theirs.
+    """
 
     def lacks_free_space(member: Member) -> bool:
         new_load = loads[member.node.name] + 1 - stored_loads.get(member.node.name, 0)

@@ -239,9 +239,10 @@ class CopyRepair:
         return [member for member in targets if member.node.name not in self._contended_targets]
 
     def _lacks_copy(self, shard: ChunkShard) -> bool:
-        """A copy on a full disk counts here, since its replacement would fill the next disk.
+        """Return whether `shard` needs another copy even at the cost of reserved disk space.
 
-        A drain does not count it, and would never end without that replacement.
+        A copy on a full disk counts, since its replacement would fill the next disk. A copy on a
+        drained or leaving node does not, because the drain ends only after its replacement.
         """
         holders = [self._context.membership.members[name] for name in shard.holders]
         if any(member.is_drained or member.is_leaving for member in holders):
@@ -249,7 +250,11 @@ class CopyRepair:
         return count_hosts(m.node for m in holders if is_readable_holder(m)) < COPY_COUNT
 
     def _count_reserved_bytes(self, target: Member) -> int:
-        """Only a stopped job reserves other jobs' steps, since only it may take reserved space."""
+        """Return the bytes that `target` must keep free.
+
+        That is the space of this job's next step. While this job is stopped, it includes the next
+        steps of the running jobs.
+        """
         own_bytes = self._count_own_reserved_bytes(target)
         if self._is_job_running():
             return own_bytes
@@ -259,7 +264,10 @@ class CopyRepair:
         return self._context.writer.desired.state in ("starting", "running")
 
     def _start_rack_copies(self, stored: StoredCheckpoint, excluded: set[str]) -> None:
-        """The latest step of a running job is soon replaced, so only its partners can improve."""
+        """Copy to a second rack the chunks of `stored` that are in only one.
+
+        The latest step of a running job is skipped, because it is soon replaced.
+        """
         membership = self._context.membership
         record = self._context.writer.desired
         if self._is_job_running() and stored.step == record.step:
@@ -332,7 +340,10 @@ class CopyRepair:
                 self._abandon_copy(copy_id)
 
     def _expire_full_targets(self) -> None:
-        """All expire together, so that each other target has been tried in between."""
+        """Offer copies to the full targets again, once their timeout has passed.
+
+        All expire together, so that each other target has been tried in between.
+        """
         if self._full_targets and self._context.environment.get_time() > self._full_until:
             self._full_targets = set()
             self._checked_versions = None

@@ -280,7 +280,10 @@ class Trimming:
         return {key: trim for key, trim in trims.items() if trim.surplus}
 
     def _plan_full_disks(self, latest: CheckpointMetadata) -> Trim:
-        """No worker extends a chain on a full disk, and a paused job may need that node."""
+        """Return the surplus copies of a paused job's `latest` step that are on full disks.
+
+        No worker extends a chain on a full disk, and the job may need that node to continue.
+        """
         members = self._context.membership.members
         if self._context.writer.desired.state != "paused":
             return Trim({}, {})

@@ -51,8 +51,7 @@ class JobListing:
         """Return the sort key of a job, also of a deleted one."""
         if (entry := self._archive.index.entries.get(job_id)) is not None:
             return entry.sort_key
-        machine = self._coordinator.jobs.get(job_id)
-        writer = machine.writer if machine else self._coordinator.deleted.get(job_id)
+        writer = self._coordinator.table.get_writer(job_id)
         return format_sort_key(writer.desired.submitted_at, job_id) if writer else None
 
     def list_unfinished_jobs(self) -> list[JobMachine]:
@@ -172,7 +171,10 @@ class JobListing:
         )
 
     def _list_machines(self) -> list[JobMachine]:
-        """A job is listed until its deletion is durable, because a failover could undo that."""
+        """Return the resident jobs, including those whose deletion is not durable yet.
+
+        A failover could undo such a deletion.
+        """
         deleting = filter(_is_stored, self._coordinator.table.deleting.values())
         return [*self._coordinator.jobs.values(), *deleting]
 
@@ -191,5 +193,5 @@ def _is_shown_as_ended(machine: JobMachine) -> bool:
 
 
 def _has_ended(machine: JobMachine) -> bool:
-    """An ended job was already shown from the archive, so its machine's survey is not awaited."""
+    """Return whether the job has ended, and can so be listed before its stores have answered."""
     return machine.record.state in FINAL_STATES

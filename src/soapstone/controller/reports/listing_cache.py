@@ -77,7 +77,7 @@ class ListingCache:
     def _encode_version(
         self, job_id: str, version: Hashable, is_queue: bool = False, start_at: float | None = None
     ) -> bytes:
-        """`version` only distinguishes the cache's entries."""
+        """Return the JSON of the job `job_id`. `version` is only a part of the cache key."""
         job = self._listing.find_job(job_id)
         assert job is not None
         starts = {} if start_at is None else {job_id: start_at}

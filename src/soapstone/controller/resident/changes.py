@@ -160,7 +160,10 @@ def _record_recomputation(events: EventRecorder, previous: JobRecord, record: Jo
 def _describe_state_change(
     machine: JobMachine, previous: JobRecord, record: JobRecord
 ) -> tuple[EventKind, str] | None:
-    """A job that has stopped keeps its visible state in a `verify`, and so has no change."""
+    """Return the event for the change of state from `previous` to `record`, or None.
+
+    A job that has stopped keeps its visible state in a `verify`, and so has no change.
+    """
     state = record.visible_state
     previous_state = previous.visible_state
     reason = record.reason or ""

@@ -140,10 +140,11 @@ class JobQueue:
         usable: Mapping[str, Node],
         sweep_share: int | None,
     ) -> None:
-        """The needs of a job that has never had nodes change only with their `inputs`.
+        """Compute the job's `_Needs`, or keep the `previous` ones.
 
-        `sweep_share` is the job's equal part of the nodes within its sweep. It is None for the only
-        job of a cluster, which is offered every node.
+        The needs of a job that has never had nodes change only with their `inputs`. `sweep_share`
+        is the job's equal part of the nodes within its sweep. It is None for the only job of a
+        cluster, which is offered every node.
         """
         record = machine.record
         user = self.registry.get_charged_user(record.owner)
@@ -227,7 +228,11 @@ def _build_demand(
 
 
 def _count_min_nodes(machine: JobMachine, usable_count: int) -> int:
-    """A job that needs more nodes than it can have is offered those, and the planner says why."""
+    """Return the least node count that the job asks for.
+
+    The sizing's figure is capped by the usable nodes, so that the planner runs and reports why the
+    job does not fit.
+    """
     resources = machine.settings.resources
     sizing = machine.record.sizing
     count = min(sizing.min_nodes if sizing else 1, resources.max_nodes or usable_count)

@@ -40,7 +40,11 @@ class JobRotation:
         return self._selected
 
     def _find_due_jobs(self, machines: Mapping[str, JobMachine]) -> list[str]:
-        """Without an event of its own, a job becomes due only by a change of the members."""
+        """Return the ids of the jobs that must run in every advance.
+
+        All jobs are examined only after a change of the members, since nothing else makes an idle
+        job due without an event.
+        """
         state = (self._membership.version, self._membership.has_started())
         candidates = self._selected if state == self._membership_state else machines.values()
         self._membership_state = state

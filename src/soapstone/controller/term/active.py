@@ -443,7 +443,10 @@ class ActiveController:
         self._has_event.set()
 
     async def _read_file_list(self, job_id: str, segments: Segments) -> None:
-        """The list's id is its hash, so it can be read while the log cannot release."""
+        """Read and decode the list of token files of `segments`, and pass it to the job.
+
+        The list's id is its hash, so it can be read from the store while the log cannot release.
+        """
         file_list = await self._repeat_call(read_file_list, self._log.store, segments.file_list_id)
         with suppress(Exception):  # This fills a cache. An invalid list fails its job below.
             await asyncio.to_thread(decode_segments, segments._replace(file_list=file_list))

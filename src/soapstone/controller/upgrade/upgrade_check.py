@@ -117,7 +117,10 @@ def _find_unfinished_restore(
 
 
 def _has_later_registry(hello: WitnessHello, own: LegacyRegistry) -> bool:
-    """The signature is not checked, because nothing is adopted from the copy."""
+    """Return whether the node of `hello` has a newer copy of the registry than `own`.
+
+    The signature is not checked, because nothing is adopted from the copy.
+    """
     with suppress(msgspec.DecodeError):
         content = (hello.legacy_registry or b"")[:-_SIGNATURE_BYTES]
         copy = msgspec.msgpack.decode(content, type=_RegistryCopy).registry
