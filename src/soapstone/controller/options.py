@@ -27,32 +27,40 @@ class EtcdOptions:
 
 @dataclass(frozen=True, kw_only=True)
 class ControllerOptions:
-    """How one controller runs.
+    """How one controller runs."""
 
-    Metadata is in `etcd`, or else in a SQLite file in `directory`. Nodes authenticate with
-    `secret` and clients with `token`. Port 0 selects a free port; once the controller listens, it
-    writes its URL to the file `address` in `directory`. A `host` other than loopback requires
-    `certificate_file`, `key_file`, and `etcd` unless `is_embedded`. A new controller plans no job
-    until `expected_node_count` nodes have joined, or nodes have stopped joining. Jobs' files must
-    lie under `data_roots`; without any, only operators may submit jobs. With `awaits_client`, no
-    worker starts before a client has submitted or resumed a job. If `is_embedded`, no node
-    exists beside the expected ones, and `has_stored_replicas` says whether one has a replica.
-    """
-
+    # Its files. Once it listens, it writes its URL to the file `address` there.
     directory: Path
+    # What nodes authenticate with.
     secret: str = field(repr=False)
+    # What the operator's clients authenticate with.
     token: str = field(repr=False)
+    # The address to listen on. Any but loopback requires `certificate_file`, `key_file`, and `etcd`
+    # unless `is_embedded`.
     host: str = "127.0.0.1"
+    # The port of the HTTP API. 0 selects a free one.
     port: int = 0
+    # The port that nodes join at. 0 selects a free one.
     channel_port: int = 0
+    # The metadata store. None selects a SQLite file in `directory`.
     etcd: EtcdOptions | None = None
+    # The TLS certificate of the HTTP API.
     certificate_file: Path | None = None
+    # The key of that certificate.
     key_file: Path | None = None
+    # A new controller plans no job until this many nodes have joined, or joins have stopped.
     expected_node_count: int = 0
+    # True if no worker starts before a client has submitted or resumed a job.
     awaits_client: bool = False
+    # True if no node exists beside the expected ones.
     is_embedded: bool = False
+    # If `is_embedded`, whether one of the nodes has a replica of the metadata.
     has_stored_replicas: bool = False
+    # Where jobs' files must lie. Without any, only operators may submit jobs.
     data_roots: tuple[str, ...] = ()
+    # The bandwidth between racks, for the planner.
     rack_uplink_gbit_s: float | None = None
+    # The latency between nodes, for the planner.
     round_trip_ms: float = 0.1
+    # The controller's timeouts.
     timeouts: Timeouts = field(default_factory=Timeouts)

@@ -31,27 +31,38 @@ class HolderGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
-    """All that listings, quotas and the supervision of copies need of an archived job.
+    """All that listings, quotas and the supervision of copies need of an archived job."""
 
-    `state` is None if the job is deleted. `keys` are the stored states, newest first.
-    `status` is the job's `JobStatus` in MessagePack.
-    Only a tombstone has `deleted_steps`, `wrong_step` and `suspect_steps`.
-    """
-
+    # The archived job.
     job_id: str
+    # The result of `format_sort_key`.
     sort_key: str
+    # The `JobRecord.owner`.
     owner: str
+    # None if the job is deleted.
     state: JobState | None
-    end_order: float | None = None  # Earlier releases have none, and use the submission's time.
+    # The `JobRecord.end_order`. None stands for the time of the submission.
+    end_order: float | None = None
+    # The job's last generation.
     generation: int = 0
+    # The stored states, newest first.
     keys: tuple[StateKey, ...] = ()
+    # The holders of their chunks.
     groups: tuple[HolderGroup, ...] = ()
+    # The disk space that counts towards the owner's quota.
     stored_bytes: int = 0
+    # The job's `JobStatus` in MessagePack.
     status: bytes = b""
+    # The `JobRecord.ancestors`.
     ancestors: tuple[Ancestor, ...] = ()
+    # The node name and start time of each quarantine that the record accounts for.
     examined_quarantine_ids: tuple[tuple[str, float], ...] = ()
+
+    # The steps of a deleted job. Only a tombstone has this field and the next two.
     deleted_steps: DeletedSteps | None = None
+    # The `JobRecord.wrong_step`.
     wrong_step: int | None = None
+    # The `JobRecord.suspect_steps`.
     suspect_steps: tuple[int, int] | None = None
 
     def get_end_key(self) -> tuple[float, str]:

@@ -87,36 +87,42 @@ class RunningWorker(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Join(Message, frozen=True, kw_only=True):
-    """The first message of an agent. Every version must decode it, to refuse a node by name.
+    """The first message of an agent. Every version must decode it, to refuse a node by name."""
 
-    `disk_id` is random and is created with the node's directory. `job_ids` are the jobs that its
-    store has a generation for. A `draining` node gets no worker, and gets chunks only if
-    there is no other second host.
-
-    The directory belongs to the cluster `cluster_id` if it `has_cluster_file`; otherwise that id is
-    a proposal. It `has_other_secret` if it last joined with another secret.
-    A node whose host is not named by the operator sends its kernel's `boot_id`.
-    `miscomputation` is the last report of that kind that a worker of the node has ever sent.
-    `free_disk_bytes` holds until the first `Heartbeat`, and defaults to `node.disk_bytes`.
-    """
-
+    # The node's protocol, arithmetic and storage versions.
     versions: Versions
+    # The node's profile.
     node: Node
+    # Random, and created with the node's directory.
     disk_id: str
+    # Where other nodes reach its store.
     store_address: Address
+    # The jobs for which its store has a generation.
     job_ids: tuple[str, ...] = ()
+    # True if the node gets no worker, and gets chunks only if there is no other second host.
     draining: bool = False
+    # True if the network figures of `node` are nominal.
     needs_link_measurement: bool = False
+    # The cluster of the node's directory if it `has_cluster_file`, and otherwise a proposal.
     cluster_id: str | None = None
+    # True if the directory names its cluster.
     has_cluster_file: bool = False
+    # True if the node last joined with another secret.
     has_other_secret: bool = False
+    # The kernel's boot id, unless the operator has named the node's host.
     boot_id: str | None = None
+    # True if the node does not see its machine's host name.
     is_container: bool = False
+    # The last report of a miscomputation that a worker of the node has ever sent.
     miscomputation: "WorkerFailed | None" = None
+    # Valid until the first `Heartbeat`. None means `node.disk_bytes`.
     free_disk_bytes: int | None = None
+    # True if the directory has jobs that only migrated metadata can have records of.
     has_legacy_jobs: bool = False
-    is_foreign: bool = False  # A `Refusal` has said so, and the node offers none of its files.
-    worker: RunningWorker | None = None  # It has outlived the previous session.
+    # True after a `Refusal` for another cluster's directory. The node then offers no files.
+    is_foreign: bool = False
+    # The worker that has outlived the previous session.
+    worker: RunningWorker | None = None
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -141,48 +147,52 @@ class Refusal(Message, frozen=True, kw_only=True):
 
 
 class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
-    """The last report of a worker to its agent, received `silent_seconds` ago.
+    """The last report of a worker to its agent."""
 
-    A worker reports from a thread of its own, so `silent_seconds` grows only if it is frozen.
-    `progress_count` rises with any work: loading, instructions, messages and stored bytes.
-    `step_fraction` of `step` is computed. `is_waiting` is true while the worker is blocked on
-    another worker or on the controller.
-    `overflow_count` computations of `step` have overflowed so far.
-    """
-
+    # The worker's job.
     job_id: str
+    # The worker's generation.
     generation: int
+    # Rises with any work: loading, instructions, messages and stored bytes.
     progress_count: int = 0
+    # The step in progress.
     step: int = 0
+    # The part of `step` that is computed.
     step_fraction: float = 0.0
+    # True while the worker is blocked on another worker or on the controller.
     is_waiting: bool = False
+    # The age of the report. A separate thread sends it, so only a frozen worker is silent.
     silent_seconds: float = 0.0
+    # How many computations of `step` have overflowed so far.
     overflow_count: int = 0
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):
-    """An agent's periodic report.
+    """An agent's periodic report."""
 
-    `memory_bytes` is the resident memory of all of the node's processes, and
-    `peak_memory_bytes` its maximum since the worker started. `store_progress_count` rises with
-    the bytes that the store reads or writes for others. `store_error` is set for as long as the
-    disk is full, failing or stuck; the node is then used for reads only. `total_disk_bytes` is the
-    size of the file system. `disk_bytes` replaces that of the node's profile if it is higher.
-    `entry_counts` has the stored chunks of each job whose count has changed in this session. The
-    profile's idle memory includes `initial_entry_count` of them.
-    """
-
+    # None if the node has no worker.
     worker: WorkerProgress | None = None
+    # The resident memory of all of the node's processes.
     memory_bytes: int = 0
+    # The maximum of `memory_bytes` since the worker started.
     peak_memory_bytes: int = 0
+    # The disk space that the store can still use.
     free_disk_bytes: int = 0
+    # The size of the file system.
     total_disk_bytes: int = 0
+    # Replaces `Node.disk_bytes` if it is higher.
     disk_bytes: int = 0
+    # Rises with the bytes that the store reads or writes for others.
     store_progress_count: int = 0
+    # By job id, the number of stored chunks, if that has changed in this session.
     entry_counts: dict[str, int] = {}
+    # The number of stored chunks that the profile's idle memory includes.
     initial_entry_count: int = 0
+    # Set while the disk is full, failing or stuck. The node is then used for reads only.
     store_error: str | None = None
-    set_aside_paths: tuple[str, ...] = ()  # Other histories' files, which only an operator deletes.
+    # The files of other histories, which only an operator deletes.
+    set_aside_paths: tuple[str, ...] = ()
+    # True once the node has got SIGTERM.
     is_leaving: bool = False
 
 
@@ -210,19 +220,21 @@ class GrantsSet(Message, frozen=True, kw_only=True):
 
 
 class MeasureLinks(Message, frozen=True, kw_only=True):
-    """Download from the stores at `addresses` for `seconds`, and answer if that succeeds.
+    """Measure the network by downloading from other stores, and answer if that succeeds."""
 
-    Then do the same with `cross_rack_addresses`, as `rack_host_count` hosts of this rack do, which
-    have `rack_node_count` measuring nodes. A measurement that `is_repeated` may run beside a job.
-    With `max_gflops_per_core`, an idle node then measures its cores, and reports at most that rate.
-    """
-
+    # The stores to download from first.
     addresses: tuple[Address, ...]
+    # The duration of each download.
     seconds: float
+    # The stores in other racks to download from next.
     cross_rack_addresses: tuple[Address, ...] = ()
+    # The number of hosts in this rack that download from other racks at the same time.
     rack_host_count: int = 1
+    # The number of measuring nodes on those hosts.
     rack_node_count: int = 1
+    # True if the node has measured before. It may then be running a worker.
     is_repeated: bool = False
+    # Unless 0, an idle node also measures its cores, and reports at most this rate.
     max_gflops_per_core: float = 0.0
 
 
@@ -376,53 +388,64 @@ class BackupFollower(msgspec.Struct, frozen=True, array_like=True):
 
 
 class WriteBackup(JobMessage, frozen=True, kw_only=True):
-    """Write the full state of `source`, which has all chunks, to the directory `url`, and answer.
+    """Write a backup of the full state of one step, and answer with `CopyFinished`.
 
-    `job` is a compressed `Job` of `user`, and `digest` the committed one. `store_progress_count`
-    rises meanwhile. A complete backup with that digest at `url` is left as it is. The backup fails
-    after `timeout_seconds` without progress. `gradient_exponent` is that of the next step.
-    `blocks` are the compressed blocks of the job's attachments, by id.
-    The node also looks for the job's backups of `checked_steps`. A backup that is staged on the
-    node's disk fails unless that leaves `reserved_bytes` free. If it `is_check_only`, the node only
-    looks for those backups. A new backup names `writer_nodes`, the nodes of the recipient's host.
-    The recipient leads the backup, and shares the work with the first `followers` that it can use.
+    The recipient leads the backup. Its `store_progress_count` rises meanwhile. A complete backup
+    with the same digest at `url` is left as it is.
     """
 
+    # Identifies the answer.
     copy_id: int
+    # Where all chunks of the step are stored.
     source: StateLocation
+    # The compressed `Job`.
     job: bytes
+    # The committed digest of the step.
     digest: str
+    # The gradient exponent of the next step.
     gradient_exponent: int = 0
+    # The directory of the backup.
     url: str
+    # The name of the job's owner.
     user: str = OPERATOR
+    # The id of the owner's account.
     account_id: int | None = None
+    # The steps whose backups the node also looks for.
     checked_steps: tuple[int, ...] = ()
+    # A backup that is staged on the node's disk fails unless it leaves this much free.
     reserved_bytes: int = 0
+    # The backup fails after this time without progress.
     timeout_seconds: float = math.inf
+    # The compressed blocks of the job's attachments, by id.
     blocks: dict[str, bytes] = {}
+    # The ancestors of a job that would start from the backup.
     ancestors: tuple[Ancestor, ...] = ()
+    # True if the node only looks for the backups of `checked_steps`.
     is_check_only: bool = False
+    # The nodes of the recipient's host, which a new backup names as its writers.
     writer_nodes: tuple[str, ...] = ()
+    # The nodes that may write parts. The leader takes the first ones that it can use.
     followers: tuple[BackupFollower, ...] = ()
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
-    """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable.
+    """Answers `CopyChunks` or `WriteBackup`."""
 
-    The store received `moved_bytes` from other nodes. If the error is a lack of disk space,
-    `stored_chunks` are those that are durable nevertheless. `absent_steps` are those of the
-    `checked_steps` of a backup that have none. `writer_nodes` are those that the backup at the
-    request's path names. `step_digests` has the digest of each other backup that it could read, and
-    `writerless_steps` are those of them that name no writer.
-    """
-
+    # That of the request.
     copy_id: int
+    # None if all chunks are durable.
     error: str | None = None
+    # The bytes that the store has received from other nodes.
     moved_bytes: int = 0
+    # If `error` is a lack of disk space, the chunks that are durable nevertheless.
     stored_chunks: ChunkRanges | None = None
+    # Those of a backup's `checked_steps` that have no backup.
     absent_steps: tuple[int, ...] = ()
+    # The writers that the backup at the request's path names.
     writer_nodes: tuple[str, ...] = ()
+    # The step and digest of each other backup that the node could read.
     step_digests: tuple[tuple[int, str], ...] = ()
+    # The steps of those backups that name no writer.
     writerless_steps: tuple[int, ...] = ()
 
 
@@ -460,25 +483,25 @@ class DeleteJob(Message, frozen=True, kw_only=True):
 
 
 class StartWorker(JobMessage, frozen=True, kw_only=True):
-    """Start a worker as node `node_index` of the plan. Kill any other than the job's standby.
+    """Start a worker, and kill any other except the job's standby."""
 
-    `job` is for `decompress_value`, and `plan` for `decompress_broadcast`. The worker begins
-    with the state of `step`. It reads its own chunks from `source`, whose job may be another one,
-    or initializes them if `source` is None. It writes each later step N under
-    `StateKey(N, generation)` to the two stores in `holders`, of which the first is its own node's.
-    `holders` is empty if the worker owns no chunk. The first step starts at `gradient_exponent`.
-
-    A kept process that `continues_step` may compute on in its old mesh. It then sends
-    `WorkerListening` once it is idle, and stops at `ConnectMesh`.
-    """
-
+    # The `Job`, for `decompress_value`.
     job: bytes
+    # The `Plan`, for `decompress_broadcast`.
     plan: bytes
+    # The worker's index among the nodes of the plan.
     node_index: int
+    # The step whose state the worker begins with.
     step: int
+    # Where it reads its own chunks, which may be another job's. None initializes them.
     source: StateLocation | None
+    # The two stores to which it writes each later step N under `StateKey(N, generation)`, its own
+    # node's first. Empty if the worker owns no chunk.
     holders: dict[str, Address]
+    # The exponent at which the first step starts.
     gradient_exponent: int = 0
+    # True if a kept process may compute on in its old mesh. It then sends `WorkerListening` once it
+    # is idle, and stops at `ConnectMesh`.
     continues_step: bool = False
 
 
@@ -531,37 +554,41 @@ class WaitSpan(msgspec.Struct, frozen=True, array_like=True):
 
 
 class StepWork(msgspec.Struct, frozen=True):
-    """A worker's compute time in a step. At `Node.gflops_per_core` = 1 it should take
-    `gflop_per_core` seconds. All workers send `spans` and `wait_spans` in the same few steps.
+    """A worker's measurements of one step."""
 
-    For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
-    worker's other threads used `background_seconds` and its host moved `network_gb`. Besides the
-    executor's CPU time, the host's cores were busy or stolen for `host_seconds` on average.
-    The node's speedups shorten `bfloat16_gflop_per_core` and `int8_gflop_per_core` of the work. A
-    worker without tasks runs a probe, which gets `idle_cpu_share` of the time of its cores.
-    `recomputation_count` sampled passes were computed twice, with equal results.
-
-    The step took `step_seconds` from barrier to barrier, `tail_seconds` of them after the worker's
-    last task. `wait_seconds` has all its waits, and `sent_bytes` its payloads by message type.
-    `model_gflop` counts the matrix products and attention of its tasks, without recomputation.
-    """
-
+    # The executor's compute time.
     busy_seconds: float = 0.0
+    # The work: at `Node.gflops_per_core` = 1 it should take this many seconds.
     gflop_per_core: float = 0.0
+    # The times of the tasks. All workers send them in the same few steps.
     spans: tuple[TaskSpan, ...] = ()
+    # The part of `busy_seconds` in which the executor had no CPU.
     preempted_seconds: float = 0.0
+    # The CPU time of the worker's other threads, for each of its cores.
     background_seconds: float = 0.0
+    # The traffic of the worker's host, for each of its cores.
     network_gb: float = 0.0
+    # The mean time for which the host's cores were busy or stolen, without the executor's.
     host_seconds: float = 0.0
+    # The part of the work that the node's bfloat16 speedup shortens.
     bfloat16_gflop_per_core: float = 0.0
+    # The part of the work that the node's int8 speedup shortens.
     int8_gflop_per_core: float = 0.0
+    # For a worker without tasks, the fraction of its cores' time that its probe got.
     idle_cpu_share: float | None = None
+    # The number of sampled passes that were computed twice, with equal results.
     recomputation_count: int = 0
+    # The time from barrier to barrier.
     step_seconds: float = 0.0
+    # The part of `step_seconds` after the worker's last task.
     tail_seconds: float = 0.0
+    # The matrix products and attention of its tasks, without recomputation.
     model_gflop: float = 0.0
+    # The time of all its waits.
     wait_seconds: dict[WaitReason, float] = {}
+    # The bytes of its payloads, by message type.
     sent_bytes: dict[str, int] = {}
+    # The times of the waits, in the steps that have `spans`.
     wait_spans: tuple[WaitSpan, ...] = ()
 
 

@@ -13,22 +13,26 @@ MAX_UNMOUNTED_HOST_COUNT = 2
 
 @dataclass
 class BackupVisibility:
-    """A backup counts once a host that has not written it finds it, or every host has written it.
+    """Tracks which hosts have written or found one backup.
 
-    `failed_hosts` have not found it since the last attempt to write it. Of the job's other backups,
-    any host has found `found_steps`, and one of `writer_hosts` lacks each of `absent_steps`.
-    `failure_count` attempts of further hosts to write it have failed, and the next is due at
-    `retry_at`. `writer_ids` are the `writer_nodes` of the copy that each host has reported.
-    The backups of `writerless_steps` name no writer.
+    A backup counts once a host that has not written it finds it, or every host has written it.
     """
 
+    # The hosts that have written it.
     writer_hosts: list[str] = field(default_factory=list)
+    # The hosts that have not found it since the last attempt to write it.
     failed_hosts: set[str] = field(default_factory=set)
+    # The job's other backups that any host has found.
     found_steps: set[int] = field(default_factory=set)
+    # The job's other backups that one of `writer_hosts` lacks.
     absent_steps: set[int] = field(default_factory=set)
+    # The job's other backups that name no writer.
     writerless_steps: set[int] = field(default_factory=set)
+    # How many attempts of further hosts to write it have failed.
     failure_count: int = 0
+    # When the next such attempt is due.
     retry_at: float = 0.0
+    # By host, the `writer_nodes` of the copy that it has reported.
     writer_ids: dict[str, Sequence[str]] = field(default_factory=dict)
 
     def record_copy(self, host: str, writer_nodes: Sequence[str], membership: Membership) -> bool:

@@ -88,7 +88,7 @@ class Backups:
             transfer = self._active[1]
             # A result that waits for the history outlasts the session of its node.
             if transfer.target in context.membership.members and transfer.has_stalled():
-                self._note_failure(f"node {transfer.target} made no progress")
+                self._record_failure(f"node {transfer.target} made no progress")
             return
         self._abandon_unconfirmed_backups()
         pins = list_backup_pins(context.writer.desired.pins)
@@ -139,7 +139,7 @@ class Backups:
         if self._active is None or result is None:
             return
         if result.error is not None:
-            self._note_failure(f"{self._url}: {result.error}")
+            self._record_failure(f"{self._url}: {result.error}")
             return
         result = compare_digests(result, self._context.writer.desired, self.digests)
         if result.step_digests:
@@ -328,7 +328,7 @@ class Backups:
         members.sort(key=lambda m: (m.heartbeat.worker is not None, m.node.name))
         return sorted(members, key=lambda m: m.node.host in self._unshared_hosts)
 
-    def _note_failure(self, error: str) -> None:
+    def _record_failure(self, error: str) -> None:
         """End the active attempt, and schedule a retry.
 
         A failed check sets no `error`: another host repeats it, or writes the backup.

@@ -228,7 +228,7 @@ def resume_job(machine: JobMachine) -> None:
     if record.is_recomputing:
         machine.recomputer.resume_afterwards()
     if not machine.is_active and record.state != "finished":
-        updates.queue_again(machine, "resumed by a user")
+        updates.requeue_job(machine, "resumed by a user")
     elif record.state == "finished" and record.suspect_steps is not None:
         machine.forget_faults()
         machine.writer.update(is_verification_due=True)

@@ -14,11 +14,10 @@ READ_BUDGET_SECONDS = 0.5
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True):
-    """One point of a curve.
+    """One point of a curve: the `step_count` consecutive steps that end at `step`.
 
-    `step_count` consecutive steps that end at `step`. `loss` and `step_seconds` are means.
-    `validation_loss` is the last one among the steps. The losses leave out the `skipped_count`
-    skipped steps, and are None if those are all.
+    `loss` and `step_seconds` are means, and `validation_loss` is the last one among the steps. The
+    losses leave out the `skipped_count` skipped steps, and are None if all steps were skipped.
     """
 
     step: int

@@ -289,13 +289,16 @@ class JobMachine:
                 self.fail(reason)
 
     def forget_faults(self) -> None:
-        """Give the job every node and every attempt again, because a user has asked for one."""
+        """Reset the job's fault counts and avoided nodes, because a user has asked for a retry."""
         self.policy.reset()
         self.policy.avoidance.clear()
         self.plans.forget_failure()
 
     def show_state(self, state: JobState, reason: str | None) -> None:
-        """Record a state. A job that a fault has paused stays paused until it commits."""
+        """Write `state` and `reason` to the record, unless a fault keeps the job paused.
+
+        Such a pause ends with the next commit.
+        """
         if self.policy.pause_reason is not None and state in ("starting", "running"):
             self.writer.update(state="paused", reason=self.policy.pause_reason)
         else:
@@ -378,12 +381,12 @@ class JobMachine:
             self.apply_restart(self.recomputer.finish(source.reason))
             return
         if isinstance(source, BlockedReason):
-            self._show_blocked(source)
+            self._record_blocked_state(source)
             return
         backup = None if source else self.recomputer.get_backup()
         outcome = self._startup.start_run(source, backup)
         if isinstance(outcome, BlockedReason):
-            self._show_blocked(outcome)
+            self._record_blocked_state(outcome)
         elif outcome is not None:
             self._execution.run = outcome
             self._execution.phase = JobPhase.LOADING
@@ -444,7 +447,7 @@ class JobMachine:
         self.replicas.raise_generation(floor)
         self.writer.update(controller=self._controller)
 
-    def _show_blocked(self, blocked: BlockedReason) -> None:
+    def _record_blocked_state(self, blocked: BlockedReason) -> None:
         gives_up = blocked.is_missing_chunks and self.sources.must_end_recomputation()
         if blocked.state == "failed" or gives_up:
             if self.replicas.is_surveyed:

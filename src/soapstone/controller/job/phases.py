@@ -31,9 +31,10 @@ class JobPhase(Enum):
 
 
 class Restart(msgspec.Struct, frozen=True):
-    """Stop the workers, and enter `state` in a generation above the current one and `floor`.
+    """A request to stop the workers, and to enter `state` in a new generation.
 
-    If it `keeps_workers`, the next generation gets their processes and their finished work.
+    The generation is above both the current one and `floor`. If `keeps_workers`, it gets the
+    processes and the finished work of the current workers.
     """
 
     state: JobState

@@ -165,7 +165,7 @@ class Recomputer:
         """
         self._pin_origin()
         if self.current.purpose == "verify":
-            self._time_wait(has_grant)
+            self._update_wait_timeout(has_grant)
             return None
         target = self._find_target()
         if target is not None and not self._replicas.survey.is_available(target.checkpoint):
@@ -352,7 +352,7 @@ class Recomputer:
             return []
         return self._participation.list_nodes(current.first_step, current.last_step)
 
-    def _time_wait(self, has_grant: bool) -> None:
+    def _update_wait_timeout(self, has_grant: bool) -> None:
         """Allow the original nodes again once the job has waited `exclusion_seconds` for others.
 
         Other jobs may hold all other nodes for weeks, while the original ones are idle.

@@ -46,7 +46,10 @@ class SourceSelector:
         return self._parent.find_origin()
 
     def find_expected_state(self, max_step: int) -> Source | BlockedReason | None:
-        """Like `find_earlier_state`, but prefer a state with absent holders to a lost one."""
+        """Return the newest state up to `max_step` that is complete, or may be once nodes return.
+
+        Without such a state, the result is that of `find_earlier_state`.
+        """
         source = self.find_earlier_state(max_step)
         if source is None or _is_expected(source):
             return source

@@ -54,10 +54,10 @@ def restart_updated_job(machine: JobMachine, is_resumed: bool) -> None:
             machine.recomputer.resume_afterwards()
         machine.restart("queued", UPDATE_REASON)
     elif is_resumed:
-        queue_again(machine, UPDATE_REASON)
+        requeue_job(machine, UPDATE_REASON)
 
 
-def queue_again(machine: JobMachine, reason: str) -> None:
+def requeue_job(machine: JobMachine, reason: str) -> None:
     """Let a job that has stopped continue, unless it has a wrong step or is sealed."""
     record = machine.record
     if record.wrong_step is not None or machine.context.is_sealed:

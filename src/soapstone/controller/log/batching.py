@@ -52,7 +52,7 @@ def changes_prefix(transaction: Transaction, prefix: str) -> bool:
 
 
 def _merge_transactions(first: Transaction, second: Transaction) -> Transaction | None:
-    if _affects(first, second) or _affects(second, first):
+    if _changes_keys_of(first, second) or _changes_keys_of(second, first):
         return None
     merged = Transaction(
         first.conditions | second.conditions,
@@ -66,7 +66,7 @@ def _merge_transactions(first: Transaction, second: Transaction) -> Transaction 
     return merged if is_consistent and fits else None
 
 
-def _affects(writer: Transaction, other: Transaction) -> bool:
+def _changes_keys_of(writer: Transaction, other: Transaction) -> bool:
     keys = {*other.conditions, *other.puts, *other.deleted_keys, *other.deleted_prefixes}
     if not keys.isdisjoint(writer.puts) or not keys.isdisjoint(writer.deleted_keys):
         return True

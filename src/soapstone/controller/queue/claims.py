@@ -16,24 +16,29 @@ MIN_GROWTH_FRACTION = 0.25
 
 
 class Demand(msgspec.Struct, frozen=True):
-    """A job that needs nodes.
+    """What one job asks of the queue."""
 
-    If `is_running`, the job holds `plan_nodes`; otherwise it held them last. It `is_protected`
-    during the first `quantum_seconds` of a run, and then neither competes nor yields its lease.
-    It does not compete for `declined_count` nodes or fewer, since those did not pay. A job `is_new`
-    until its first commit. It gets no `avoided_nodes`, and no node without its `required_nodes`.
-    """
-
+    # The job.
     job_id: str
+    # Its node counts and priority.
     resources: Resources
+    # The nodes that it holds if it `is_running`, and otherwise those that it held last.
     plan_nodes: frozenset[str] = frozenset()
+    # True if it holds nodes.
     is_running: bool = False
+    # The user who is charged for them.
     user: str = OPERATOR
+    # True during a run's first quantum, in which it neither competes nor yields its lease.
     is_protected: bool = False
+    # It does not compete for this many nodes or fewer, because they did not speed it up.
     declined_count: int = 0
+    # True until its first commit.
     is_new: bool = False
+    # How long a run keeps its nodes against fair share.
     quantum_seconds: float = MIN_QUANTUM_SECONDS
+    # The nodes that it must not get.
     avoided_nodes: frozenset[str] = frozenset()
+    # It gets either all of these nodes, or no node at all.
     required_nodes: frozenset[str] = frozenset()
 
     @property

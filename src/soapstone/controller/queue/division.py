@@ -243,7 +243,9 @@ def compute_guarantee(groups: Mapping[str, list[Claim]], rules: Rules) -> Guaran
     count, so that the result does not change with their turns on it.
     """
     members = {user: groups[user] for user in groups if rules.reserved_nodes.is_member(user)}
-    relaxed = {user: list(_relax_claims(claims)) for user, claims in members.items()}
+    relaxed = {
+        user: list(_iterate_unconstrained_claims(claims)) for user, claims in members.items()
+    }
     division = Division(relaxed, rules, None)
     requiring_users = defaultdict(list)
     for user, claims in members.items():
@@ -253,8 +255,11 @@ def compute_guarantee(groups: Mapping[str, list[Claim]], rules: Rules) -> Guaran
     return Guarantee(+division.user_counts, requiring_users)
 
 
-def _relax_claims(claims: list[Claim]) -> Iterator[Claim]:
-    """Yield one user's `claims` without required nodes, and only the first that requires a node."""
+def _iterate_unconstrained_claims(claims: list[Claim]) -> Iterator[Claim]:
+    """Yield one user's `claims` with their required nodes cleared.
+
+    A claim without a lease is skipped if an earlier one requires one of its nodes.
+    """
     required: frozenset[str] = frozenset()
     for claim in claims:
         if claim.leased_count or required.isdisjoint(claim.required_nodes):

@@ -20,7 +20,7 @@ def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
             recomputation, error=_shorten_reason(recomputation.error)
         )
     if "pins" in changes:
-        bounded["pins"] = tuple(map(_bound_pin, changes["pins"]))
+        bounded["pins"] = tuple(map(_shorten_pin, changes["pins"]))
     return bounded
 
 
@@ -36,7 +36,7 @@ def shorten_text(text: str, max_length: int) -> str:
     return f"{text[:length]}...{text[-length:]}"
 
 
-def _bound_pin(pin: Pin) -> Pin:
+def _shorten_pin(pin: Pin) -> Pin:
     """Return `pin` without statistics or a long list of losses, which the job's history has."""
     checkpoint = pin.stored.checkpoint
     metrics = replace(checkpoint.row.metrics, statistics=())

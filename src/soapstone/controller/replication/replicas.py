@@ -155,7 +155,7 @@ class Replicas:
             ),
             pinned=tuple(sorted({pin.stored.checkpoint.key for pin in record.pins})),
         )
-        if not _name_same_states(retain, self._retain):
+        if not _keep_same_states(retain, self._retain):
             if self._retain is not None:
                 self._min_current_copy_id = next(self._context.copy_ids)
             self._retain = retain
@@ -178,7 +178,7 @@ class Replicas:
         return self.survey.is_complete and self.survey.is_available(checkpoint)
 
 
-def _name_same_states(first: Retain, second: Retain | None) -> bool:
+def _keep_same_states(first: Retain, second: Retain | None) -> bool:
     return second is not None and (first.confirmed.key, first.pinned) == (
         second.confirmed.key,
         second.pinned,

@@ -56,7 +56,7 @@ def build_queue_model(coordinator: Coordinator) -> QueueModel:
     queue = coordinator.queue
     now = coordinator.environment.get_unix_time()
     machines = [(demand, coordinator.jobs.get(demand.job_id)) for demand in queue.demands]
-    jobs = [_model_job(demand, machine, now) for demand, machine in machines if machine]
+    jobs = [_build_modelled_job(demand, machine, now) for demand, machine in machines if machine]
     names = [node.name for node in coordinator.membership.list_usable()]
     return QueueModel(deepcopy(queue.scheduler), queue.registry, names, now, filter(None, jobs))
 
@@ -69,7 +69,7 @@ def _measure_step_seconds(machine: JobMachine, row: HistoryRow) -> float:
     return recent.seconds / recent.step_count if recent else row.step_seconds
 
 
-def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob | None:
+def _build_modelled_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob | None:
     """Scale the measured step time, or else the predicted one, linearly with the node count."""
     record = machine.record
     plan = machine.plans.current

@@ -106,18 +106,22 @@ class JobQueue:
         for machine, key in sweep_keys.items():
             sweep_share = ceil(len(nodes) / sweep_sizes[key]) if len(active) > 1 else None
             self._update_needs(machine, previous_needs.get(machine), nodes, sweep_share)
-        obstacles = self._find_obstacles(machines, archived_bytes)
+        blocking_reasons = self._find_blocking_reasons(machines, archived_bytes)
         demands = [
-            needs.demand for needs in self._needs.values() if needs.demand.job_id not in obstacles
+            needs.demand
+            for needs in self._needs.values()
+            if needs.demand.job_id not in blocking_reasons
         ]
-        inputs = (demands, obstacles, usable, self.registry.sequence)
+        inputs = (demands, blocking_reasons, usable, self.registry.sequence)
         if inputs == self._inputs and now - self._decided_at < DECISION_SECONDS:
             return
         self._inputs = inputs
         self._decided_at = now
         self.demands = demands
         blocked = [
-            needs.demand for needs in self._needs.values() if needs.demand.job_id in obstacles
+            needs.demand
+            for needs in self._needs.values()
+            if needs.demand.job_id in blocking_reasons
         ]
         stopping = {name for demand in blocked for name in demand.held_nodes}
         # A job's sizing assumes that it gets the largest nodes.
@@ -127,7 +131,9 @@ class JobQueue:
         self.grants = self.scheduler.schedule_jobs(demands, names, self.registry, unix_time)
         for machine in machines:
             job_id = machine.record.job_id
-            grant = self.grants.get(job_id) or Grant(reason=obstacles.get(job_id, Grant().reason))
+            grant = self.grants.get(job_id) or Grant(
+                reason=blocking_reasons.get(job_id, Grant().reason)
+            )
             view = machine.queue_view
             if grant.nodes or view.has_assigned_nodes or grant != view.grant:
                 available = [nodes[name] for name in sorted(grant.available)]
@@ -185,20 +191,22 @@ class JobQueue:
         self._clock_offset_seconds = offset_seconds
         return unix_time
 
-    def _find_obstacles(
+    def _find_blocking_reasons(
         self,
         machines: Collection[JobMachine],
         archived_bytes: Mapping[str, int],
     ) -> dict[str, str]:
         disk_demands = [needs.disk for needs in self._needs.values()]
-        obstacles = admission.find_disk_shortages(disk_demands, self._membership.list_writable())
+        blocking_reasons = admission.find_disk_shortages(
+            disk_demands, self._membership.list_writable()
+        )
         exceeded = admission.find_exceeded_quotas(machines, archived_bytes, self.registry)
         for needs in self._needs.values():
             if needs.demand.user in exceeded:
-                obstacles[needs.demand.job_id] = exceeded[needs.demand.user]
+                blocking_reasons[needs.demand.job_id] = exceeded[needs.demand.user]
             elif not needs.may_fit:
-                obstacles[needs.demand.job_id] = "no plan fits the usable nodes"
-        return obstacles
+                blocking_reasons[needs.demand.job_id] = "no plan fits the usable nodes"
+        return blocking_reasons
 
 
 def _build_demand(

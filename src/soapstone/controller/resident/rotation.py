@@ -33,7 +33,9 @@ class JobRotation:
         if len(machines) <= UNROTATED_JOB_COUNT:
             selected = list(machines.values())
         else:
-            job_ids.update(self._find_due_jobs(machines), self._take_turn(machines, now))
+            job_ids.update(
+                self._find_due_jobs(machines), self._select_next_idle_jobs(machines, now)
+            )
             selected = [machines[job_id] for job_id in sorted(job_ids) if job_id in machines]
             selected.sort(key=lambda machine: machine.record.submitted_at)
         self._selected = sorted(selected, key=lambda machine: machine.run is None)
@@ -50,7 +52,7 @@ class JobRotation:
         self._membership_state = state
         return [machine.record.job_id for machine in candidates if self._is_due(machine)]
 
-    def _take_turn(self, machines: Mapping[str, JobMachine], now: float) -> list[str]:
+    def _select_next_idle_jobs(self, machines: Mapping[str, JobMachine], now: float) -> list[str]:
         count = 1 + int(IDLE_JOBS_PER_SECOND * (now - self._selected_at))
         count = min(count, MAX_IDLE_JOBS_PER_ADVANCE)
         self._selected_at = now

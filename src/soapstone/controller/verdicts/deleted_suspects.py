@@ -10,7 +10,7 @@ from soapstone.protocol.record import DeletedSteps
 from soapstone.protocol.registry import Registry, Verdict
 
 
-def suspect_deleted_jobs(
+def judge_deleted_jobs(
     registry: Registry, verdicts: Mapping[str, Verdict], tombstones: Iterable[ArchiveEntry]
 ) -> dict[str, Verdict]:
     """Return the verdicts on `tombstones` that differ from `verdicts`. Nothing can verify these."""

@@ -18,7 +18,7 @@ from soapstone.controller.records import ancestry
 from soapstone.controller.records.tombstones import build_tombstone
 from soapstone.controller.resident.job_queue import JobQueue
 from soapstone.controller.resident.table import JobTable
-from soapstone.controller.verdicts.deleted_suspects import suspect_deleted_jobs
+from soapstone.controller.verdicts.deleted_suspects import judge_deleted_jobs
 from soapstone.controller.verdicts.lost_steps import LostSteps
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry
@@ -30,7 +30,7 @@ ENTRIES_PER_ADVANCE = 500
 MAX_LOADING_JOB_COUNT = 64
 
 
-class Judgement(NamedTuple):
+class AncestorVerdict(NamedTuple):
     """Why a state with some ancestors is wrong, or else which of them is suspect."""
 
     error: str | None = None
@@ -64,8 +64,8 @@ class VerdictTracker:
     def advance(self) -> None:
         """Update all resident jobs after a change, and continue the pass over the archive."""
         self._examine_tombstones()
-        while self._applied != (notices := self._get_notices()):
-            self._applied = notices
+        while self._applied != (inputs := self._get_inputs()):
+            self._applied = inputs
             self._unexamined_ids = None
             for machine in list(self._table.jobs.values()):
                 self.update_job(machine)
@@ -90,17 +90,17 @@ class VerdictTracker:
 
     def judge_ancestors(
         self, ancestors: Sequence[Ancestor], known: InheritedSuspicion | None = None
-    ) -> Judgement:
+    ) -> AncestorVerdict:
         """Return the verdict so far on `ancestors`. Only a verdict ends a `known` suspicion."""
         if not (self.by_job_id or self._table.timeline):
-            return Judgement(None, known)
+            return AncestorVerdict(None, known)
         resolution = self.lost_steps.resolve_ancestors(ancestors, self._registry)
         if error := ancestry.describe_wrong_ancestor(resolution.ancestors, self.by_job_id):
-            return Judgement(error)
+            return AncestorVerdict(error)
         suspicion = ancestry.find_inherited_suspicion(resolution.ancestors, self.by_job_id, known)
         if resolution.is_pending:
-            return Judgement(None, suspicion or known)
-        return Judgement(None, suspicion or resolution.suspicion)
+            return AncestorVerdict(None, suspicion or known)
+        return AncestorVerdict(None, suspicion or resolution.suspicion)
 
     def update_with_ancestors(self, machine: JobMachine) -> bool:
         """Return whether the job's record now has the verdicts of all its ancestors."""
@@ -111,7 +111,7 @@ class VerdictTracker:
     def update_ancestors(self, ancestors: Iterable[Ancestor]) -> bool:
         """Return whether `by_job_id` now has the verdicts of all `ancestors`."""
         is_archive_current = self._unexamined_ids == [] and not self._loading_ids
-        is_archive_current &= self._applied == self._get_notices()
+        is_archive_current &= self._applied == self._get_inputs()
         resolution = self.lost_steps.resolve_ancestors(ancestors, self._registry)
         is_current = not resolution.is_pending
         for ancestor in resolution.ancestors:
@@ -125,7 +125,7 @@ class VerdictTracker:
 
     def update_deleted_job(self, record: JobRecord) -> None:
         """Publish the verdict of the tombstone `record`, with the quarantines that it missed."""
-        self._suspect_tombstones([build_tombstone(record)])
+        self._judge_tombstones([build_tombstone(record)])
 
     def publish_verdict(self, record: JobRecord) -> None:
         """Store what `record` says about its own steps."""
@@ -149,7 +149,7 @@ class VerdictTracker:
         if (limited := limit_verdicts(self.by_job_id)) != self._registry.verdicts:
             self._queue.update_registry(verdicts=limited)
 
-    def _get_notices(self) -> tuple[object, ...]:
+    def _get_inputs(self) -> tuple[object, ...]:
         return self.by_job_id, self._registry.quarantines
 
     def _examine_tombstones(self) -> None:
@@ -160,10 +160,10 @@ class VerdictTracker:
             self._examined_quarantines = quarantines
             resident = (build_tombstone(writer.desired) for writer in self._table.deleted.values())
             archived = (entry for entry in index.entries.values() if entry.state is None)
-            self._suspect_tombstones(chain(resident, archived))
+            self._judge_tombstones(chain(resident, archived))
 
-    def _suspect_tombstones(self, tombstones: Iterable[ArchiveEntry]) -> None:
-        if changes := suspect_deleted_jobs(self._registry, self.by_job_id, tombstones):
+    def _judge_tombstones(self, tombstones: Iterable[ArchiveEntry]) -> None:
+        if changes := judge_deleted_jobs(self._registry, self.by_job_id, tombstones):
             self._store_verdicts(changes)
 
     def _examine_archive(self) -> None:
