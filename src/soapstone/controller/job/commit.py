@@ -3,18 +3,72 @@
 from collections.abc import Set
 
 from soapstone.controller.backups.backup_schedule import schedule_backup
+from soapstone.controller.backups.dispatch import Backups
 from soapstone.controller.job import loss_spikes
 from soapstone.controller.job.phases import Restart
+from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job.step_profile import build_step_profile
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.records.participation import Participation
+from soapstone.controller.records.specification import SpecificationCache
 from soapstone.controller.replication import retention
+from soapstone.controller.replication.replicas import Replicas
 from soapstone.protocol.checkpoint import CheckpointMetadata, HistoryRow, StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec import checkpoint_steps
 from soapstone.spec.job import Job
+
+
+class Committer:
+    """Commits the steps of one job, and tells the components that track them."""
+
+    def __init__(
+        self,
+        context: JobContext,
+        specifications: SpecificationCache,
+        replicas: Replicas,
+        plans: PlanSelector,
+        backups: Backups,
+        participation: Participation,
+    ) -> None:
+        self._context = context
+        self._specifications = specifications
+        self._replicas = replicas
+        self._plans = plans
+        self._backups = backups
+        self._participation = participation
+
+    def commit_step(self, run: Run, step: StoredStep) -> None:
+        """Make the `step` of `run` the latest one of the desired record."""
+        context = self._context
+        job = self._specifications.get_specification().job
+        stored = build_checkpoint(context, job, self._specifications.get_fingerprint(), run, step)
+        is_due = checkpoint_steps.is_checkpoint_step(job, stored.step)
+        is_due |= loss_spikes.is_recent_step_due(context.writer.desired, step.seconds)
+        has_disk = is_due and _has_disk(context, run)
+        commit_step(context, job, stored, has_disk, self._backups.list_unconfirmed_keys())
+        self._record_workers(run, step, stored.checkpoint.row)
+        if not step.metrics.is_skipped:
+            run.throughput.add_step(step.seconds, step.metrics.target_tokens)
+            speeds = self._plans.current.speeds if self._plans.current else {}
+            run.profile = build_step_profile(
+                step, context.membership.known, speeds, run.outline.step_seconds, job.precision
+            )
+        self._replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
+        run.record_peak_memory()
+
+    def _record_workers(self, run: Run, step: StoredStep, row: HistoryRow) -> None:
+        """Record which nodes have computed `step`, in case one of them is later quarantined."""
+        context = self._context
+        self._participation.add_step(step.metrics.step, run.outline.nodes)
+        for name, report in step.reports.items():
+            count = report.work.recomputation_count
+            context.membership.checks.add_step(
+                name, context.job_id, row.metrics.step, count, row.committed_at
+            )
 
 
 def find_end(record: JobRecord, job: Job) -> Restart | None:
@@ -25,25 +79,6 @@ def find_end(record: JobRecord, job: Job) -> Restart | None:
     if limit_seconds is not None and record.used_seconds >= limit_seconds:
         return Restart("cancelled", f"the time limit of {limit_seconds:g} s was reached")
     return None
-
-
-def has_disk_to_keep(context: JobContext, job: Job, run: Run, step: StoredStep) -> bool:
-    """Return whether `step` is due to be kept, and its holders have the disk space for that."""
-    is_due = checkpoint_steps.is_checkpoint_step(job, step.metrics.step)
-    is_due |= loss_spikes.is_recent_step_due(context.writer.desired, step.seconds)
-    return is_due and _has_disk(context, run)
-
-
-def record_workers(
-    context: JobContext, participation: Participation, run: Run, step: StoredStep, row: HistoryRow
-) -> None:
-    """Record which nodes have computed the committed `step`, in case one is later quarantined."""
-    participation.add_step(step.metrics.step, run.outline.nodes)
-    for name, report in step.reports.items():
-        count = report.work.recomputation_count
-        context.membership.checks.add_step(
-            name, context.job_id, row.metrics.step, count, row.committed_at
-        )
 
 
 def _has_disk(context: JobContext, run: Run) -> bool:

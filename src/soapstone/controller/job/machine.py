@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from typing import assert_never
 
 from soapstone.controller.backups.dispatch import Backups
-from soapstone.controller.job import commit
 from soapstone.controller.job.adoption import Adoption, may_adopt_run
+from soapstone.controller.job.commit import Committer, find_end
 from soapstone.controller.job.execution import Execution
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
@@ -21,8 +21,12 @@ from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.slow_nodes import avoid_slow_nodes
 from soapstone.controller.job.sources import SourceSelector
 from soapstone.controller.job.startup import Startup
-from soapstone.controller.job.step_profile import build_step_profile
-from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
+from soapstone.controller.job.supervision import (
+    MoveSelector,
+    can_reach_commit,
+    detect_fault,
+    find_preemption,
+)
 from soapstone.controller.job.suspect_steps import start_due_verification
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
@@ -103,6 +107,22 @@ class JobMachine:
         )
         self._startup = Startup(
             context, self.specifications, self.replicas, self.plans, self.policy, self.queue_view
+        )
+        self._committer = Committer(
+            context,
+            self.specifications,
+            self.replicas,
+            self.plans,
+            self.backups,
+            self.participation,
+        )
+        self._moves = MoveSelector(
+            context.membership,
+            self.specifications,
+            self.plans,
+            self.policy.avoidance,
+            self.queue_view,
+            self._startup.partners,
         )
         self._controller = controller
         self._retry_at = 0.0
@@ -525,47 +545,13 @@ class JobMachine:
         if self.recomputer.is_repeating(run):
             step_count = self.recomputer.current.last_step - step.metrics.step
             restart = self.recomputer.handle_step(self.job, self.job_hash, run, step)
-            return restart or self._find_move(run, step_count)
+            return restart or self._moves.find_move(run, step_count)
         if self.record.is_recomputing:
             self.recomputer.finish()  # The run trains on, so it needs no restart.
-        self._commit_step(run, step)
-        step_count = self.job.last_step - step.metrics.step
-        return (
-            commit.find_end(self.record, self.job) or eviction or self._find_move(run, step_count)
-        )
-
-    def _commit_step(self, run: Run, step: StoredStep) -> None:
-        context = self.context
-        stored = commit.build_checkpoint(context, self.job, self.job_hash, run, step)
-        has_disk = commit.has_disk_to_keep(context, self.job, run, step)
-        commit.commit_step(
-            context, self.job, stored, has_disk, self.backups.list_unconfirmed_keys()
-        )
-        commit.record_workers(context, self.participation, run, step, stored.checkpoint.row)
-        if not step.metrics.is_skipped:
-            run.throughput.add_step(step.seconds, step.metrics.target_tokens)
-            speeds = self.plans.current.speeds if self.plans.current else {}
-            run.profile = build_step_profile(
-                step, context.membership.known, speeds, run.outline.step_seconds, self.job.precision
-            )
-        self.replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
+        self._committer.commit_step(run, step)
         self.show_state("running", None)
-        run.record_peak_memory()
-
-    def _find_move(self, run: Run, step_count: int) -> Restart | None:
-        """Return a restart if the remaining `step_count` steps need other nodes or another plan."""
-        view = self.queue_view
-        if (preemption := find_preemption(run, view, self.context.membership)) is not None:
-            return preemption
-        is_searching = self.specification.planning.is_searching
-        if self.plans.switch_to_candidate(
-            view.cluster, step_count, run.restart_seconds, is_searching
-        ):
-            return Restart("starting", "switching to a faster plan", keeps_workers=True)
-        avoided_nodes = self.policy.avoidance.list_avoided()
-        if self._startup.partners.decide_restart(self.job, run.outline, avoided_nodes):
-            return Restart("starting", "moving second copies to other nodes", keeps_workers=True)
-        return None
+        step_count = self.job.last_step - step.metrics.step
+        return find_end(self.record, self.job) or eviction or self._moves.find_move(run, step_count)
 
     def _supervise_run(self) -> None:
         run = self.run
