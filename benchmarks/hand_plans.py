@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from soapstone.planner.layout import Recomputation, build_strategy, list_exchange_names
+from soapstone.planner.layout import RecomputationScope, build_strategy, list_exchange_names
 from soapstone.planner.memory.fit import DoesNotFitError
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.finalists import simulate_strategy
@@ -50,7 +50,7 @@ def list_splits(problem: Problem, shape: HandShape) -> list[Split]:
     styles = LayoutBuilder(problem, is_baseline=True).get_styles(
         width if shape.split_name == "tensor" else 1, tokens
     )
-    splits = list(styles.get_frontier(Recomputation(shape.recomputation))[0].splits)
+    splits = list(styles.get_frontier(RecomputationScope(shape.recomputation))[0].splits)
     if shape.split_name == "tensor":
         return splits
     degree = min(width, TokenBudget(problem.job, tokens).max_degree)
@@ -157,7 +157,7 @@ def iterate_neighbors(problem: Problem, shape: HandShape) -> Iterator[HandShape]
     ]
     for other in (shape._replace(**change) for change in changes):
         is_valid = min(other.width, other.group_count, other.lap_count, other.sample_count) >= 1
-        is_valid &= 0 <= other.recomputation <= max(Recomputation)
+        is_valid &= 0 <= other.recomputation <= max(RecomputationScope)
         is_valid &= other.group_count > 1 or (other.lap_count == 1 and not other.shares_head)
         if is_valid and batch_size % other.sample_count == 0:
             yield other

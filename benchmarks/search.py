@@ -21,7 +21,7 @@ from benchmarks.planner import EXAMPLES, build_small_machines, read_job, report_
 from soapstone import planner
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.build import build_graph
-from soapstone.planner.layout import Recomputation
+from soapstone.planner.layout import RecomputationScope
 from soapstone.planner.planning import build_plan, search_nodes
 from soapstone.planner.problem import Problem
 from soapstone.planner.search import finalists
@@ -184,7 +184,7 @@ def iterate_strategies(problem: Problem):
     for tokens, size in product(list_token_budgets(problem.job), range(1, len(nodes) + 1)):
         for members in combinations(nodes, size):
             yield Strategy((Stage((Split(),) * count, tuple(zip(members))),), tokens)
-            for style in builder.get_styles(size, tokens).get_frontier(Recomputation.NONE):
+            for style in builder.get_styles(size, tokens).get_frontier(RecomputationScope.NONE):
                 yield Strategy((Stage(style.splits, (members,)),), tokens)
     tokens = problem.job.data.max_sample_tokens
     for order, cut in product(permutations(nodes), range(1, count)):

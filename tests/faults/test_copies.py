@@ -7,7 +7,7 @@ import shutil
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
 from soapstone.spec.job import Checkpoint
 from soapstone.storage import writer
-from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.cluster_identity import ClusterIdentityFile
 from soapstone.storage.replica_files import REPLICA_DIRECTORY_NAME
 from tests.support.commands import read_tree, wait_until
 from tests.support.engines import run_reference
@@ -117,7 +117,7 @@ def test_a_directory_of_another_cluster_is_neither_counted_nor_changed(create_sc
     status = scenario.pause_job()
     node = scenario.cluster.get_member(scenario.find_copies(status)[0].node_name)
     with scenario.inject_fault("kill", "agent", node):
-        ClusterFile(node.directory, "another secret").record_join("another-id")
+        ClusterIdentityFile(node.directory, "another secret").record_join("another-id")
         shutil.rmtree(node.directory / REPLICA_DIRECTORY_NAME)
         with open_files(tmp_path / "replica") as replica:
             replica.handle_request(build_copy(ENTRIES))

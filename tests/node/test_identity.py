@@ -10,7 +10,7 @@ from soapstone.controller.replication.placement import count_hosts
 from soapstone.node import host
 from soapstone.protocol.messages import Join
 from soapstone.protocol.versions import VERSIONS
-from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.cluster_identity import ClusterIdentityFile
 from tests.support.simulation.world import World, build_node
 
 
@@ -35,8 +35,8 @@ def test_only_another_clusters_directory_is_refused(
     tmp_path, stored_id, cluster_id, secret, job_ids, is_accepted
 ):
     if stored_id is not None:
-        ClusterFile(tmp_path, "old").record_join(stored_id)
-    file = ClusterFile(tmp_path, secret)
+        ClusterIdentityFile(tmp_path, "old").record_join(stored_id)
+    file = ClusterIdentityFile(tmp_path, secret)
     join = build_join(
         "a",
         job_ids=job_ids,

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner.layout import Recomputation
+from soapstone.planner.layout import RecomputationScope
 from soapstone.planner.planning import plan_job, search_nodes
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Explorer
@@ -39,7 +39,7 @@ def list_two_node_strategies(problem):
     builder = Explorer(problem, "tensor").builder
     for tokens in list_token_budgets(problem.job):
         yield Strategy((Stage((Split(),) * count, ((0,), (1,))),), tokens)
-        (tensor,) = builder.get_styles(2, tokens).get_frontier(Recomputation.NONE)
+        (tensor,) = builder.get_styles(2, tokens).get_frontier(RecomputationScope.NONE)
         yield Strategy((Stage(tensor.splits, ((0, 1),)),), tokens)
         if tokens > problem.job.token_block:
             yield Strategy((Stage((Split(2, (), (0, 1)),) * count, ((0, 1),)),), tokens)

@@ -7,7 +7,7 @@ import pytest
 
 from soapstone.planner.assembly import Assembler
 from soapstone.planner.cost.operator_costs import StageCost
-from soapstone.planner.layout import Recomputation
+from soapstone.planner.layout import RecomputationScope
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.elimination import minimize_sum
 from soapstone.planner.search.shapes import LayoutBuilder
@@ -38,7 +38,7 @@ def long_context():
 
 def test_a_long_context_cuts_attention_by_heads_and_the_rest_by_tokens(long_context):
     problem, styles = long_context
-    splits = styles.get_frontier(Recomputation.NONE)[0].splits
+    splits = styles.get_frontier(RecomputationScope.NONE)[0].splits
     by_name = dict(zip((op.name for op in problem.graph.operators), splits, strict=True))
     assert by_name["layers.1.attention.core"].feature_degrees == (4,)
     assert by_name["layers.1.mlp.up"].token_degree == 4
@@ -47,14 +47,14 @@ def test_a_long_context_cuts_attention_by_heads_and_the_rest_by_tokens(long_cont
 def test_the_frontier_trades_transfers_for_weights(long_context):
     costs = [
         StageCost(*style.prefix_costs[-1])
-        for style in long_context[1].get_frontier(Recomputation.NONE)
+        for style in long_context[1].get_frontier(RecomputationScope.NONE)
     ]
     assert len(costs) > 2
     assert costs[-1].weight_elements < 0.5 * costs[0].weight_elements
     assert costs[-1].transfer_bytes > 2 * costs[0].transfer_bytes
 
 
-@pytest.mark.parametrize("recomputation", Recomputation)
+@pytest.mark.parametrize("recomputation", RecomputationScope)
 @pytest.mark.parametrize("index", [0, -1])
 def test_a_style_has_about_the_traffic_of_its_lowering(long_context, recomputation, index):
     problem, styles = long_context

@@ -8,7 +8,7 @@ import pytest
 
 from soapstone.kernels.threadpool.pool import allocate_huge_pages
 from soapstone.runtime.arena import Arena, touch_arenas
-from soapstone.runtime.reservation import Reservation
+from soapstone.runtime.reservation import MemoryReservation
 from tests.support.stores import wait_until
 
 MIB = 1 << 20
@@ -18,7 +18,7 @@ MIB = 1 << 20
 def test_an_arena_is_zeroed_and_has_distinct_pages_with_any_reservation(reserved_bytes):
     size_bytes = 50 * MIB + 64
     arena = Arena(size_bytes)
-    touch_arenas([Arena(5 * MIB + 64), arena], Reservation(reserved_bytes, 2))
+    touch_arenas([Arena(5 * MIB + 64), arena], MemoryReservation(reserved_bytes, 2))
     values = arena.get_array(0, (size_bytes // 8,), np.int64)
     assert not values.any()
     values[:] = np.arange(len(values))
@@ -31,7 +31,7 @@ def test_reserved_pages_move_to_the_target_and_the_others_are_freed():
 
     gc.collect()  # Otherwise earlier tests' arenas could be freed during the measurement.
     initial_bytes = psutil.Process().memory_info().rss
-    reservation = Reservation(128 * MIB, 2)
+    reservation = MemoryReservation(128 * MIB, 2)
     target = allocate_huge_pages(64 * MIB)
     wait_until(lambda: read_added_mib() > 112)
     reservation.move_pages(target)

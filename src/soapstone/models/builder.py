@@ -27,7 +27,12 @@ from soapstone.graph.operators.int8_linear import Int8Linear
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
-from soapstone.graph.operators.routing import BalancingLoss, ExpertGates, Router, SelectionCounts
+from soapstone.graph.operators.routing import (
+    BalancingLoss,
+    ExpertGates,
+    ExpertRouter,
+    SelectionCounts,
+)
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
@@ -189,7 +194,7 @@ class GraphBuilder:
         logit_rows, expert_rows = self._get_expert_dimensions(settings)
         router_name = f"{name}.router"
         router_weight = replace(self.create_matrix(router_name, logit_rows), is_quantized=False)
-        router = Router(router_name, source, router_weight)
+        router = ExpertRouter(router_name, source, router_weight)
         logits = self.add_operator(router)
         if coefficient := settings.balancing_coefficient:
             earlier = self._selection_counts[-1] if self._selection_counts else None

@@ -30,7 +30,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import InputError, SoapstoneError
-from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.cluster_identity import ClusterIdentityFile
 from soapstone.storage.legacy_files import LegacyFiles
 from soapstone.storage.replayer import start_interpreter
 from soapstone.storage.service import StoreService
@@ -82,7 +82,7 @@ class _Agent:
         self._zygote = zygote
         self._session: Session | None = None
         self._host = Host(options.host) if options.host else identify_host()
-        self._cluster_file = ClusterFile(Path(options.directory), options.secret)
+        self._cluster_file = ClusterIdentityFile(Path(options.directory), options.secret)
         self._store = ChunkStore(
             Path(options.directory),
             options.name,

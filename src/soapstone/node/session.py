@@ -22,7 +22,7 @@ from soapstone.node.supervisor import Supervisor
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import SoapstoneError
-from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.cluster_identity import ClusterIdentityFile
 from soapstone.storage.copying import copy_chunks
 from soapstone.storage.legacy_files import LegacyFiles
 from soapstone.storage.service import HEALTH_INTERVAL_SECONDS, StoreService, start_daemon
@@ -58,7 +58,7 @@ class Session:
     supervisor: Supervisor
     meter: MemoryMeter
     backups: BackupService
-    cluster_file: ClusterFile
+    cluster_file: ClusterIdentityFile
     miscomputations: MiscomputationFile
     capacity: DiskCapacity
     legacy_files: LegacyFiles

@@ -21,7 +21,7 @@ from soapstone.protocol.witness import (
     ToWitness,
     WitnessHello,
 )
-from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.cluster_identity import ClusterIdentityFile
 from soapstone.storage.errors import DiskError
 from soapstone.storage.legacy_files import LegacyFiles
 from soapstone.storage.replica_files import REPLICA_DIRECTORY_NAME, ReplicaFiles
@@ -43,7 +43,7 @@ class WitnessService:
         options: NodeOptions,
         host: str,
         store: ChunkStore,
-        cluster_file: ClusterFile,
+        cluster_file: ClusterIdentityFile,
         legacy_files: LegacyFiles,
     ) -> None:
         self._options = options

@@ -14,7 +14,7 @@ from soapstone.planner.cost.operator_costs import Array, Column, StageCost
 from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
 
 
-class Recomputation(IntEnum):
+class RecomputationScope(IntEnum):
     """What the backward pass repeats."""
 
     NONE = 0
@@ -37,7 +37,7 @@ class Style:
 
     width: int
     tokens: int
-    recomputation: Recomputation
+    recomputation: RecomputationScope
     splits: tuple[Split, ...]
     costs: Array
 

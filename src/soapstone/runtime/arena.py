@@ -12,7 +12,7 @@ from numpy.typing import DTypeLike, NDArray
 from soapstone.graph.encoding import Encoding
 from soapstone.graph.tensor import Region
 from soapstone.kernels.threadpool.pool import allocate_huge_pages, get_thread_count
-from soapstone.runtime.reservation import Reservation
+from soapstone.runtime.reservation import MemoryReservation
 
 _MOVED_BYTES = 4 << 20
 
@@ -76,7 +76,9 @@ def move_array(source: NDArray[Any], target: NDArray[Any]) -> None:
 
 
 def touch_arenas(
-    arenas: Iterable[Arena], reservation: Reservation | None, filled: Collection[NDArray[Any]] = ()
+    arenas: Iterable[Arena],
+    reservation: MemoryReservation | None,
+    filled: Collection[NDArray[Any]] = (),
 ) -> None:
     """Make `arenas` resident, with the pages of `reservation` as far as they suffice.
 

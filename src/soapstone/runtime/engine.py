@@ -44,7 +44,7 @@ from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.policy_host import PolicyHost
-from soapstone.runtime.reservation import Reservation
+from soapstone.runtime.reservation import MemoryReservation
 from soapstone.runtime.resident_sums import ResidentSums
 from soapstone.runtime.step_ledger import StepLedger
 from soapstone.runtime.work_meter import WorkMeter
@@ -94,7 +94,7 @@ class Engine:
         plan: Plan,
         node_index: int,
         create_mesh: Callable[[MeshHandler], Mesh],
-        reservation: Reservation | None = None,
+        reservation: MemoryReservation | None = None,
         state: OwnedState | None = None,
         carryover: Carryover | None = None,
     ) -> None:

@@ -12,7 +12,7 @@ from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter, Region
 
 
-class Piece(NamedTuple):
+class ChunkPiece(NamedTuple):
     """The part of chunk number `chunk` inside a shard, and its index in the shard's matrix."""
 
     chunk: int
@@ -27,15 +27,15 @@ class Ownership:
         self._graph = graph
         self.owners = np.array(owners)
         self._row_starts = np.array([chunk.region.row_start for chunk in graph.chunks])
-        self._pieces: dict[ParameterShard, dict[int, list[Piece]]] = {}
+        self._pieces: dict[ParameterShard, dict[int, list[ChunkPiece]]] = {}
 
-    def get_pieces(self, shard: ParameterShard) -> dict[int, list[Piece]]:
+    def get_pieces(self, shard: ParameterShard) -> dict[int, list[ChunkPiece]]:
         """Return the pieces of `shard` for each owner, in chunk order."""
         if shard not in self._pieces:
             pieces = defaultdict(list)
             for chunk in self._graph.chunks_by_parameter[shard.parameter]:
                 if region := chunk.region.intersect(shard.region):
-                    piece = Piece(chunk.number, region, region.get_slices(shard.region))
+                    piece = ChunkPiece(chunk.number, region, region.get_slices(shard.region))
                     pieces[int(self.owners[chunk.number])].append(piece)
             self._pieces[shard] = dict(pieces)
         return self._pieces[shard]

@@ -18,7 +18,7 @@ _MREMAP_FIXED = 2
 _MREMAP_DONTUNMAP = 4
 
 
-class Reservation:
+class MemoryReservation:
     """Touches `size_bytes` in the background, on `thread_count` threads with `niceness`.
 
     Besides overlapping the repair, this takes the previous worker's pages before a virtual

@@ -21,7 +21,7 @@ from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState
-from soapstone.runtime.ownership import Ownership, Piece
+from soapstone.runtime.ownership import ChunkPiece, Ownership
 from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
 from soapstone.runtime.row_multipliers import RowMultipliers, encode_multipliers
 from soapstone.runtime.weight_server import ServedPiece, WeightServer
@@ -68,7 +68,7 @@ class _Source(NamedTuple):
     """The `pieces` of one request to `node`. With `may_pack`, it is one, and `node` owns it."""
 
     node: int
-    pieces: list[Piece]
+    pieces: list[ChunkPiece]
     may_pack: bool
 
 
@@ -78,7 +78,7 @@ class _Target:
 
     fetch: Fetch
     request: WeightRequest
-    pieces: list[Piece]
+    pieces: list[ChunkPiece]
     matrices: list[NDArray[Any]]
     buffer: NDArray[np.uint8] | None = None
     payload_bytes: int = 0
@@ -308,5 +308,5 @@ class WeightFetcher:
             self._finish_request(target, message)
 
 
-def _get_rows(piece: Piece) -> slice:
+def _get_rows(piece: ChunkPiece) -> slice:
     return slice(piece.region.row_start, piece.region.row_stop)

@@ -22,7 +22,7 @@ from soapstone.runtime.commit_pacer import CommitPacer
 from soapstone.runtime.engine import Engine, StepHooks
 from soapstone.runtime.monitor import SuspendedError
 from soapstone.runtime.owned_state import OwnedState
-from soapstone.runtime.reservation import Reservation
+from soapstone.runtime.reservation import MemoryReservation
 from soapstone.runtime.worker_link import AgentLink, GenerationLink, exit_on_disconnection
 from soapstone.runtime.worker_resources import WorkerResources
 from soapstone.spec.commit_streams import count_commit_streams
@@ -51,7 +51,9 @@ def run_worker(agent_socket: socket.socket) -> None:
     connection, reservation = Connection(agent_socket), None
     settings: WorkerSettings = connection.receive(WorkerSettings)
     if settings.reserved_bytes:
-        reservation = Reservation(settings.reserved_bytes, settings.thread_count, settings.niceness)
+        reservation = MemoryReservation(
+            settings.reserved_bytes, settings.thread_count, settings.niceness
+        )
     agent = AgentLink(connection, settings)
     restrict_process(settings.data_roots)
     resources = WorkerResources(settings, reservation)

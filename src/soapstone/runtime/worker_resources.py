@@ -8,7 +8,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.runtime.engine import Engine
-from soapstone.runtime.reservation import Reservation
+from soapstone.runtime.reservation import MemoryReservation
 from soapstone.runtime.worker_link import AgentLink, GenerationLink
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
@@ -22,7 +22,7 @@ class WorkerResources:
     No mesh has taken the `listener` yet.
     """
 
-    def __init__(self, settings: WorkerSettings, reservation: Reservation | None) -> None:
+    def __init__(self, settings: WorkerSettings, reservation: MemoryReservation | None) -> None:
         self.listener: socket.socket | None = None
         self.engine: Engine | None = None
         self.pools: list[pool.ThreadPool] = []

@@ -23,7 +23,7 @@ class ClusterIdentity(msgspec.Struct, frozen=True):
     log_id: str = ""
 
 
-class ClusterFile:
+class ClusterIdentityFile:
     """The cluster file in `directory`, whose node runs with `secret`.
 
     Without a valid file, `identity` is a new one. `refusal` is set for one session after a

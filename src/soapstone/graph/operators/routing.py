@@ -37,7 +37,7 @@ BALANCING_LOSS = Total("balancing_loss", summarize=_compute_mean_loss)
 """The sum of each sample's balancing loss times its number of targets, in fixed point."""
 
 
-class Router(Linear):
+class ExpertRouter(Linear):
     """Project `source` to one logit for each expert, in float32 whatever the job's precision."""
 
     def __init__(self, name: str, source: Tensor, weight: Parameter) -> None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.node_groups import Replicas
-from soapstone.planner.layout import Layout, Placement, Recomputation, Residency
+from soapstone.planner.layout import Layout, Placement, RecomputationScope, Residency
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Explorer
@@ -125,7 +125,7 @@ def _place_stage(
     if not replicas or builder.problem.job.plan.width not in (None, stage.width):
         return None
     is_recomputing = any(split.recompute for split in stage.splits)
-    levels = list(Recomputation)[1:] if is_recomputing else [Recomputation.NONE]
+    levels = list(RecomputationScope)[1:] if is_recomputing else [RecomputationScope.NONE]
     search = builder.get_styles(stage.width, tokens)
     style = max(
         (style for level in levels for style in search.get_frontier(level)),

@@ -11,7 +11,7 @@ import numpy as np
 
 from soapstone.planner.cost.estimator import Estimate, estimate_layout
 from soapstone.planner.cost.losses import compute_lost_fraction
-from soapstone.planner.layout import Layout, Recomputation, Residency
+from soapstone.planner.layout import Layout, RecomputationScope, Residency
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
@@ -247,7 +247,11 @@ class Explorer:
         ):
             layout = self.builder.build_layout(shape, best.estimate.idle_fractions)
             best = min(best, (layout and self.add_layout(layout, shape)) or best, key=self.get_cost)
-        kind = (shape.width, shape.group_count > 1, shape.recomputation > Recomputation.ROWWISE)
+        kind = (
+            shape.width,
+            shape.group_count > 1,
+            shape.recomputation > RecomputationScope.ROWWISE,
+        )
         insort(self._parents[kind], best, key=self.get_cost)
 
     def _extend_descent(self) -> bool:

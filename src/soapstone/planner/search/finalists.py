@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.bound import compute_lower_bound
 from soapstone.planner.cost.estimator import blend_bound
-from soapstone.planner.layout import Layout, Recomputation
+from soapstone.planner.layout import Layout, RecomputationScope
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Candidate, Explorer
@@ -250,7 +250,7 @@ class _Search:
                 )
                 group = self._explorer.builder.groups[(tuple(range(len(speeds))),)]
                 style = StyleSearch(problem, group, shard_count, tokens, True).get_frontier(
-                    Recomputation.NONE
+                    RecomputationScope.NONE
                 )[0]
                 splits = (replace(s, ranks=tuple(ranks[r] for r in s.ranks)) for s in style.splits)
                 self._simulate_candidate(

@@ -5,7 +5,7 @@ from random import Random
 from typing import Any
 
 from soapstone.planner.cost.node_groups import NodeGroup, Replicas
-from soapstone.planner.layout import Layout, Recomputation, Residency, Style
+from soapstone.planner.layout import Layout, RecomputationScope, Residency, Style
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
 from soapstone.planner.search.space import MAX_WIDTH
 
@@ -18,7 +18,7 @@ def _may_share_head(layout: Layout) -> bool:
 class Proposer:
     """Draws irregular changes of a layout.
 
-    Recomputation and gathered weights only cost time, unless the caller sets `saves_memory`.
+    RecomputationScope and gathered weights only cost time, unless the caller sets `saves_memory`.
     """
 
     def __init__(self, builder: LayoutBuilder, random: Random) -> None:
@@ -51,9 +51,9 @@ class Proposer:
         """Return a style of `width` and `tokens` with about the same recomputation, or `style`."""
         level = min(
             max(style.recomputation + self._random.choice([-1, 0, self.saves_memory]), 0),
-            max(Recomputation),
+            max(RecomputationScope),
         )
-        frontier = self._builder.get_styles(width, tokens).get_frontier(Recomputation(level))
+        frontier = self._builder.get_styles(width, tokens).get_frontier(RecomputationScope(level))
         return self._random.choice(frontier[:1] + frontier or [style])
 
     def _move_cut(self, layout: Layout, index: int) -> Layout | None:

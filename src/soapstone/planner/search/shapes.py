@@ -10,7 +10,7 @@ from soapstone.planner.cost.node_groups import NodeGroup, NodeGroups, Replicas
 from soapstone.planner.layout import (
     Layout,
     Placement,
-    Recomputation,
+    RecomputationScope,
     Residency,
     Style,
     sum_stage_costs,
@@ -42,7 +42,7 @@ class Shape(NamedTuple):
     node_count: int
     group_count: int = 1
     stage_count: int = 1
-    recomputation: Recomputation = Recomputation.NONE
+    recomputation: RecomputationScope = RecomputationScope.NONE
     style: int = 0
     residency: Residency = Residency.BOTH
     is_deferred: bool = False

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from math import ceil, lcm, prod
 from typing import Any, Literal, get_args
 
-from soapstone.planner.layout import Recomputation, Residency, list_exchange_names
+from soapstone.planner.layout import RecomputationScope, Residency, list_exchange_names
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.shapes import Shape, Sizing
 from soapstone.planner.search.styles import MAX_STYLE_COUNT
@@ -78,7 +78,7 @@ class Space:
     def list_neighbors(self, shape: Shape, saves_memory: bool) -> list[Shape]:
         """Return the shapes that differ from `shape` in one parameter or in two related ones.
 
-        Recomputation and gathered weights only cost time, unless the caller `saves_memory`.
+        RecomputationScope and gathered weights only cost time, unless the caller `saves_memory`.
         """
         changes: list[dict[str, Any]] = []
         for step in (-1, 1):
@@ -86,10 +86,10 @@ class Space:
                 {"tokens": _get_neighbor(self._budgets, shape.tokens, n * step)} for n in (1, 2)
             ]
             if step < 0 or saves_memory:
-                levels = list(Recomputation)[: shape.recomputation : -1] if step > 0 else []
+                levels = list(RecomputationScope)[: shape.recomputation : -1] if step > 0 else []
                 changes += [{"recomputation": level} for level in levels]
             if step < 0 and shape.recomputation:
-                changes.append({"recomputation": Recomputation(shape.recomputation - 1)})
+                changes.append({"recomputation": RecomputationScope(shape.recomputation - 1)})
             if self._name in ("search", "3d"):
                 changes += self._iterate_grids(shape, step)
         if self._name == "search":

@@ -18,7 +18,7 @@ from soapstone.planner.constraints import Degrees
 from soapstone.planner.cost.node_groups import NodeGroup
 from soapstone.planner.cost.operator_costs import Array, Column, Factor, OperatorCosts, StageCost
 from soapstone.planner.cost.structure import GraphStructure, number_values
-from soapstone.planner.layout import Recomputation, Style
+from soapstone.planner.layout import RecomputationScope, Style
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.elimination import minimize_sum
 from soapstone.program.shards import TokenBudget
@@ -58,7 +58,7 @@ class StyleSearch:
             for split in _list_splits(operators[index], width, block_count, regular[index])[:1]
         }
         self.shard_count = sum(len(split.ranks) for splits in self._splits for split in splits)
-        self._frontiers: dict[Recomputation, list[Style]] = {}
+        self._frontiers: dict[RecomputationScope, list[Style]] = {}
         self._time_weights, self._memory_weights = np.zeros((2, len(StageCost._fields)))
         self._time_weights[:6] = (*[1 / group.mean_speed] * 3, *group.transfer_seconds)
         self._memory_weights[Column.SAVED_BYTES] = 1
@@ -66,7 +66,7 @@ class StyleSearch:
         if all(self._splits):
             self._costs = OperatorCosts(problem, width, tokens, self._variables, self._splits)
 
-    def get_frontier(self, recomputation: Recomputation) -> list[Style]:
+    def get_frontier(self, recomputation: RecomputationScope) -> list[Style]:
         """Return the lower convex hull of time against memory, from the fastest style on.
 
         It also has the tensor split, whose shards lie in the chunks of their owners. It is empty if
@@ -79,7 +79,7 @@ class StyleSearch:
             )
         return self._frontiers[recomputation]
 
-    def _find_frontier(self, recomputation: Recomputation) -> list[Style]:
+    def _find_frontier(self, recomputation: RecomputationScope) -> list[Style]:
         recomputed = _select_recomputed(self._problem.structure, recomputation)
         factors = self._costs.list_factors(recomputed)
         distinct = {id(factor): factor for factor in factors}
@@ -175,7 +175,7 @@ def _list_regular(structure: GraphStructure, width: int) -> Sequence[Degrees]:
     return required
 
 
-def _select_recomputed(structure: GraphStructure, recomputation: Recomputation) -> list[bool]:
+def _select_recomputed(structure: GraphStructure, recomputation: RecomputationScope) -> list[bool]:
     """Select, among the operators whose results the backward pass needs, those that repeat."""
     recomputed = [False] * len(structure.operators)
     for index in reversed(range(len(recomputed))) if recomputation else ():
@@ -187,11 +187,11 @@ def _select_recomputed(structure: GraphStructure, recomputation: Recomputation) 
         )
         if not is_needed or operator.output is None:
             continue
-        if recomputation == Recomputation.ROWWISE:
+        if recomputation == RecomputationScope.ROWWISE:
             are_inputs_saved = set(operator.inputs) <= structure.backward_reads[index]
             recomputed[index] = structure.is_rowwise[index] and are_inputs_saved
             recomputed[index] &= bool(operator.inputs)
-        elif recomputation == Recomputation.BLOCKS or not structure.is_attention[index]:
+        elif recomputation == RecomputationScope.BLOCKS or not structure.is_attention[index]:
             live_features = structure.live_model_features[index + 1]
             recomputed[index] = live_features > operator.output.features.size
     return recomputed

@@ -28,7 +28,7 @@ from soapstone.program.policy.messages import (
     RunPiece,
     SlotRelease,
 )
-from soapstone.program.policy.replica import Replica, Unit
+from soapstone.program.policy.replica import StageReplica, Unit
 from soapstone.program.policy.router import Router
 from soapstone.program.policy.shapes import StageShape
 from soapstone.program.policy.speeds import MIN_MICRO_BATCH_SECONDS, GroupSpeed, Speeds
@@ -60,7 +60,7 @@ class NodePolicy:
         self._groups: dict[int, _Group] = {}
         groups: dict[tuple[int, ...], _Group] = {}
         for stage, index in roles.items():
-            replica = Replica(shapes, schedule, stage, index, send_message, send_command)
+            replica = StageReplica(shapes, schedule, stage, index, send_message, send_command)
             if replica.nodes not in groups:
                 lane_count = lane_counts[replica.nodes]
                 groups[replica.nodes] = _Group(
@@ -121,7 +121,7 @@ class _Group:
         speed: GroupSpeed,
         send_command: Callable[[Sequence[int], Command], None],
     ) -> None:
-        self.replicas: dict[int, Replica] = {}
+        self.replicas: dict[int, StageReplica] = {}
         self._nodes = nodes
         self._speed = speed
         self._send_command = send_command
@@ -166,7 +166,7 @@ class _Group:
             for replica, micro_batch_seconds in zip(replicas, seconds, strict=True):
                 replica.report_load(now, backlog_seconds, micro_batch_seconds)
 
-    def _start_piece(self, replica: Replica, now: float) -> None:
+    def _start_piece(self, replica: StageReplica, now: float) -> None:
         self._share_seconds(now)
         lane = self._free_lanes.pop()
         self._lane_seconds[lane] = 0.0
@@ -176,7 +176,7 @@ class _Group:
         command = RunPiece(replica.stage, micro_batches, units[0].piece, lane)
         self._send_command(self._nodes, command)
 
-    def _end_piece(self, replica: Replica, end: PieceEnd, now: float) -> None:
+    def _end_piece(self, replica: StageReplica, end: PieceEnd, now: float) -> None:
         self._share_seconds(now)
         units = self._running.pop(end.lane)
         self._free_lanes.append(end.lane)

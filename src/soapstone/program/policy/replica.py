@@ -48,7 +48,7 @@ class Unit:
         self.held_count = width
 
 
-class Replica:
+class StageReplica:
     """Replica `index` of `stage`. `backlog` is its unfinished work, in micro-batches."""
 
     def __init__(
