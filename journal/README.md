@@ -128,6 +128,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [inputs-review](inputs-review.md) | An independent check of inputs, resumes and exports; cutting long documents; the tokenizer cache |
 | [ignored-input](ignored-input.md) | Keys and options that did nothing, and limits on extreme input |
 | [slurm](slurm.md) | `train` on a Slurm allocation: where state lives, saves and signals; cgroup limits; etcd's versions |
+| [controller-structure](controller-structure.md) | The controller's layers without import cycles; reading lists of token files when they are needed |
 | [package-layout](package-layout.md) | Packages by layer, and a job fingerprint that survives new fields |
 
 ## Measurements

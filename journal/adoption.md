@@ -21,7 +21,7 @@ The generation had fenced three things, and each needed an answer:
 |---|---|
 | Commit | The term is a condition of every write. |
 | Send `StepCommitted` or `Retain` late | Both name only released steps. A later record keeps nothing that an earlier `Retain` deletes. |
-| Delete surplus copies | Two controllers that each count the other's victim could delete both. So only the controller that began a generation trims in it. |
+| Delete surplus copies | Two controllers that each count the other's victim could delete both. So a controller that adopts a generation trims [only steps that no earlier one can know](controller-structure.md#two-gaps-after-a-failover). |
 
 A worker applies step N + 1 only after N is released, so it is at most one stored step ahead of the record, and its agent repeats that
 one report. A worker that knows of a commit beyond the record shows a rollback of the metadata, and is not adopted.

@@ -41,7 +41,7 @@ threads reach it in about every second case. Only they found a bug.
   reference's digests. The remedy is to abandon only pieces of resident stages of width 1. Reading the code had missed this.
 - **A needless repetition.** If the recomputed units overflow, their skipped kernels change the checksums of their transfers. The worker then logs that the kept work
   is unproven, and computes the step once more at the same scale. The result is right, and an overflow may come from a lost node's values, so this stays.
-- **No `recovered` event after a failover.** The time of a loss is only in the controller's memory.
+- **No `recovered` event after a failover.** The time of a loss was only in the controller's memory. It is [now read from the events](controller-structure.md#two-gaps-after-a-failover).
 - **Time limits.** At load averages of about 200, six campaigns exceeded the checker's 20 s for a request without a fault, mostly by exports of up to 44 s, at the same moments
   in separate clusters. Seeds 0 to 2 ended there, before the final count of copies. In seed 3 the controller did not answer for 90 s, and its logs were not kept.
   At about half that load, seed 3 and five further seeds had no such request. Starvation is the likely cause, but that is not proved.

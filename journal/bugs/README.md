@@ -17,7 +17,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The API dropped unknown keys of a job](api-ignores-unknown-job-keys.md)
 - [An inconsistent sequence length gave status 500](api-sequence-length-gives-500.md)
 - [Archived jobs whose holders returned on one host were never repaired](archived-holders-on-one-host.md)
-- [The audit counts a backup below one host's empty mount point (open)](audit-counts-local-backups.md)
+- [The audit counts a backup below one host's empty mount point](audit-counts-local-backups.md)
 - [The audit did not look for the backup of a last step](audit-omits-last-step.md)
 - [The authority of `init` could vouch for any site](authority-without-name-constraints.md)
 - [Backfill kept a user from repaying the turn of her large job](backfill-starves-large-job.md)
@@ -198,7 +198,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`tokenize` accepted pages with a token in their URL or an unlisted first tag](login-page-passes-as-signed-download.md)
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
 - [A longer lost history was adopted although it had diverged](longer-diverged-history-is-adopted.md)
-- [Correct steps after a branch point stay suspect (open)](lost-branch-suspects-correct-steps.md)
+- [Correct steps after a branch point stay suspect](lost-branch-suspects-correct-steps.md)
 - [Returning holders replaced steps that had been trained again](lost-history-replaces-trained-steps.md)
 - [`status` and `checkpoints` did not name a lost last step](lost-last-step-not-named.md)
 - [A snapshot's diverged rows stayed under the current history's last step](lost-snapshot-keeps-diverged-rows.md)
@@ -245,7 +245,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Compression, mirrors and a maintenance page broke HTTP corpora](ordinary-http-servers-refused.md)
 - [A resumed job loaded its parent's step by number](origin-digest-not-compared.md)
 - [Resumed jobs of earlier releases had no origin digest, or another job's](origin-digest-of-earlier-releases.md)
-- [A snapshot from before the upgrade revives a resumed job's pin (open)](origin-digest-revives-pin.md)
+- [A snapshot from before the upgrade revives a resumed job's pin](origin-digest-revives-pin.md)
 - [The pin of `--resume-from` expired during a long scan](origin-pin-expires.md)
 - [A submission with `origin` repeated the epoch's samples](origin-submission-rewinds-order.md)
 - [A backup with another digest confirmed a local one](other-digest-confirms-backup.md)
@@ -374,7 +374,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Returning holders repeated an unpinned backup](returning-holders-repeat-unpinned-backup.md)
 - [A returning node deleted the only copies of history rows](returning-node-deletes-missing-rows.md)
 - [Returning steps lost their missing backups](returning-steps-lose-missing-backups.md)
-- [Returning steps undo a later update of `skip_steps` (open)](returning-steps-undo-skip.md)
+- [Returning steps undo a later update of `skip_steps`](returning-steps-undo-skip.md)
 - [An update that returned after a restore started no backup](returning-update-without-effects.md)
 - [A rewritten export accepts rounded Unigram scores](rewritten-unigram-score-is-rounded.md)
 - [Other spellings of a key did not follow an override](rope-alias-override-refused.md)

@@ -1,4 +1,4 @@
-# The audit counts a backup below one host's empty mount point (open)
+# The audit counts a backup below one host's empty mount point
 
 - **Found by:** an independent model tester, core: `audit_counts_local_backups`.
 - **Symptom:** Under the first release, a host without the mount wrote a backup to its own disk. After the upgrade, the job listed
@@ -16,3 +16,5 @@
   audit (`audit_never_clears_existing_backups`). That regression was kept, because a silently absent backup is worse.
 - **Test:** `test_an_audit_reports_a_backup_that_only_a_host_without_the_mount_finds` in `tests/simulation/test_backup_visibility.py`.
   The remainder is in `tests/known_issues/test_storage.py`.
+
+**Later.** The migration lists such steps as missing, and the next backup checks them (`tests/simulation/test_migrated_backups.py`).

@@ -23,7 +23,7 @@ A list of at least 64 KiB is an independently compressed segment of the specific
 its control, instead of 21 s on the same four cores.
 
 Jobs with different lists share nothing. So a standby reads and decodes large specifications while it waits
-(`controller/prefetch.py`).
+(`controller/term/prefetch.py`).
 
 ## Failed attempts
 
@@ -37,10 +37,9 @@ The list of a deleted job is freed up to 2 s later. A corrupt list affects all i
 
 A standby needs as much memory for large specifications as the active controller, and reads all unarchived records in up to 5% of its time.
 
-Still open: a controller that has just started reads all distinct lists before it serves, which took 25 s for 100 lists of 25,000 files.
-Serving jobs before their lists are loaded was not tried: any path that missed the wait would see a job without files.
+A controller that had just started still read all distinct lists before it served, which took 25 s for 100 lists of 25,000 files.
+It now [reads a waiting job's list when that is needed](../controller-structure.md#lists-of-token-files-at-a-restart).
 
 ## Test
 
-`tests/controller/metadata/test_blob_reads.py` and `test_file_lists.py`, and `tests/controller/test_prefetch.py`. The open part is in
-`tests/known_issues/test_requests.py`.
+`tests/controller/metadata/test_blob_reads.py` and `test_file_lists.py`, and `tests/controller/test_prefetch.py` and `test_unread_file_lists.py`.

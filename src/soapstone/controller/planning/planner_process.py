@@ -40,7 +40,8 @@ from soapstone.spec.node_orders import list_node_counts
 from soapstone.spec.plan import Plan, Prediction
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
-MIN_BACKGROUND_SECONDS, MAX_BACKGROUND_SECONDS = 60.0, 180.0
+MIN_BACKGROUND_SECONDS = 60.0
+MAX_BACKGROUND_SECONDS = 180.0
 BACKGROUND_STEP_COUNT = 10
 
 
@@ -67,7 +68,8 @@ def choose_plan(
 
     If nothing fits all nodes, the smaller ones are left out, as they were in the job's sizing.
     """
-    job, planning = specification.job, specification.planning
+    job = specification.job
+    planning = specification.planning
     if planning.plan is not None:
         try:
             return try_node_sets(job, cluster, partial(adapt_plan, job, plan=planning.plan))
@@ -100,7 +102,8 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
     """Compress `plan`, and extract what the controller needs from it."""
     spans: list[list[tuple[int, int]]] = [[] for _ in plan.nodes]
     graph = build_graph(job)
-    start, owned_bytes = 0, [0] * len(plan.nodes)
+    start = 0
+    owned_bytes = [0] * len(plan.nodes)
     for chunk_count, node_index in plan.owners:
         spans[node_index].append((start, start + chunk_count))
         for chunk in graph.chunks[start : start + chunk_count]:
@@ -122,7 +125,8 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
 
 def find_replacement(specification: Specification, cluster: Cluster, running: Plan) -> PlanOutline:
     """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
-    job, planning = specification.job, specification.planning
+    job = specification.job
+    planning = specification.planning
     seconds = max(get_background_seconds(running.predicted), planning.search_seconds or 0) or None
     plan = search_nodes(job, cluster, planning.search_seed, seconds).plan
     outline = outline_plan(job, plan)
@@ -143,7 +147,8 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
     try:
         if isinstance(request, SizingRequest):
             return size_job(specification, request.cluster)
-        cluster, planning = scale_cluster(request.cluster, request.speeds), specification.planning
+        cluster = scale_cluster(request.cluster, request.speeds)
+        planning = specification.planning
         if request.running and planning.is_searching:
             return find_replacement(
                 specification, cluster, decompress_broadcast(request.running, Plan)

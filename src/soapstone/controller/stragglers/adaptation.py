@@ -43,7 +43,8 @@ class SearchTrigger:
     """
 
     def __init__(self, now: float) -> None:
-        self._searched_at = self._departed_at = now
+        self._searched_at = now
+        self._departed_at = now
         self._doublings = 0
 
     def check_departure(

@@ -10,7 +10,8 @@ from soapstone.protocol.messages import StepStored
 from soapstone.spec.cluster import Node
 
 WINDOW_SECONDS = 30.0
-MIN_DELAY_SECONDS, MIN_SLOWDOWN_FACTOR = 0.05, 2.0
+MIN_DELAY_SECONDS = 0.05
+MIN_SLOWDOWN_FACTOR = 2.0
 """A worker's use of the cores can explain a smaller delay of its node's store."""
 
 
