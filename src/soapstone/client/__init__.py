@@ -10,12 +10,17 @@ from soapstone.client.errors import (
     InvalidTokenError,
     UntrustedClusterError,
 )
+from soapstone.client.http import find_channel_address
 from soapstone.protocol.updates import UpdateConflictError
+from soapstone.spec.errors import InputError, SoapstoneError
 
 __all__ = [
     "Client",
     "ClusterUnavailableError",
+    "InputError",
     "InvalidTokenError",
+    "SoapstoneError",
     "UntrustedClusterError",
     "UpdateConflictError",
+    "find_channel_address",
 ]
