@@ -16,6 +16,11 @@ from soapstone.models.export import write_model
 FILE_TOKENS = 100_000_000
 """The tokens of each corpus file: 200 MB, so that 10,000 files are 2 TB."""
 
+CHAT_TEMPLATE = (
+    "{% for message in messages %}{{ message.role + '\\n' + message.content + '</s>' }}{% endfor %}"
+    "{% if add_generation_prompt %}{{ 'assistant\\n' }}{% endif %}"
+)
+
 TINY_CONFIG = {
     "model_type": "llama",
     "vocab_size": 256,
@@ -95,14 +100,30 @@ def write_json_lines(path: Path, byte_count: int) -> None:
         file.writelines([content] * max(1, round(byte_count / len(content))))
 
 
-def write_tokenizer(directory: Path) -> None:
+def read_documents(path: Path) -> list[str]:
+    """Return the texts that `write_json_lines` has written."""
+    return [json.loads(line)["text"] for line in path.read_bytes().splitlines()]
+
+
+def write_chats(path: Path, byte_count: int, reply_count: int) -> None:
+    """Write about `byte_count` bytes of chats, whose messages have up to 600 characters."""
+    texts = [text[:600] for text in generate_documents(5 * byte_count)]
+    roles = ("user", "assistant") * reply_count
+    with path.open("w") as file:
+        while file.tell() < byte_count:
+            messages = [{"role": role, "content": texts.pop()} for role in roles]
+            file.write(json.dumps({"messages": messages}) + "\n")
+
+
+def write_tokenizer(directory: Path, vocabulary_size: int = 32_000) -> None:
     """Train a byte-level BPE tokenizer on the generated text."""
     tokenizer = ByteLevelBPETokenizer()
     tokenizer.train_from_iterator(
-        generate_documents(5_000_000), 32_000, show_progress=False, special_tokens=["</s>"]
+        generate_documents(5_000_000), vocabulary_size, show_progress=False, special_tokens=["</s>"]
     )
     directory.mkdir()
     tokenizer.save(str(directory / "tokenizer.json"))
+    (directory / "chat_template.jinja").write_text(CHAT_TEMPLATE)
 
 
 def write_checkpoint(job_path: Path, directory: Path) -> None:
