@@ -14,10 +14,11 @@ count_processes = $(shell count=$$(( $$(nproc) / $(1) )); echo $$(( count > 2 ? 
 .PHONY: demo docs lint system-packages kernels
 .PHONY: test test-deterministic test-process test-exclusive test-minimum-versions
 
+# pip would compile every module on one core, which takes half of the installation.
 $(VENV)/runtime.stamp: pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
-	$(INSTALL) --editable .
-	$(BIN)/python -m compileall -q src
+	$(INSTALL) --no-compile --editable .
+	$(BIN)/python -m compileall -q -j 0 -x '/tests/|/transformers/models/(?!auto)' src $(VENV)/lib
 	touch $@
 
 # The pinned PyTorch comes first, so that no other package selects a version of its own.

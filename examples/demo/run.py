@@ -69,10 +69,10 @@ def main(directory: Path, settings: list[str]) -> None:
     write_text(text_path)
     run_command("tokenize", text_path, "--tokenizer", "bytes", "--output", directory / "tokens.bin")
 
-    print("\n2. Search for a plan on 4 nodes (the first run also compiles the kernels)\n")
+    print("\n2. Search for a plan on 4 nodes\n")
     run_command("plan", *job_arguments, *NODES)
 
-    print("3. Train, and lose a node on the way\n")
+    print("3. Train, and lose a node on the way (the first run compiles the kernels)\n")
     train_with_node_loss(job_arguments, directory / "output")
     print()
     run_command("events", directory / "output")
