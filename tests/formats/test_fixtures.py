@@ -94,10 +94,12 @@ def test_killed_cluster_resumes_from_its_metadata_and_stores(expected, name):
     [item for path in FIXTURE_PATHS for item in sorted(path.iterdir()) if item.is_dir()],
     ids=lambda path: f"set{path.parent.name}-{path.name}",
 )
-def test_killed_cluster_of_another_precision_resumes(tmp_path, path):
+def test_killed_cluster_of_another_job_resumes(tmp_path, path):
     with fixture_job.extract_fixtures(path, tmp_path):
-        assert read_json("redo_log/job.json")["precision"] == path.name
+        assert read_json("redo_log/job.json")["precision"] == path.name.partition("-")[0]
         check_resumption(read_json(path / "expected.json"), "redo_log")
+        has_masked_tokens = any(row.get("masked_tokens") for row in read_steps("redo_log")[-3:])
+        assert has_masked_tokens == path.name.endswith("experts")
 
 
 def test_full_state_export_continues(expected):

@@ -6,6 +6,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from soapstone.atomic_files import write_json
@@ -26,17 +27,38 @@ CONFIG = {
     "num_attention_heads": 2,
     "num_key_value_heads": 1,
 }
-INPUT_NAMES = ("job.toml", "config.json", "tokens.bin")
+TOKEN_COUNT = 2000
+# The arguments of `write_inputs` by subdirectory, whose name begins with its precision.
+VARIANTS = {
+    "bf16": {},
+    "int8": {},
+    "fp32-experts": {
+        "family": "qwen3_moe",
+        "config": {"head_dim": 4, "num_experts": 4, "moe_intermediate_size": 8},
+        "data": {"document_attention": True, "eos_token_id": 0},
+        "has_mask": True,
+    },
+    "int8-experts": {
+        "family": "olmoe",
+        "config": {"num_experts": 6, "intermediate_size": 8},
+        "data": {"packing": "document", "eos_token_id": 0},
+        "has_mask": True,
+    },
+}
 
 
-def write_inputs(precision):
+def write_inputs(precision, family="llama", config=None, data=None, has_mask=False):
+    """Write the job's files into the empty working directory."""
+    if has_mask:
+        (np.arange(TOKEN_COUNT) % 7 > 2).tofile("tokens.bin.loss")
     commands.write_job_file(
         Path.cwd(),
-        config=CONFIG,
-        token_count=2000,
+        family,
+        config=CONFIG | (config or {}),
+        token_count=TOKEN_COUNT,
         steps=LAST_STEP,
         model={"config": "/proc/self/cwd/config.json"},
-        data={"paths": ["/proc/self/cwd/tokens.bin"], "sequence_length": 16},
+        data={"paths": ["/proc/self/cwd/tokens.bin"], "sequence_length": 16} | (data or {}),
         training={"global_batch_size": 4, "feature_block": 4, "precision": precision},
         checkpoint={"keep_every": KEPT_STEP, "keep_latest": 1},
     )
@@ -85,11 +107,11 @@ def write_archive(path, *names):
             archive.add(name, filter=remove_owner)
 
 
-def write_clusters(destination: Path, precision, names):
-    """Write the job, the clusters `names` and `expected.json`, using the working directory."""
+def write_clusters(destination: Path, names):
+    """Write the job in the working directory, the clusters `names` and `expected.json`."""
+    input_paths = sorted(Path().iterdir())
     destination.mkdir()
-    write_inputs(precision)
-    write_archive(destination / "job.tar.xz", *INPUT_NAMES)
+    write_archive(destination / "job.tar.xz", *input_paths)
     digests = [
         row["digest"] for row in commands.read_steps(commands.run_reference(Path("job.toml")))
     ]
@@ -110,7 +132,8 @@ def write_clusters(destination: Path, precision, names):
 
 def write_fixtures(destination: Path):
     """Write the float32 fixtures."""
-    write_clusters(destination, "fp32", fixture_job.SNAPSHOT_INTERVALS)
+    write_inputs("fp32")
+    write_clusters(destination, fixture_job.SNAPSHOT_INTERVALS)
     commands.run_command(*fixture_job.list_train_arguments("full_state"))
     options = ("--step", KEPT_STEP, "--full-state", "--output", "export")
     commands.run_command("export", "full_state", *options)
@@ -120,10 +143,11 @@ def write_fixtures(destination: Path):
     write_archive(destination / "plan.tar.xz", "plan.json")
 
 
-def write_precision_fixtures(destination: Path, precision):
-    """Write the subdirectory `precision`. The stored state is float32, so one cluster suffices."""
+def write_variant_fixtures(destination: Path, name):
+    """Write the subdirectory `name`. The stored state is float32, so one cluster suffices."""
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
-        write_clusters(destination / precision, precision, ["redo_log"])
+        write_inputs(name.partition("-")[0], **VARIANTS[name])
+        write_clusters(destination / name, ["redo_log"])
 
 
 def main():
@@ -131,8 +155,8 @@ def main():
     number = 1 + max((int(path.name) for path in fixture_job.FIXTURES_PATH.glob("*")), default=0)
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
         write_fixtures(Path("fixtures"))
-        for precision in ("bf16", "int8"):
-            write_precision_fixtures(Path("fixtures").absolute(), precision)
+        for name in VARIANTS:
+            write_variant_fixtures(Path("fixtures").absolute(), name)
         print(shutil.copytree("fixtures", fixture_job.FIXTURES_PATH / str(number)))
 
 
