@@ -1,6 +1,7 @@
 """`soapstone plan`: search for a plan and explain it, without training."""
 
 import sys
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -71,7 +72,7 @@ def run_plan(
     )
     from soapstone.planner.report.explain import explain_plan
     from soapstone.planner.report.rendering import render_explanation
-    from soapstone.planner.report.time_limit import list_token_allowances
+    from soapstone.planner.report.time_limit import start_other_searches
     from soapstone.planner.report.timeline import build_predicted_trace
     from soapstone.spec.cluster import Cluster
     from soapstone.spec.job import Job
@@ -115,6 +116,7 @@ def run_plan(
                 return search_nodes(job, cluster, search_seed, search_seconds)
             return try_node_sets(job, cluster, partial(plan_on_nodes, job))
 
+    list_allowances = start_other_searches(context.with_resource(ExitStack()), job, plan_job)
     simulated = plan_job(job)
     if output is not None:
         options.write_output("--output", output, options.format_json(simulated.plan))
@@ -124,7 +126,7 @@ def run_plan(
     if picture is not None:
         options.write_output("--picture", picture, draw_job_plan(job, simulated.plan))
     explanation = explain_plan(simulated)
-    allowances = list_token_allowances(simulated, plan_job)
+    allowances = list_allowances(simulated)
     if as_json:
         extras = {
             "predicted": simulated.plan.predicted,

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from itertools import chain, islice
 from multiprocessing.connection import Connection, wait
 from typing import Any, TypeVar, cast
@@ -81,6 +82,7 @@ def map_in_processes(
     remaining = iter(items)
     pending: deque[Future[Result]] = deque()
     busy: dict[Connection, Future[Result]] = {}
+    subject = f"one of {process_count} processes that read the input"
     with ExitStack() as stack:
         idle = [_start_child(stack, function) for _ in range(process_count)]
         while True:
@@ -88,7 +90,7 @@ def map_in_processes(
                 pending.append(Future())
                 connection = idle.pop()
                 busy[connection] = pending[-1]
-                with _report_killed_child(process_count):
+                with _report_killed_child(subject):
                     connection.send(item)
             if not pending:
                 return
@@ -96,13 +98,35 @@ def map_in_processes(
                 yield pending.popleft().result()
                 continue
             for connection in cast(list[Connection], wait(list(busy))):
-                with _report_killed_child(process_count):
+                with _report_killed_child(subject):
                     result, error = connection.recv()
                 if error is None:
                     busy.pop(connection).set_result(result)
                 else:
                     busy.pop(connection).set_exception(error)
                 idle.append(connection)
+
+
+def start_call(
+    stack: ExitStack, function: Callable[[Item], Result], item: Item
+) -> Callable[[], Result]:
+    """Start `function(item)` in a process that `stack` ends, and return the wait for its result.
+
+    On one CPU, no process starts, and the returned function computes the result.
+    """
+    if count_usable_cpus() < 2:
+        return partial(function, item)
+    connection = _start_child(stack, function)
+    connection.send(item)
+
+    def wait_for_result() -> Result:
+        with _report_killed_child("a child process"):
+            result, error = connection.recv()
+        if error is not None:
+            raise error
+        return result
+
+    return wait_for_result
 
 
 def run_in_order(
@@ -139,8 +163,7 @@ def _start_child(stack: ExitStack, function: Callable[[Any], Any]) -> Connection
         stack.callback(process.kill)
     except OSError as error:
         raise SoapstoneError(
-            f"cannot start a process to read the input: {error}; on one CPU (`taskset -c N`), no "
-            "process is started"
+            f"cannot start a process: {error}; on one CPU (`taskset -c N`), no process is started"
         ) from None
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
@@ -148,14 +171,11 @@ def _start_child(stack: ExitStack, function: Callable[[Any], Any]) -> Connection
 
 
 @contextmanager
-def _report_killed_child(process_count: int) -> Iterator[None]:
+def _report_killed_child(subject: str) -> Iterator[None]:
     try:
         yield
     except (EOFError, OSError) as error:
-        raise SoapstoneError(
-            f"one of {process_count} processes that read the input was killed, possibly for "
-            "lack of memory"
-        ) from error
+        raise SoapstoneError(f"{subject} was killed, possibly for lack of memory") from error
 
 
 def _serve_parent(function: Callable[[Any], Any], connection: Connection) -> None:
