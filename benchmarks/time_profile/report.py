@@ -183,7 +183,7 @@ class Report:
         launched_at = find_phase(self._traces, "launched").get_time(0.5)
         windows = {
             "Join": (launched_at, joined.get_time(TAIL_FRACTION)),
-            "Search": (self._summary.submitted_at, started.get_time(TAIL_FRACTION)),
+            "Sizing and search": (self._summary.submitted_at, started.get_time(TAIL_FRACTION)),
             "Start": (started.get_time(TAIL_FRACTION), loaded.get_time(TAIL_FRACTION)),
         } | self._get_step_windows()
         traces = self._traces
