@@ -25,6 +25,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [int8-gradients](int8-gradients.md) | A grid from the second moment, and saturation instead of repeated steps |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
+| [commit-phases](commit-phases.md) | Where a commit's time goes on nodes of 16 cores; the replay overlaps the writes |
 | [many-threads](many-threads.md) | The roofline of 32 cores; concurrent commit streams, and one launch for many chunks |
 | [step-time](step-time.md) | Where a step on one machine spends its time, and the changes outside the kernels |
 

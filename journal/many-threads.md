@@ -103,3 +103,5 @@ With all these changes, the 1.1B model in int8 at batch 64 x 512 committed 1,197
 apart, against 21.6 to 25.9 s before, and the digests are equal. Each figure is one run. A test run shared the machine for about the first 45 s of this one, and several GB
 had just been deleted from its disk. So the concurrent streams have shown no gain, and may have lost some. The first interval is near the predicted 12.8 s, which suggests
 that commits still bind; their time was not recorded. PyTorch in bfloat16, with eight processes and shared weights, reached 764 tokens/s in one timed step.
+
+[Timing the phases](commit-phases.md) on a Zen 4 machine later refuted both suspicions: the streams gain, and these steps did not wait for their commits.
