@@ -39,10 +39,10 @@ class Region(NamedTuple):
 
     def intersect(self, other: "Region") -> "Region | None":
         """Return the common rectangle, or None if there is none."""
-        top = max(self[0], other[0])
-        bottom = min(self[1], other[1])
-        left = max(self[2], other[2])
-        right = min(self[3], other[3])
+        top = self[0] if self[0] > other[0] else other[0]  # Twice as fast as `max`.
+        bottom = self[1] if self[1] < other[1] else other[1]
+        left = self[2] if self[2] > other[2] else other[2]
+        right = self[3] if self[3] < other[3] else other[3]
         return Region(top, bottom, left, right) if top < bottom and left < right else None
 
     def contains(self, other: "Region") -> bool:

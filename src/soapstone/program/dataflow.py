@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from itertools import count, pairwise, product
+from itertools import count
 from typing import NamedTuple
 
 import numpy as np
@@ -115,7 +115,7 @@ class Dataflow:
             if view.region.contains(region):
                 return View(view.buffer, region)
         pieces = [
-            piece._replace(view=View(piece.view.buffer, common))
+            _Piece(piece.path, piece.location, View(piece.view.buffer, common))
             for piece in self._pieces[tensor]
             if (common := piece.view.region.intersect(region))
         ]
@@ -216,13 +216,17 @@ def _build_combines(
     sources = sorted(sources, key=lambda source: source[0])
     rows = sorted({edge for _, view in sources for edge in view.region[:2]})
     columns = sorted({edge for _, view in sources for edge in view.region[2:]})
+    row_indices = {edge: index for index, edge in enumerate(rows)}
+    column_indices = {edge: index for index, edge in enumerate(columns)}
+    terms: dict[tuple[int, int], list[tuple[TreePath, Buffer]]] = defaultdict(list)
+    for path, (buffer, (top, bottom, left, right)) in sources:
+        for row in range(row_indices[top], row_indices[bottom]):
+            for column in range(column_indices[left], column_indices[right]):
+                terms[row, column].append((path, buffer))
     combines: list[Instruction] = []
-    for row_range, column_range in product(pairwise(rows), pairwise(columns)):
-        cell = Region(*row_range, *column_range)
-        if terms := [(path, view) for path, view in sources if view.region.contains(cell)]:
-            views = tuple(View(view.buffer, cell) for _, view in terms)
-            merge_counts = np.array([count_merges(path) for path, _ in terms], np.int64)
-            combines.append(
-                Combine(View(output.buffer, cell), views, merge_counts, tensor.reduction)
-            )
+    for (row, column), cell_terms in sorted(terms.items()):
+        cell = Region(rows[row], rows[row + 1], columns[column], columns[column + 1])
+        views = tuple([View(buffer, cell) for _, buffer in cell_terms])
+        merge_counts = np.array([count_merges(path) for path, _ in cell_terms], np.int64)
+        combines.append(Combine(View(output.buffer, cell), views, merge_counts, tensor.reduction))
     return combines

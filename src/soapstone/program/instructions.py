@@ -1,6 +1,6 @@
 """The instructions that one rank of a stage runs for one micro-batch."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
@@ -196,34 +196,34 @@ class Yield:
 Instruction = Compute | Combine | Send | Receive | Wait | Gather | Clear | Flush | WaitFlush | Yield
 
 
-def list_buffers(instruction: Instruction) -> Iterator[Buffer]:
-    """Yield the buffers that must be reserved while `instruction` runs."""
-    match instruction:
-        case Compute():
-            yield from (view.buffer for view in instruction.reads + instruction.writes)
-            uses = instruction.weights + instruction.accumulators
-            yield from (use.buffer for use in uses if use.buffer)
-        case Combine():
-            yield from (view.buffer for view in (instruction.output, *instruction.sources))
-        case Send() | Receive():
-            yield instruction.view.buffer
-        case Wait():
-            yield instruction.transfer.view.buffer
-        case Gather() | Clear() | Flush() | WaitFlush() if instruction.use.buffer:
-            yield instruction.use.buffer
+def list_buffers(instruction: Instruction) -> Sequence[Buffer]:
+    """Return the buffers that must be reserved while `instruction` runs."""
+    # Wide replicas have millions of transfers, and `match` would take three times as long.
+    if type(instruction) is Wait:
+        return (instruction.transfer.view.buffer,)
+    if type(instruction) is Send or type(instruction) is Receive:
+        return (instruction.view.buffer,)
+    if type(instruction) is Combine:
+        return [view.buffer for view in (instruction.output, *instruction.sources)]
+    if type(instruction) is Compute:
+        uses = instruction.weights + instruction.accumulators
+        buffers = [view.buffer for view in instruction.reads + instruction.writes]
+        return buffers + [use.buffer for use in uses if use.buffer]
+    if isinstance(instruction, Gather | Clear | Flush | WaitFlush) and instruction.use.buffer:
+        return (instruction.use.buffer,)
+    return ()
 
 
 def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]:
     """Return the (written, read) buffers for which `instruction` may be given the same memory."""
-    match instruction:
-        case Compute() if instruction.work.allows_in_place:
-            writes = instruction.writes
-            reads = instruction.reads
-        case Combine():
-            writes = (instruction.output,)
-            reads = instruction.sources
-        case _:
-            return []
+    if type(instruction) is Compute and instruction.work.allows_in_place:
+        writes = instruction.writes
+        reads = instruction.reads
+    elif type(instruction) is Combine:
+        writes = (instruction.output,)
+        reads = instruction.sources
+    else:
+        return []
     return [
         (write.buffer, read.buffer)
         for write in writes
@@ -335,8 +335,10 @@ def _can_interleave(instructions: list[Instruction]) -> bool:
 
     A lane has one scratch pool, and all ranks must post their transfers in the same order.
     """
-    pools = {buffer.pool for item in instructions for buffer in list_buffers(item)}
-    return Pool.SCRATCH not in pools and not any(type(i) in (Send, Receive) for i in instructions)
+    return not any(
+        type(item) in (Send, Receive) or any(b.pool == Pool.SCRATCH for b in list_buffers(item))
+        for item in instructions
+    )
 
 
 def estimate_work(instructions: Iterable[Instruction]) -> float:

@@ -3,6 +3,7 @@
 A node's times scale with its `gflops_per_core`. journal/simulator.md has the measurements.
 """
 
+from collections.abc import Sequence
 from math import log2
 from operator import add
 from typing import NamedTuple
@@ -175,6 +176,11 @@ class Work(NamedTuple):
         """Return the float32 time on `cores` cores of 1 GFLOP/s."""
         serial = self.serial_seconds + self.kernel_count * THREAD_WAKE_SECONDS * log2(cores)
         return REFERENCE_GFLOPS * (self.parallel_seconds / cores + serial)
+
+
+def sum_works(works: Sequence[Work]) -> Work:
+    """Return the sum of `works`."""
+    return works[0] if len(works) == 1 else Work(*map(sum, zip(*works, strict=True)))
 
 
 def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from enum import Enum
+from functools import cache, partial
 from typing import NamedTuple
 
 from soapstone.graph.operator import ParameterShard
@@ -26,6 +27,9 @@ from soapstone.spec.plan import Phase
 
 Traffic = dict[tuple[int, int], tuple[float, int]]
 """The bytes and the message count for each (sending rank, receiving rank)."""
+
+_INSTRUCTION_WORK = Work(0.0, rates.INSTRUCTION_SECONDS)
+_POST_WORK = Work(0.0, rates.INSTRUCTION_SECONDS + rates.POST_SECONDS)
 
 
 class UseKind(Enum):
@@ -77,27 +81,31 @@ class PhaseProfile:
 
     def _compress(
         self, rank: int, instructions: Sequence[Instruction]
-    ) -> list[tuple[Work, Send | Receive | Wait | None]]:
+    ) -> list[tuple[Work, Instruction | None]]:
         """Return the rank's transfers within the stage, each with the work that precedes it."""
-        steps: list[tuple[Work, Send | Receive | Wait | None]] = []
+        steps: list[tuple[Work, Instruction | None]] = []
         uses: dict[tuple[UseKind, ParameterShard], float] = {}
-        work = total = Work()
+        works: list[Work] = []  # Since the last transfer within the stage.
+        position = 0.0
         for instruction in instructions:
-            for use in _list_uses(instruction, self._phase):
-                position = total.parallel_seconds + work.parallel_seconds
-                uses[use] = uses.get(use, position) if use[0] == UseKind.FETCH else position
-            work = work.add(self._record_work(instruction))
-            if isinstance(instruction, Send):
+            transfer = instruction.transfer if type(instruction) is Wait else instruction
+            if type(transfer) is not Send and type(transfer) is not Receive:
+                for use in _list_uses(instruction, self._phase):
+                    uses[use] = uses.get(use, position) if use[0] == UseKind.FETCH else position
+                works.append(self._record_work(instruction))
+                position += works[-1].parallel_seconds
+                continue
+            works.append(_POST_WORK if instruction is transfer else _INSTRUCTION_WORK)
+            if type(instruction) is Send:
                 self._record_send(rank, instruction)
-            if isinstance(instruction, Send | Receive | Wait):
-                transfer = instruction.transfer if isinstance(instruction, Wait) else instruction
-                if transfer.peer.stage == self._stage:
-                    steps.append((work, instruction))
-                    work, total = Work(), total.add(work)
-        self.work.append(total.add(work))
-        scale = self.work[rank].parallel_seconds or 1.0
+            if transfer.peer.stage == self._stage:
+                steps.append((rates.sum_works(works), instruction))
+                works = []
+        steps.append((rates.sum_works(works), None))
+        self.work.append(rates.sum_works([work for work, _ in steps]))
+        scale = position or 1.0
         self.uses += [ShardUse(kind, rank, shard, at / scale) for (kind, shard), at in uses.items()]
-        return [*steps, (work, None)]
+        return steps
 
     def _record_work(self, instruction: Instruction) -> Work:
         if isinstance(instruction, Compute):
@@ -114,14 +122,10 @@ class PhaseProfile:
         if isinstance(instruction, Combine):
             byte_count = 4 * self._fill * instruction.output.region.element_count
             return rates.get_memory_work(byte_count * (1 + len(instruction.sources)))
-        seconds = rates.INSTRUCTION_SECONDS
-        if isinstance(instruction, Send | Receive | Gather):
-            seconds += rates.POST_SECONDS
         if isinstance(instruction, Clear):
-            seconds += (
-                8 * instruction.use.shard.region.element_count * rates.MEMORY_SECONDS_PER_BYTE
-            )
-        return Work(0.0, seconds)
+            seconds = 8 * instruction.use.shard.region.element_count * rates.MEMORY_SECONDS_PER_BYTE
+            return Work(0.0, rates.INSTRUCTION_SECONDS + seconds)
+        return _POST_WORK if isinstance(instruction, Gather) else _INSTRUCTION_WORK
 
     def _record_send(self, rank: int, send: Send) -> None:
         byte_count = self._fill * send.view.region.get_size_bytes(send.view.buffer.encoding)
@@ -134,6 +138,7 @@ class PhaseProfile:
         """Run all ranks' steps on clocks of their own, and return the last clock."""
         clocks = [0.0] * len(nodes)
         streams = [iter(steps) for steps in self._steps]
+        list_transfer_seconds = cache(partial(_list_transfer_seconds, hardware, nodes))
         posted: dict[int, float] = {}
         completed: dict[int, float] = {}
         waiting: dict[int, int] = {}
@@ -155,32 +160,40 @@ class PhaseProfile:
                     posted[channel] = clocks[rank]
                 elif instruction:
                     start = max(posted[channel], clocks[rank])
-                    end = self._queue_transfer(hardware, nodes, channel, start, link_clocks)
+                    queues, latency = list_transfer_seconds(*self._transfers[channel])
+                    end = _queue_transfer(queues, start, link_clocks) + latency
                     completed[channel] = end
                     if (peer := waiting.pop(channel, None)) is not None:
                         clocks[peer] = max(clocks[peer], end)
                         runnable.append(peer)
         return max(clocks)
 
-    def _queue_transfer(
-        self, hardware: Hardware, nodes: Sequence[int], channel: int, start: float, clocks: Usage
-    ) -> float:
-        """Return when a transfer ends that queues at both ends' I/O threads and interfaces."""
-        sender, receiver, byte_count = self._transfers[channel]
-        is_remote = not hardware.share_host(nodes[sender], nodes[receiver])
-        end = start
-        for rank, direction in ((sender, 1), (receiver, 2)):
-            node = nodes[rank]
-            thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local=True)
-            driver_seconds = hardware.get_driver_seconds(node, byte_count, 1)
-            thread_seconds += is_remote * driver_seconds / BACKGROUND_COST_RATIO
-            for key, seconds in (
-                (3 * rank, thread_seconds + hardware.message_seconds[node]),
-                (3 * rank + direction, byte_count * hardware.nic_byte_seconds[node] * is_remote),
-            ):
-                clocks[key] = max(clocks[key], start) + seconds
-                end = max(end, clocks[key])
-        return end + hardware.get_round_trip_seconds((nodes[sender], nodes[receiver]))
+
+def _list_transfer_seconds(
+    hardware: Hardware, nodes: Sequence[int], sender: int, receiver: int, byte_count: float
+) -> tuple[list[tuple[int, float]], float]:
+    """Return a transfer's seconds at both ranks' I/O threads and interfaces, and its latency."""
+    is_remote = not hardware.share_host(nodes[sender], nodes[receiver])
+    queues = []
+    for rank, direction in ((sender, 1), (receiver, 2)):
+        node = nodes[rank]
+        thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local=True)
+        driver_seconds = hardware.get_driver_seconds(node, byte_count, 1)
+        thread_seconds += is_remote * driver_seconds / BACKGROUND_COST_RATIO
+        queues += [
+            (3 * rank, thread_seconds + hardware.message_seconds[node]),
+            (3 * rank + direction, byte_count * hardware.nic_byte_seconds[node] * is_remote),
+        ]
+    return queues, hardware.get_round_trip_seconds((nodes[sender], nodes[receiver]))
+
+
+def _queue_transfer(queues: list[tuple[int, float]], start: float, clocks: Usage) -> float:
+    """Return when a transfer that is posted at `start` has passed all its `queues`."""
+    end = start
+    for key, seconds in queues:
+        clocks[key] = clock = max(clocks[key], start) + seconds
+        end = max(end, clock)
+    return end
 
 
 def _list_uses(instruction: Instruction, phase: Phase) -> list[tuple[UseKind, ParameterShard]]:
