@@ -21,3 +21,15 @@ A link is slow if its rate is below a third of the median worker's, and if that 
 After two such steps and 30 s, the job leaves the node out like a slow CPU, if the step exceeds its prediction by more than the node contributes.
 
 A link that is slow only in the outgoing direction is still seen only by the writes.
+
+## Measured
+
+Five one-core nodes of a busy Zen 4 trained four layers of the 135M model as replicas, in a network namespace. After step 4, `tc` capped the traffic to one node's ports at 80 Mb/s. This is one run.
+
+| Steps | Seconds between commits | `status` |
+|---|---|---|
+| 3 and 4 | 5.8, 6.0 | |
+| 5 to 7 | 26.7, 18.9, 18.9 | "the link of node2 carries 5.17 MB/s", and then "leaving out the slow node node2" |
+| 8 to 15, on four nodes | 8.4, and then 5.6 to 7.6 | |
+
+No cap has been tried on separate machines.
