@@ -79,6 +79,12 @@ def test_a_batch_smaller_than_the_cluster_uses_all_nodes():
     assert plan.predicted.step_seconds < 0.4 * get_step_seconds(job, cluster, "data")
 
 
+def test_a_pipeline_of_single_nodes_is_a_seed_with_fewer_samples_than_nodes():
+    problem = Problem(describe_job(batch_size=4), describe_cluster(9))
+    seeds = Space(problem, "search", 9).list_seeds()
+    assert (1, 9) in {(shape.width, shape.group_count) for shape in seeds}
+
+
 def test_a_fast_rank_gets_more_shards_of_a_single_sample():
     job = describe_job(2048, 2, sequence_length=512, batch_size=1)
     cluster = describe_cluster(3, gflops_per_core=[120.0, 60.0, 60.0])

@@ -73,6 +73,8 @@ class Space:
             for count in sorted({*counts, *divisors}):
                 grids = self._list_grids(count, [1, 3] if name == "search" else [1])
                 changes += [grid | {"width": width} for grid in grids]
+        if name == "search" and 1 < least_width < node_count:  # A deep pipeline uses all nodes too.
+            changes.append({"group_count": node_count, "stage_count": node_count})
         return self._select_valid(first._replace(is_deferred=name == "search"), changes)
 
     def list_neighbors(self, shape: Shape, saves_memory: bool) -> list[Shape]:
