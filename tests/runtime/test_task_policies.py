@@ -7,6 +7,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from soapstone.failpoints import set_failpoint
 from soapstone.graph.operators import cross_entropy
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import build_plan, plan_job
@@ -16,6 +17,7 @@ from soapstone.program.policy.router import Router
 from soapstone.runtime import executor
 from soapstone.runtime.integrity import recomputation
 from soapstone.spec.plan import Phase, Split, Stage, Strategy
+from tests.support.commands import wait_until
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
 from tests.support.planning import build_deferring_plan
@@ -136,6 +138,56 @@ def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, phase, 
         )
     assert results == run_reference(job)
     assert min(fractions) < 1
+
+
+def build_two_stages(job):
+    splits = (Split(),) * len(build_graph(job).operators)
+    parts = (splits[:5], splits[5:])
+    stages = (Stage(part, ((n,),), defer_weight_gradients=True) for n, part in enumerate(parts))
+    return build_plan(job, build_cluster(2), Strategy(tuple(stages), job.max_sample_tokens))
+
+
+def test_a_stage_quantizes_its_weights_while_it_waits_for_its_first_input(tmp_path):
+    job = build_tiny_job(tmp_path, "qwen3_moe", precision="int8", last_step=2)
+    prepared_weights = {}
+
+    def record_prepared_weights(index, engine, step):
+        prepared_weights[index] = engine._parameters.prepared
+
+    def is_second_stage_prepared():
+        prepared = prepared_weights.get(1)
+        return prepared and prepared.arrays and not any(map(prepared.is_outdated, prepared.arrays))
+
+    def delay_first_stage(node, **_):
+        if node == 0:
+            wait_until(is_second_stage_prepared, 30)
+
+    set_failpoint("engine.before_passes", delay_first_stage)
+    results = run_engines(job, build_two_stages(job), before_step=record_prepared_weights)
+    assert results == run_reference(job)
+
+
+def test_the_expected_instruction_count_includes_slices(tmp_path, monkeypatch):
+    monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", 8)
+    job = build_tiny_job(tmp_path, last_step=1)
+    plan = build_two_stages(job)
+    plan = replace(plan, schedule=replace(plan.schedule, sliced_count=2, backward_sliced_count=1))
+    counts = []
+
+    def record_counts(index, engine, step):
+        apply_update = engine.apply_update
+
+        def record_and_update(metrics):
+            actual_count = engine._executor.interpreter.instruction_count
+            counts.append((actual_count, engine._expected_instruction_count))
+            apply_update(metrics)
+
+        engine.apply_update = record_and_update
+
+    run_engines(job, plan, before_step=record_counts)
+    assert len(counts) == 2 and all(
+        actual == pytest.approx(expected) for actual, expected in counts
+    )
 
 
 @pytest.mark.parametrize("operator_count", [1, 2, 3])

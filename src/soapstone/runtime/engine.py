@@ -2,7 +2,8 @@
 
 import dataclasses
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -52,7 +53,7 @@ from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.mode import Mode
-from soapstone.spec.plan import Plan
+from soapstone.spec.plan import Plan, Slicing
 from soapstone.spec.waits import WaitReason
 from soapstone.transport.mesh import Mesh, MeshHandler
 
@@ -455,7 +456,7 @@ class Engine:
                 scale.grid_bits,
             ),
         )
-        self._expected_instruction_count = self._estimate_instructions(mode, len(batch.filled))
+        self._expected_instruction_count = self._estimate_instructions(mode, batch.filled)
         self._executor.start_batch(batch, mode)
         if is_training and (cpu_shares := self._meter.probe_if_idle()):
             with self._monitor.lock:
@@ -464,13 +465,17 @@ class Engine:
         with use_workspace(self._parameters.workspace):
             self._executor.finish_batch(batch, settings, ledger)
 
-    def _estimate_instructions(self, mode: Mode, micro_batch_count: int) -> float:
+    def _estimate_instructions(self, mode: Mode, micro_batches: Sequence[int]) -> float:
         """Return the node's instructions in a batch that is routed by the planned speeds."""
         count = 0.0
-        for stage, (replica, _) in self._lowerings[mode].roles[self._node_index].items():
+        slicing_counts = Counter(map(self._schedule.get_slicing, micro_batches))
+        for stage, (replica, rank) in self._lowerings[mode].roles[self._node_index].items():
             speeds = [1 / seconds for seconds in self._schedule.micro_batch_seconds[stage]]
-            length = sum(len(piece.instructions) for piece in self._templates[mode][stage].pieces)
-            count += length * micro_batch_count * speeds[replica] / sum(speeds)
+            variants = self._lowerings[mode].get_rank_variants(stage, rank)
+            for slicing, batch_count in slicing_counts.items():
+                pieces = variants.get(slicing, variants[Slicing.NONE]).pieces
+                length = sum(len(piece.instructions) for piece in pieces)
+                count += length * batch_count * speeds[replica] / sum(speeds)
         return max(1.0, count)
 
     def _sum_over_nodes(self, totals: StepTotals) -> StepTotals:

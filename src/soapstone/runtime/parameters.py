@@ -172,6 +172,7 @@ class Parameters:
         }
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._resident_fetches: list[Fetch] = []
+        self._unused_fetches: dict[ParameterUse, Fetch] = {}  # Resident, and read by no pass yet.
         self._row_fetches: dict[ParameterUse, RowFetch] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._discarded_accumulators: dict[ParameterShard, Accumulator] = {}
@@ -182,7 +183,7 @@ class Parameters:
         Every later stage waits for that. Any thread may call this.
         """
         with self._monitor.lock:
-            fetches = [fetch for fetch in self._resident_fetches if not fetch.is_complete]
+            fetches = list(self._unused_fetches.values())
             is_idle = self._monitor.is_waiting and all(map(self._weights.has_arrived, fetches))
             is_serving = bool(self._resident_fetches) and self._server.is_sending
             return is_serving or bool(fetches and not is_idle)
@@ -194,7 +195,20 @@ class Parameters:
         self.prepared.reset()
         for shard in self._layout.resident_weights:
             self.gather_weights(ParameterUse(shard, None))
-        self._resident_fetches = [fetch for fetch in self._fetches.values() if fetch.is_resident]
+        self._unused_fetches = {use: f for use, f in self._fetches.items() if f.is_resident}
+        self._resident_fetches = list(self._unused_fetches.values())
+
+    def find_arrived_fetch(self) -> Fetch | None:
+        """Return the first resident fetch that `prepare_weights` can complete without waiting."""
+        fetches = (fetch for fetch in self._unused_fetches.values() if not fetch.is_complete)
+        return next(filter(self._weights.has_arrived, fetches), None)
+
+    def prepare_weights(self, fetch: Fetch) -> None:
+        """Copy the owned pieces of the arrived `fetch`, and quantize it. No pass may be running."""
+        self._weights.finish_fetch(fetch)
+        if self.prepared.is_outdated(fetch.shard):
+            self.prepared.prepare_shard(fetch.shard, fetch.matrix)
+        self._monitor.progress_count += 1
 
     def gather_weights(self, use: ParameterUse) -> None:
         """Start fetching the weights of `use`, or prepare for `request_rows`."""
@@ -271,6 +285,7 @@ class Parameters:
             self._rows.finish_fetch(self._row_fetches[use])
         else:
             self._weights.finish_fetch(self._fetches[use])
+            self._unused_fetches.pop(use, None)
 
     def list_weight_copies(self, use: ParameterUse) -> list[WeightCopy]:
         """Return the copied pieces of the weights of `use`, after `wait_for_weights`."""

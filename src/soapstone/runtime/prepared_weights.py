@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.graph.operator import ParameterShard, Preparation
+from soapstone.graph.operator import Matrix, ParameterShard, Preparation
 from soapstone.kernels.checksums import add_checksum, compute_checksums
 from soapstone.kernels.threadpool.pool import Launch, record_launches
 from soapstone.runtime.integrity.check import IntegrityCheck, PassCall
@@ -13,7 +13,7 @@ from soapstone.spec.errors import CorruptionError
 
 
 class PreparedWeights(IntegrityCheck):
-    """Fills each of `arrays` before the first pass that uses its shard, and verifies it afterwards.
+    """Fills each of `arrays` before any pass uses its shard, and verifies it afterwards.
 
     Recomputed slices quantize the weights again, so they also find a miscomputed array.
     """
@@ -31,15 +31,23 @@ class PreparedWeights(IntegrityCheck):
         """Take all arrays to be outdated. No pass may be running."""
         self._checksums.clear()
 
+    def is_outdated(self, shard: ParameterShard) -> bool:
+        """Return whether `shard` has an array that lacks the present weights."""
+        return shard in self.arrays and shard not in self._checksums
+
+    def prepare_shard(self, shard: ParameterShard, weights: Matrix) -> None:
+        """Fill the array of `shard` from its complete `weights`, and record its checksum."""
+        checksum = np.zeros(1, np.int64)
+        self._preparations[shard].run(self.arrays[shard], weights)
+        add_checksum(checksum, self.arrays[shard].view(np.float32))
+        self._checksums[shard] = checksum
+
     def extend_launches(self, call: PassCall, launches: list[Launch]) -> list[Launch]:
         """Precede a pass by the preparation of its outdated weights."""
         for index, (shard, buffer) in enumerate(call.compute.weights if launches else ()):
-            if not buffer and shard in self.arrays and shard not in self._checksums:
-                self._checksums[shard] = np.zeros(1, np.int64)
+            if not buffer and self.is_outdated(shard):
                 with record_launches() as preparation:
-                    weights = call.get_arrays().weights[index]
-                    self._preparations[shard].run(self.arrays[shard], weights)
-                    add_checksum(self._checksums[shard], self.arrays[shard].view(np.float32))
+                    self.prepare_shard(shard, call.get_arrays().weights[index])
                 launches = [*preparation, *launches]
         return launches
 

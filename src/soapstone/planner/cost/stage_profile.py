@@ -156,9 +156,11 @@ class PhaseProfile:
                         waiting[channel] = rank
                         break
                     clocks[rank] = max(clocks[rank], completed[channel])
-                elif instruction and (channel := instruction.channel) not in posted:
+                elif not isinstance(instruction, Send | Receive):
+                    continue
+                elif (channel := instruction.channel) not in posted:
                     posted[channel] = clocks[rank]
-                elif instruction:
+                else:
                     start = max(posted[channel], clocks[rank])
                     queues, latency = list_transfer_seconds(*self._transfers[channel])
                     end = _queue_transfer(queues, start, link_clocks) + latency
