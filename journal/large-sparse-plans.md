@@ -1,6 +1,6 @@
 # Qwen3-30B-A3B on 480 small machines
 
-All step times here are **simulated**, for 480 machines with 4 cores and 14.1 GiB, in int8, with samples of 2,048 tokens. The lower bound at batch 512 is 36.7 s.
+Step times before the last section are **simulated**, for 480 machines with 4 cores and 14.1 GiB, in int8, with samples of 2,048 tokens. The lower bound at batch 512 is 36.7 s.
 
 ## Problem
 
@@ -45,3 +45,11 @@ A repair after the loss of two nodes takes 3 CPU seconds, keeps the stages, and 
 - With the figures that such machines report (8 core-seconds a GB, 13.7 GiB, faster cores), the plan has 19 slots, and its nodes are busy for 38 s of 74 s. The first 6 s wait for the second stage's weights, and the
   last 6 s for the first stages' gradients. Eight slices took 86 s. Giving the first layers 11 to 13 nodes, for their slots, took 73.6 to 74.7 s against 73.6 s.
   The recomputation of the search's first candidate cost 10%, because deferral keeps the recomputed tensors, so the regular pipeline drops it.
+
+## The measured fill
+
+On 480 Zen 4 machines, the searched plan had 56 stages, and step 2 took 150 s. The median node had its weights after 3.6 s, but the first tasks started 0.4 s apart, from 8 s in stage 1 to 28 s in the head.
+A slice takes about a third of that. Each stage converted its own chunks and quantized its layer inside its first task, so those 48 preparations ran one after another, while the simulator overlaps them with the fetch.
+
+An executor without a runnable piece now prepares each shard that has arrived. That runs on the executor's own thread, and only while no piece is paused, so it needs no new synchronization.
+The commit still yields until a pass has used the weights. The job on 480 machines has not run with this change.

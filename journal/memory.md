@@ -112,4 +112,5 @@ On separate machines, two jobs were 30 MB below their predictions until a node w
 Two local jobs on seven nodes of 2.1 to 2.3 GiB showed the same. The largest node was 12 and 1 MiB below its prediction before the kill, and 6 and 19 MiB above it afterwards. A kept worker's heap grew by up to 13 MiB,
 and an agent that served chunks by up to 10 MiB. Moving the resident weights to the new arena left no higher peak. I did not find what else grows on separate machines.
 
-Each node's prediction now includes 2% for a recovery, up to 128 MiB. That lies within the 3% that slots leave free, so few plans change.
+Each node's prediction now includes 2% for a recovery. That lies within the 3% that slots leave free, so few plans change. With a limit of 128 MiB on that term, Qwen3-30B-A3B on 480 machines
+peaked at 14,070 MB of a predicted 14,325, and after the loss of three nodes at 14,328 of 14,332. So I raised the limit to 256 MiB.

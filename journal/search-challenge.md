@@ -46,6 +46,11 @@ follow at the pace of the busiest group or of the scarcest slots.
 - **Enumeration on 2 or 3 nodes**: within 1% in 19 of 20 problems, and 1.7% slower in one.
 - **More resources**, at 2804ec1b: 5 of 100 pairs lost over 1%, by 1.3, 1.4, 2.1, 3.6 and 10%. In the two worst, the smaller cluster's plan ran as fast on the larger one. It was irregular, and the walk
   had found it by chance.
+- **More resources, later**: the same 100 pairs lost 1.7, 1.8, 3.0, 16 and 24%. In the case of 16%, there were fewer samples than nodes, so every seed had wide replicas, and the descent never reached a pipeline
+  of single nodes. With that pipeline as a seed, 6 pairs lose 1.4 to 3.9%, so the target of 1% is still missed. In the three of them that I examined, the search simulates 15 to 45 layouts whose steps scatter by several percent
+  for nearly equal estimates, and which of them it meets is chance. Exempting the best layout's neighbors from the cost of visits changed none of the three.
+- **A context of 131,072**: one lowering of over a million transfers takes nearly all of the search. Cheaper loops over them shortened the two cases from 151 and 211 CPU seconds to 122 and 128, on a loaded Zen 4,
+  with equal predictions. The target of 60 s needs equal stages to be lowered once, which is not built.
 - **Size**: 7,272 lines and 110 fractional constants, against 5,915 and 118 at 5d4d714. That includes int8, experts, resizing and regular pipelines.
 
 ## The best estimate is the most overrated

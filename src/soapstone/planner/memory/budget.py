@@ -36,7 +36,7 @@ _CIPHERTEXT_BYTES = 3 << 20
 _STREAM_BYTES = 14 << 20
 """A further commit stream's buffers in the worker, and in the store for it and for a partner."""
 
-_MAX_RECOVERY_BYTES = 128 << 20
+_MAX_RECOVERY_BYTES = 256 << 20
 _RECOVERY_FRACTION = 0.02
 """What a recovery adds to a node's memory: the store's buffers, and the heap of a kept worker.
 
