@@ -26,6 +26,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
 | [commit-phases](commit-phases.md) | Where a commit's time goes on nodes of 16 cores; the replay overlaps the writes |
+| [final-timings](final-timings.md) | The main job against earlier releases and PyTorch, with every run |
 | [many-threads](many-threads.md) | The roofline of 32 cores; concurrent commit streams, and one launch for many chunks |
 | [step-time](step-time.md) | Where a step on one machine spends its time, and the changes outside the kernels |
 
