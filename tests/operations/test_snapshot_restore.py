@@ -91,6 +91,8 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
     for client in (removed, revoked):
         with pytest.raises(InputError, match="the token is missing or wrong"):
             client.list_jobs()
+    # A witness answers before its node joins, and kept steps without a copy are not listed.
+    wait_until(lambda: sum(status.is_connected for status in operator.list_nodes()) == 3)
     assert describe_jobs(operator) == expected
     assert {job_id: operator.get_history(job_id) for job_id in histories} == histories
     tokenizer = collect_tokenizer(new_job, ada.read_attachment_block)
