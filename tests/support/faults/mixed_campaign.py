@@ -126,6 +126,7 @@ def build_case(directory, seed, backup_url):
         packing=packing,
         precision=("int8", "fp32", "bf16")[seed % 3],
         last_step=JOB_STEP_COUNT,
+        gradient_version=2,
         global_batch_size=8 if is_sliced else 12,
         token_block=16 if is_sliced else 8,
         validation_token_count=600,
