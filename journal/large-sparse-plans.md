@@ -53,3 +53,12 @@ A slice takes about a third of that. Each stage converted its own chunks and qua
 
 An executor without a runnable piece now prepares each shard that has arrived. That runs on the executor's own thread, and only while no piece is paused, so it needs no new synchronization.
 The commit still yields until a pass has used the weights. The job on 480 machines has not run with this change.
+
+**Measured** on five one-core nodes of a heavily loaded Zen 4, with one layer of 75M expert weights each, and five samples. These are steps 2 to 4 of two alternating pairs of runs, with equal digests:
+
+| Seconds of the mean node | Wait for the first input | Preparation outside tasks | Step |
+|---|---|---|---|
+| Inside the first task | 0.75 to 1.22 | | 8.3 to 10.1 |
+| As the weights arrive | 0.14 to 0.45 | 0.14 to 0.36 | 9.4 to 10.9 |
+
+The fill is shorter. The steps show no gain: other programs changed the tasks' time by up to 2 s between runs.

@@ -101,3 +101,8 @@ so with sliced input gradients the slowest group bounds that step, and no longer
 
 On 480 nodes, 54% would be 23.5 s. The last layer's nodes get their first input after 4.4 s and need about 12 s for their forward and input-gradient tasks. The last gradient then takes 5 s to return, and
 3 s to be added and sent. Each node holds a whole layer's weights for 12 micro-batches, and those bytes take 5 s of the step.
+
+## Whether to keep searching them
+
+A later searched plan of 23 overlapping stages took 38.1, 38.2 and 38.2 s on 32 two-core machines, where 38.3 s were predicted. The best run of separate groups averaged the same 38.2 s, on other machines.
+So overlapping groups have neither won nor lost a comparison, and their prediction holds. The search keeps them, without a penalty.
