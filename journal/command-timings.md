@@ -61,6 +61,66 @@ What remains:
   parameter to send 4, of which 2 are written.
 - A one-step `train` is 0.15 s slower than at the baseline, with overlapping ranges. I found no single cause.
 
+## The fourth release's commands
+
+`python -m benchmarks.commands DIR --only 'formats|chats|eval|cluster|30B'`, on one core of a Zen 4 with a load of 50 to 270, which tests often shared.
+Equal work varied by up to two times in CPU time, so the table ranks gaps and no more. It has median wall seconds, and the command's own CPU seconds in
+parentheses, of three runs, or two for the plans and the cluster. That cluster has three nodes on the same core.
+
+| Command | Small input | Seconds | Large input | Seconds |
+|---|---|---|---|---|
+| `tokenize` with `bytes`, JSON Lines | 1 MB | 0.8 (0.8) | 200 MB | 3.2 (3.1) |
+| gzip | | 0.8 (0.7) | | 4.0 (3.9) |
+| Zstandard | | 0.8 (0.7) | | 3.3 (3.1) |
+| xz | | 0.8 (0.7) | | 8.3 (7.7) |
+| Parquet | | 0.8 (0.7) | | 3.1 (3.0) |
+| Arrow | | 0.7 (0.7) | | 2.4 (2.3) |
+| `tokenize --chat` with BPE, 3 replies a chat | 1 MB | 2.0 (1.5) | 20 MB | 12.0 (11.5) |
+| 30 replies a chat | | | 20 MB | 28.6 (23.8) |
+| The tokenizer library on those texts | 1 MB | 0.5 (0.5) | 20 MB | 12.6 (10.9) and 30.5 (20.7) |
+| `eval` of 135M, samples of 512 tokens | 2 samples | 8.9 (6.9) | 20 samples | 47.1 (36.9) |
+| `eval` of a tiny job, 100,000 tokens | 10 ended jobs | 10.8 (9.0) | 1,000 ended jobs | 8.9 (7.6) |
+| `submit --wait` of one tiny step | | 2.2 (0.9) | | 1.9 (0.8) |
+| `submit` | | 1.1 (0.8) | | 0.9 (0.7) |
+| The same key again, while that job starts | | 1.5 (0.8) | | 1.6 (0.8) |
+| `status` | | 0.4 (0.4) | | 0.5 (0.4) |
+| `events`, all of them | | 0.4 (0.4) | | 0.5 (0.4) |
+| `share` | 1 user | 0.5 (0.4) | 100 users | 0.5 (0.4) |
+| `recover`, with nothing to recover | 10 ended jobs | 0.7 (0.5) | 1,000 ended jobs | 0.5 (0.4) |
+| `remove-node` | | 0.7 (0.5) | | 0.7 (0.5) |
+| `plan`, the 30B Llama | 22 nodes | 29 (18) | 480 nodes | 57 (41) |
+| The same, one run | | | 1,000 nodes | 91 (38) |
+| `plan`, the sparse 30B model, one run | | | 480 nodes | 276 (163) |
+
+The last row was the worst gap, against a search budget of 45 s. That job has a `time_limit`, so `plan` searched the two other precisions afterwards, which took 60%
+of a profile. They now run in processes of their own. On three cores, in alternating runs, it takes 57, 72 and 49 s instead of 136, 131 and 111, and prints the same plan and
+allowances. The CPU time is the same, so one core gains nothing, and three searches are in memory at once. Reading that code also showed that a precision which does not fit refused the whole job.
+
+Left as they are:
+
+- **xz** costs 23 ms of CPU time for each MB, in the one reading process. A stream of one block cannot be divided. A decompression thread could hide only the reader's other
+  4 ms, and reading several files ahead needs their content in memory. Neither was built.
+- **Long chats** are rendered twice for each reply ([chat-masks](chat-masks.md)). Ten times the replies took twice the CPU time for equal bytes, but the library's time varied as much.
+  An earlier run had 30.0 against 18.2 s, beside the library's 16.0 and 18.0.
+- **`eval` of a job** uses micro-batches of at most its global batch, here 32 tokens. That probably explains the tiny job's time, and concerns no batch above 4,096 tokens.
+- **Pacing backups** would spread the same [lost time](parallel-backups.md) over more steps, and delay the backup. It was not tried.
+- **A search budget that shrinks with a job's length** would change the plans of every benchmark with few steps. It was not tried.
+
+`recover --accept-loss` was not timed. `benchmarks/submission.py` covers repeated submissions of large corpora, and was not run again.
+
+### `make demo`
+
+A fresh clone with an empty kernel cache, on two cores of the same machine, which tests shared. Packages came from a nearby cache. Each row is one run.
+
+| | Installation | Starting nodes and compiling | Everything else | Total seconds |
+|---|---|---|---|---|
+| 120 steps of 16 samples | 80 | 82 | 115 | 277 |
+| 60 steps; modules compiled on all cores, without tests and Transformers' models | 45 | 78 | 78 | 201 |
+| 8 samples a step | 60 | 73 | 32 | 165 |
+
+pip's `--no-compile` alone would be faster still, but with `PYTHONDONTWRITEBYTECODE` every command would then compile its imports again. No kernel module dominates the
+compilation. Those for int8 and experts, which the demo does not use, take roughly 40% of it.
+
 ## Files as users save them
 
 Of 144 variants of a job file, a config, a cluster file, text and JSON Lines (encodings, line ends,

@@ -80,6 +80,7 @@ These shares include waits for memory that the kernel would otherwise have itsel
 
 `python -m benchmarks.equality_matrix --precision int8` is still incomplete. On 6 cores of the overloaded machine, 27 of its 40 cases ran their 600 steps with the reference's digests:
 all 20 on 2 and 3 nodes, and 7 on 5 and 8. Three more reached the timeout of 600 s after 411 to 521 equal steps, with at most 2.3 s between commits. The other ten did not finish.
+All 20 cases on 5 and 8 nodes then ran with 60 steps instead of 600, on one Zen 4 core at 095310ed, and equalled the reference. That run required only that the loss falls, not that it halves.
 
 ## What failed, or was left
 
