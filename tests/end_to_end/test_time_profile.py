@@ -27,26 +27,39 @@ CONFIG = {
 }
 
 
-def find_consecutive_ports() -> int:
-    """Return the first of `PORT_COUNT` free ports below those that the kernel assigns."""
-    for first_port in range(21000, 22000, PORT_COUNT):
-        with ExitStack() as stack:
-            try:
-                for port in range(first_port, first_port + PORT_COUNT):
-                    stack.enter_context(socket.create_server(("", port)))
-            except OSError:
-                continue
-        return first_port
-    raise OSError(f"no {PORT_COUNT} consecutive ports are free in 21000..21999")
+@pytest.fixture
+def first_port():
+    """The first of `PORT_COUNT` free ports below those that the kernel assigns.
+
+    A listener on the port before it keeps a concurrent run of this test from choosing them.
+    """
+    for lock_port in range(21000, 21990, PORT_COUNT + 1):
+        try:
+            lock = socket.create_server(("", lock_port))
+        except OSError:
+            continue
+        with lock:
+            if all(map(is_port_free, range(lock_port + 1, lock_port + 1 + PORT_COUNT))):
+                yield lock_port + 1
+                return
+    raise OSError(f"no {PORT_COUNT} consecutive ports are free in 21000..21990")
 
 
-def test_a_run_with_a_killed_node_has_a_row_for_every_phase(tmp_path):
+def is_port_free(port: int) -> bool:
+    try:
+        socket.create_server(("", port)).close()
+    except OSError:
+        return False
+    return True
+
+
+def test_a_run_with_a_killed_node_has_a_row_for_every_phase(tmp_path, first_port):
     (tmp_path / "config.json").write_text(json.dumps(CONFIG))
     names = ["m0", "m1", "m2"]
     command = [sys.executable, "-m", "benchmarks.time_profile", "--strategy", "data"]
     command += ["--config", tmp_path / "config.json", "--global-batch", 48, "--steps", 100]
     command += ["--last-step", 8, "--kill", "m1", "--timeout-seconds", 300]
-    command += ["--coordinator", f"127.0.0.1:{find_consecutive_ports()}", "--directory", tmp_path]
+    command += ["--coordinator", f"127.0.0.1:{first_port}", "--directory", tmp_path]
     command += ["--node-arguments", "--cores-per-node 1 --memory-per-node 1GB"]
     credentials = {f"SOAPSTONE_{name}": secrets.token_hex(16) for name in ("SECRET", "TOKEN")}
     keywords = {"cwd": REPOSITORY_PATH, "env": os.environ | credentials}
