@@ -32,4 +32,4 @@ Five one-core nodes of a busy Zen 4 trained four layers of the 135M model as rep
 | 5 to 7 | 26.7, 18.9, 18.9 | "the link of node2 carries 5.17 MB/s", and then "leaving out the slow node node2" |
 | 8 to 15, on four nodes | 8.4, and then 5.6 to 7.6 | |
 
-No cap has been tried on separate machines.
+On 32 separate machines, the job left out the right node, but that [lost time](where-time-goes.md#other-findings).

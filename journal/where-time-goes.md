@@ -7,15 +7,15 @@ The lab's job is Qwen3-30B-A3B on 480 servers, and no model above 3B parameters 
 | Does the whole model start, commit and recover on 480 machines? | 480 four-core machines | Yes, at the first attempt |
 | How far is its step from the limit, and why? | The same | 150 and 160 s against 66 s, or 2.3 and 2.4 times. The machines wait for each other. |
 | Do layers of that shape train within their memory, and does the trace work on separate machines? | 24 four-core machines, with two layers | Yes, except after a kill |
-| Do they give the single process's digests? | One machine with 64 GiB | |
-| Is a node with a slow link left out, and no other? | 32 two-core machines | |
+| Do they give the single process's digests? | One machine with 64 GiB | Yes, in both steps that were compared |
+| Is a node with a slow link left out, and no other? | 32 two-core machines | Yes, but the steps became slower |
 
 ## The job, and how it differs from the lab's
 
 | | The lab | This run | Why |
 |---|---|---|---|
 | Model | 30.5B parameters, int8, sequences of 2,048 | The same, with all checks and every step committed | |
-| Machines | 480 of 64 cores and 256 GB | 480 of 4 cores and 16 GiB | The largest cluster to be had has 2,048 cores. With 2 cores and 8 GiB, the best plan was 14 times its bound. |
+| Machines | 480 of 64 cores and 256 GB | 480 of 4 cores and 16 GiB | The largest cluster to be had has 2,048 cores. With 2 cores and 8 GiB, the best simulated plan was 14 times its bound. |
 | Cores | Zen 5 | Zen 4 virtual CPUs on shared hosts. At join, the median had 66 GFLOP/s in float32 and the slowest 13. | The cluster's choice |
 | Network | 25 Gb/s | 2.5 Gb/s through tunnels on the machines' own cores, without racks | The same |
 | Batch | 4,096 sequences, 0.13 a core | 512, 0.27 a core | Steps of two to three minutes |
@@ -142,7 +142,7 @@ Up to the step's 90% point, that is 44% computing, 4% sending, under 1% storing 
 
 - **Forward and backward, and the gradient exchange: waiting for others.** The last machines are those of the first stages, which get the last gradients. They had less work than the mean, and were slower.
   A stage's exchange then took a median of 4 s, 7 s if one of its machines lost 15 to 30% of its time to the hypervisor, and 9 s above that.
-- **The durable write: a slower machine.** Three of the last five computed at 0.17 to 0.32 of the usual speed, and lost 27 to 48% to the hypervisor. Their disks were idle.
+- **The durable write: a slower machine.** Three of the last five computed at 0.17 to 0.32 of the usual speed, and lost 27 to 48% to the hypervisor. The last tenth's disks took 0.4 s of their 12 to 22 s.
 - **No fault** occurred besides the kill.
 
 ## Are the bits right?
@@ -150,20 +150,21 @@ Up to the step's 90% point, that is 44% computing, 4% sending, under 1% storing 
 No single process can hold this model, so it has no reference. The evidence is:
 
 - A second run on the same machines, at 479a1ae3, had **the same digest for step 1**. Its plan had 53 other stages on 470 nodes, without the ten slowest. The budget ended before its step 2. Steps 2 to 4 were computed once.
-- With two of the layers and the whole head on 24 machines, two runs agree on steps 1 and 2: one on Zen 5 before experts had slices, one on Zen 4 with another plan.
+- With two of the layers and the whole head on 24 machines, **steps 1 and 2 equal `soapstone reference`** in two runs: one on Zen 5 before experts had slices, one on Zen 4 with another plan.
 
-The losses were 12.3, 17.0, 19.7 and 14.8. The benchmark's job has no warm-up, and the losses of the two-layer and the 1.1B jobs also rise at first. The run says nothing about the quality of training.
+The losses were 12.3, 17.0, 19.7 and 14.8. The benchmark's job has no warm-up, and the reference's loss on two layers rises too, from 12.3 to 15.8. The run says nothing about the quality of training.
 
 ## Other findings
 
 | | Measured |
 |---|---|
-| The second run | Step 1 took 161.5 s instead of 180.1 s, with a plan for the measured speeds and newer code. It was predicted at 194.4 s, from a new measurement at join. Its shares were within 2 points of those above. |
-| Memory | 250 MB below the prediction, and 4 MB below it after the kill. The earlier excess of 1 to 4 MB on 480 nodes did not recur. In two smaller runs the peak after a kill was 56 and 33 MB too high; 26c621dd adds a term for that. |
-| Admission | `submit` searched on node counts just below the job's minimum: 62 s, and over 5 minutes with small disks, on an idle core. f7e990e8 made that 15 and 31 s. On the cluster it still took 42 s. |
+| The second run | Step 1 took 161.5 s instead of 180.1 s, with a plan for the measured speeds and newer code. It was predicted at 194.4 s, from a new measurement at join. Its shares of the cores' time were within 2 points of those above. |
+| Memory | 250 MB below the prediction, and 4 MB below it after the kill. The earlier excess of 1 to 4 MB on 480 nodes did not recur. In two smaller runs the peak after a kill was 56 and 33 MB too high; 26c621dd adds a term for that, which no kill on separate machines has tested. |
+| Admission | `submit` searched on node counts just below the job's minimum: 62 s, and over 5 minutes with small disks, on one Zen 4 core. f7e990e8 made that 15 and 31 s. On the cluster it still took 42 s. |
 | A given plan | It is simulated twice, for 35 s at admission and 34 s before the start. That is hardly faster than a search. |
-| Progress | `step_fraction` read 0.96 after 66 of 180 s, because it ignored slices. That is why the kill came so early in its step. |
+| Progress | `step_fraction` read 0.96 after 66 of 180 s, because it ignored slices. That is why the kill came so early in its step. It was fixed after the run. |
 | Slow machines | None was left out, although the slowest ran at 0.17 of the usual speed: the rule needs a step of 1.5 times the prediction. On 24 machines, one that lost half of its time took 79 s to store its 2.8 GB, and so set the step. |
+| A slow link | At 8f4b3a72, one of 32 two-core machines was capped at 300 Mb/s during step 2 of the 1.1B job. The job left out that node, and no other, after step 4. But steps 2 to 4 took 39.5, 39.1 and 40.6 s, and the repaired plan's took 44.7 and 42.4 s, so the decision lost time. Five digests equal those of the run below. |
 | Stopping | All 957 nodes ended within 0.7 s of the first SIGTERM. The [hang of 5 in 120](large-clusters.md#what-failed-in-the-benchmark) did not recur after fcc04a16, so there is no stack of it. |
 
 Smaller jobs, one run each on Zen 5, in seconds:
@@ -174,6 +175,8 @@ Smaller jobs, one run each on Zen 5, in seconds:
 | Forward and backward: 50%, 90%, last | 23.0, 24.5, 24.9 | 33.3, 35.2, 36.6 |
 | Up to 90%: computing, sending, storing, hypervisor, waiting | 58%, 15%, 3%, 4%, 21% | 64%, 12%, 2%, 5%, 18% |
 | From a kill until the workers run | 8.4 | 10.7 |
+
+The two-layer job's run on Zen 4 was worse: 73.8 and 80.9 s against a limit of 36.6 s, because of that one slow machine. With `--strategy 3d` on Zen 5, a step took 50.8 s. The 1.1B run has no reference.
 
 ## What stands in the way of twice the limit
 
@@ -191,5 +194,7 @@ The machines mostly waited, so the remedy is in how they coordinate. Disk, netwo
 1. **The depth of the pipeline.** A machine has the memory for one layer, so there are over 50 stages, and a stage of nine replicas has only 57 micro-batches for each. Fill and drain cost 45 s, whatever the batch. The lab's servers can hold many layers, and its batch is eight times as large.
 2. **Slow machines on every path.** Each micro-batch crosses all stages twice, and each exchange needs all owners of its stage. A tenth of the machines ran below 0.77 of the usual speed, and 1% below 0.42. Routing gives them fewer micro-batches, but they own as many chunks as before.
 3. **Slots.** A replica holds about 20 micro-batches. I expected that to explain the waits between tasks, but with twice the memory the search's plan is only 6% faster: 131 s against 139 s, both simulated. Their cause is therefore not established.
+
+6b6efac8 prepares a stage's weights while it waits for its first input, which should shorten the fill. It has not run at this size: all runs together took 972 of the 1,000 core-hours, and the 480 machines 916.
 
 Outside the steps, all cores idle for 90 s while one core sizes the job and searches.
