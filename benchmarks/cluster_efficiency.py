@@ -80,16 +80,24 @@ class JobResult(NamedTuple):
     report: dict
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+def add_run_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options of the job, of its plan and of the controller."""
     add_job_arguments(parser)
     add = parser.add_argument
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the job file")
     add("--strategy")
     add("--plan", type=Path)
     add("--last-step", type=int, help="cancel the job after this step; default: --steps - 1")
+    add("--timeout-seconds", type=float, default=3600.0, help="of the job, and of any other wait")
+    add("--controller-arguments", type=shlex.split, default=[])
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add_run_arguments(parser)
+    add = parser.add_argument
     add("--job", action="append", type=shlex.split, default=[], help="one job's own options")
     add("--reference", type=Path, metavar="FILE", help="the reference's steps.jsonl")
     add("--write-reference", type=Path, metavar="FILE")
@@ -101,10 +109,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--rate-seconds", type=float, default=5.0, help="for each micro-batch size")
     add("--rate-layers", type=int, default=2, help="1 if a node lacks the memory for two")
     add("--core-seconds-per-gb", type=float, help="at each end; default: as the nodes measured")
-    add("--timeout-seconds", type=float, default=3600.0, help="of the job, and of any other wait")
     add("--coordinator", metavar="HOST:PORT", help="it also uses the three ports after PORT")
     add("--machine-count", type=int, default=0, help="the members that this coordinator awaits")
-    add("--controller-arguments", type=shlex.split, default=[])
     add("--member", metavar="NAME", help="run nodes for the coordinator; NAME must be unique")
     options = parser.parse_args()
     options.jobs = [parser.parse_args(own, copy.copy(options)) for own in options.job or [[]]]

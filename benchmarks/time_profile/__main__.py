@@ -26,13 +26,13 @@ import msgspec
 
 from benchmarks import measure_job
 from benchmarks.cluster_efficiency import (
+    add_run_arguments,
     create_directory,
     run_controller,
     split_address,
     write_shared_job,
 )
 from benchmarks.machine_group import Coordinator
-from benchmarks.main_job import add_job_arguments
 from benchmarks.time_profile.member import run_member
 from benchmarks.time_profile.report import format_report
 from benchmarks.time_profile.trace import COMPRESSED_SUFFIX, SUMMARY_NAME, Summary
@@ -48,21 +48,15 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    add_job_arguments(parser)
+    add_run_arguments(parser)
     add = parser.add_argument
-    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the job file")
-    add("--strategy")
-    add("--plan", type=Path)
-    add("--last-step", type=int, help="cancel the job after this step; default: --steps - 1")
     add("--kill", action="append", default=[], metavar="NAME", help="a member whose node is killed")
     add("--kill-step", type=int, default=4, help="they are killed when half of it is computed")
     add("--reference", type=Path, metavar="FILE", help="steps.jsonl of the reference or of a run")
     add("--coordinator", metavar="HOST:PORT", required=True, help="also uses the next three ports")
     add("--directory", type=Path, required=True, help="for the job, its tokens and its state")
     add("--output", type=Path, metavar="DIR", required=True, help="for traces, plans and history")
-    add("--timeout-seconds", type=float, default=3600.0, help="of the job, and of any other wait")
     add("--node-arguments", type=shlex.split, default=[])
-    add("--controller-arguments", type=shlex.split, default=[])
     role = parser.add_mutually_exclusive_group(required=True)
     role.add_argument("--machine-count", type=int, help="the members that this coordinator awaits")
     role.add_argument("--member", metavar="NAME", help="run a node; NAME must be unique")
