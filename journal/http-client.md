@@ -21,7 +21,7 @@ Three behaviours of the library needed code, and each has a test in `tests/clien
 
 ## Cost
 
-The commit against its parent, alternately, on three cores of a busy AMD EPYC (Zen 5):
+The commit against its parent, alternately, on three cores of a busy AMD EPYC (Zen 4):
 
 | | `http.client` | `requests` |
 |---|---|---|
