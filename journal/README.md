@@ -95,6 +95,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [log-simulation](log-simulation.md) | The metadata log in the simulator: what it found that the model had not, and mutants that random faults missed |
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
 | [kept-work-review](kept-work-review.md) | An independent check of kept work, adoption and parallel backups, and of changed fault tests |
+| [final-review](final-review.md) | The independent check of the fourth release: promises, changed code and tests, and campaigns |
 | [bit-flip-campaign](bit-flip-campaign.md) | Random flipped bits and read errors among crashes, and the bugs found |
 | [library-review](library-review.md) | The code against etcd, fsspec and Transformers; tests that depended on timing |
 | [store-rules](store-rules.md) | Each rule of a store: the choice of the redo log, placement of copies, and disk faults |
