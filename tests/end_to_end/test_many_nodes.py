@@ -7,10 +7,6 @@ import signal
 import pytest
 
 from soapstone.client import Client
-from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.metadata.sqlite_store import SqliteStore
-from soapstone.protocol.checkpoint import Placement
-from soapstone.protocol.encoding import decompress_value
 from tests.support.commands import (
     BackgroundCommand,
     check_equals_reference,
@@ -19,26 +15,13 @@ from tests.support.commands import (
     run_reference,
     write_job_file,
 )
-from tests.support.commit_gate import block_commit, get_metadata_path
+from tests.support.commit_gate import block_commit, choose_lost_holders
 
 pytestmark = pytest.mark.exclusive
 
 LOCAL_NODE_COUNT = 200
 LOST_NODE_COUNT = 10
 LAST_STEP = 6
-
-
-def choose_lost_nodes(output):
-    """Return holders of the latest step, such that a copy of each chunk is on another node."""
-    with contextlib.closing(SqliteStore(get_metadata_path(output))) as store:
-        ((record, blobs),) = Metadata(store).load_jobs()
-    shards = decompress_value(blobs[record.latest.placement_id], Placement)
-    names = set()
-    for name in sorted({holder for shard in shards for holder in shard.holders}):
-        has_other_copies = not any({name, *names} >= set(shard.holders) for shard in shards)
-        if has_other_copies and len(names) < LOST_NODE_COUNT:
-            names.add(name)
-    return names
 
 
 def test_200_nodes_equal_the_reference_after_losing_ten(tmp_path):
@@ -59,7 +42,7 @@ def test_200_nodes_equal_the_reference_after_losing_ten(tmp_path):
         cluster = read_json(output / "cluster.json")
         client = Client(cluster["address"], cluster["token"], timeout_seconds=120)
         (status,) = train.wait_until(lambda: [job for job in client.list_jobs() if job.step])
-        lost_names = choose_lost_nodes(output)
+        lost_names = choose_lost_holders(output, LOST_NODE_COUNT)
         for node in cluster["nodes"]:
             if node["name"] in lost_names:
                 os.killpg(node["pid"], signal.SIGKILL)

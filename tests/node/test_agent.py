@@ -150,8 +150,7 @@ def test_a_node_exits_while_it_measures_its_links_and_its_speed(controller):
     """The measurement of the links ends after the event loop's tasks, which the probe needs."""
     prelude = (
         "import soapstone.node.session as session, soapstone.node.zygote as zygote\n"
-        "import os, signal, threading, soapstone.node.stop_signals as stop_signals\n"
-        "stop_signals.EXIT_TIMEOUT_SECONDS = 3600\n"
+        "import os, signal, threading\n"
         "has_ended = threading.Event()\n"
         "async def receive_replies(*arguments, receive=zygote.Zygote.receive_replies):\n"
         "    try:\n"

@@ -92,6 +92,8 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
         with pytest.raises(InputError, match="the token is missing or wrong"):
             client.list_jobs()
     # A witness answers before its node joins, and kept steps without a copy are not listed.
+    for (*job, steps), (*expected_job, kept) in zip(describe_jobs(operator), expected, strict=True):
+        assert job == expected_job and steps[-1] == kept[-1] and all(s in kept for s in steps)
     wait_until(lambda: sum(status.is_connected for status in operator.list_nodes()) == 3)
     assert describe_jobs(operator) == expected
     assert {job_id: operator.get_history(job_id) for job_id in histories} == histories

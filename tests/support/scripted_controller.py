@@ -25,10 +25,12 @@ TIMEOUT_SECONDS = 600
 
 _RUN_NODES = """
 import msgspec, sys
+from soapstone.node import stop_signals
 from soapstone.node.agent import run_node
 from soapstone.node.group import run_nodes
 from soapstone.node.options import NodeOptions
 nodes = msgspec.json.decode(sys.argv[1], type=list[NodeOptions])
+stop_signals.EXIT_TIMEOUT_SECONDS = 3600  # The timer would hide an exit that blocks.
 exec(sys.argv[2])
 run_node(*nodes) if len(nodes) == 1 else run_nodes(nodes)
 """
