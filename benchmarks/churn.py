@@ -21,6 +21,7 @@ from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 
+from benchmarks.churn_profile.report import describe_period
 from benchmarks.loopback_cluster import LoopbackCluster, add_cluster_arguments
 from benchmarks.main_job import MODELS, add_job_arguments, read_steps, write_job
 from tests.support.commands import wait_until
@@ -30,6 +31,7 @@ TARGETS = {2: 0.85, 1: 0.75}
 
 POLL_SECONDS = 0.05
 MAX_STEP_COUNT = 100_000
+FINAL_PAUSE_SECONDS = 10
 
 
 def add_run_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,6 +42,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, default=1, help="of the times and the nodes of the events")
     add("--baseline-steps", type=int, default=4, help="over which T is measured")
     add("--strategy", default="search")
+    add("--set", action="append", default=[], help="a setting of the long job, as for `submit`")
     add("--reference-directory", type=Path, help="reuse the reference's output for this job")
     add("--directory", type=Path, help="keep the logs and the nodes' files here")
     parser.set_defaults(config=MODELS / "llama_28m.json", global_batch=120, sequence_length=256)
@@ -70,15 +73,20 @@ def measure_step_seconds(cluster: LoopbackCluster, job_id: str, step_count: int)
     return wait_until(compute_mean)
 
 
+def write_long_job(options: argparse.Namespace, directory: Path) -> Path:
+    """Write a job whose digests do not depend on its step count, and return its file."""
+    job_path = write_job(options, directory)
+    job_path.write_text(job_path.read_text() + '[optimizer]\nschedule = "constant"\n')
+    return job_path
+
+
 def start_long_job(
     cluster: LoopbackCluster, options: argparse.Namespace
 ) -> tuple[Path, str, float]:
     """Return the file and the id of a job that outlasts the benchmark, and its T in seconds."""
-    job_path = write_job(options, cluster.data_root)
-    job_path.write_text(job_path.read_text() + '[optimizer]\nschedule = "constant"\n')
-    job_id = cluster.run_command(
-        "submit", job_path, f"--set=steps={MAX_STEP_COUNT}", "--strategy", options.strategy
-    )
+    job_path = write_long_job(options, cluster.data_root)
+    settings = (f"--set={setting}" for setting in (f"steps={MAX_STEP_COUNT}", *options.set))
+    job_id = cluster.run_command("submit", job_path, *settings, "--strategy", options.strategy)
     unit = measure_step_seconds(cluster, job_id, options.baseline_steps)
     return job_path, job_id, unit
 
@@ -125,29 +133,52 @@ def count_steps_until(rows: list[dict], unix_time: float) -> float:
     return count + (unix_time - times[count - 1]) / (times[count] - times[count - 1])
 
 
+def wait_for_next_commit(cluster: LoopbackCluster, job_id: str) -> bool:
+    """Return whether the job commits once all nodes are back, instead of staying paused."""
+    wait_until(lambda: len(cluster.list_connected_nodes()) == len(cluster.node_names))
+    step = cluster.get_json(f"/jobs/{job_id}")["step"]
+    active_time = time.monotonic()
+    while (status := cluster.get_json(f"/jobs/{job_id}"))["step"] == step:
+        if status["state"] in ("starting", "running"):
+            active_time = time.monotonic()
+        elif time.monotonic() - active_time > FINAL_PAUSE_SECONDS:
+            print(f"{status['state']}: {status['reason']}", file=sys.stderr)
+            return False
+        time.sleep(POLL_SECONDS)
+    return True
+
+
 def measure_gap(
     cluster: LoopbackCluster, job_id: str, options: argparse.Namespace, gap: float, unit: float
 ) -> dict:
-    """Return the figures of one period of kills, once all nodes are back and a step commits."""
+    """Return the figures of one period of kills.
+
+    If empty disks have taken both copies of a chunk, the period ends with the last commit.
+    """
     start_time, end_time, seconds = inject_kills(cluster, job_id, options, gap, unit)
-    wait_until(lambda: len(cluster.list_connected_nodes()) == len(cluster.node_names))
-    measure_step_seconds(cluster, job_id, 1)
+    is_stopped = not wait_for_next_commit(cluster, job_id)
     rows = cluster.get_history(job_id)
+    end_time = min(end_time, rows[-1]["committed_at"] - POLL_SECONDS)
     step_count = count_steps_until(rows, end_time) - count_steps_until(rows, start_time)
     duration = end_time - start_time
+    if options.trace:
+        text = describe_period(cluster.directory, options.nodes, start_time, end_time, step_count)
+        print(text, file=sys.stderr)
     pairs = [
         (earlier, later)
         for earlier, later in pairwise(rows)
         if later["committed_at"] > start_time and earlier["committed_at"] < end_time
     ]
     intervals = [later["committed_at"] - earlier["committed_at"] for earlier, later in pairs]
-    absent_fraction = seconds.pop("absent_nodes") / duration / len(cluster.node_names)
+    absent_seconds = seconds.pop("absent_nodes") / len(cluster.node_names)
+    total_seconds = seconds.total()
     return {
         "gap": gap,
         "steps_per_second": round(step_count / duration, 5),
         "target": TARGETS.get(gap),
-        "connected_fraction": round(1 - absent_fraction, 3),
-        "state_fractions": {state: round(value / duration, 3) for state, value in seconds.items()},
+        "connected_fraction": round(1 - absent_seconds / total_seconds, 3),
+        "state_fractions": {key: round(value / total_seconds, 3) for key, value in seconds.items()},
+        "is_stopped": is_stopped,
         "slowest_step_seconds": round(max(intervals), 1),
         "step_seconds": [round(interval, 1) for interval in intervals],
         "node_counts": [later["node_count"] for _, later in pairs],
@@ -185,6 +216,8 @@ def measure_churn(options: argparse.Namespace, directory: Path) -> dict:
         for gap in options.gaps:
             periods.append(measure_gap(cluster, job_id, options, gap, unit))
             print(json.dumps(periods[-1]), file=sys.stderr)
+            if periods[-1]["is_stopped"]:
+                break
         rows = cluster.get_history(job_id)
     reference_directory = options.reference_directory or directory / "reference"
     fastest_seconds = find_fastest_step_seconds(rows, options.baseline_steps)

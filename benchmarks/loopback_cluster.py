@@ -19,6 +19,7 @@ from typing import Any
 
 import psutil
 
+from benchmarks.time_profile.trace import TRACE_SUFFIX
 from tests.support.commands import wait_until
 
 _OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -31,6 +32,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     add("--memory-per-node", default="1200MB")
     add("--python", default=sys.executable, help="an interpreter with the release to measure")
     add("--pin", action="store_true", help="give each node a CPU, so that a loss frees none")
+    add("--trace", action="store_true", help="print where the time goes; for this release only")
 
 
 class LoopbackCluster:
@@ -46,6 +48,7 @@ class LoopbackCluster:
         self.processes: dict[str, subprocess.Popen] = {}
         self._is_pinned = options.pin
         self._program = [options.python, "-m", "soapstone"]
+        self._is_traced = options.trace
         cpu_ids = sorted(os.sched_getaffinity(0))
         if options.pin and len(cpu_ids) < options.nodes:
             raise ValueError(f"--pin needs {options.nodes} CPUs, but there are {len(cpu_ids)}")
@@ -58,14 +61,16 @@ class LoopbackCluster:
         }
         self.commands: dict[str, list[Any]] = {
             "controller": [
-                *(*self._program, "controller", "--directory", directory / "controller"),
+                *self._build_program("controller"),
+                *("controller", "--directory", directory / "controller"),
                 *("--port", port, "--expected-nodes", options.nodes, "--data-root", self.data_root),
             ]
         }
         for index, name in enumerate(self.node_names):
             self.commands[name] = [
                 *(("taskset", "-c", cpu_ids[index]) if options.pin else ()),
-                *(*self._program, "node", "--directory", directory / name, "--name", name),
+                *self._build_program(name),
+                *("node", "--directory", directory / name, "--name", name),
                 *("--host", f"host-{name}", "--cores-per-node", 1),
                 *("--memory-per-node", options.memory_per_node),
             ]
@@ -142,3 +147,9 @@ class LoopbackCluster:
         while page := self.get_json(f"/jobs/{job_id}/history?after_step={len(rows)}"):
             rows += page
         return rows
+
+    def _build_program(self, name: str) -> list[Any]:
+        if not self._is_traced:
+            return self._program
+        trace_path = self.directory / f"{name}{TRACE_SUFFIX}"
+        return [self._program[0], "-m", "benchmarks.churn_profile.traced_member", trace_path]

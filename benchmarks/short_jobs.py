@@ -24,6 +24,7 @@ from benchmarks.churn import (
     run_benchmark,
     start_long_job,
 )
+from benchmarks.churn_profile.report import describe_period
 from benchmarks.loopback_cluster import LoopbackCluster
 from tests.support.commands import wait_until
 
@@ -98,6 +99,9 @@ def measure_stream(options: argparse.Namespace, directory: Path) -> dict:
     step_count = count_steps_until(rows, end_time) - count_steps_until(rows, start_time)
     stream_rows = [row for row in rows if start_time < row["committed_at"] <= end_time]
     print(json.dumps({"waits": [round(wait, 1) for wait in waits]}), file=sys.stderr)
+    if options.trace:
+        text = describe_period(directory, options.nodes, start_time, end_time, step_count)
+        print(text, file=sys.stderr)
     reference_directory = options.reference_directory or directory / "reference"
     return {
         "step_seconds": round(unit, 2),

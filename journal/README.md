@@ -76,6 +76,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [backup-isolation](backup-isolation.md) | Hung backups, suspended exports, missing backups and their owners |
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
 | [kept-work](kept-work.md) | Finishing a step on the survivors: what is kept, how it is proved, and when the workers switch |
+| [churn-profile](churn-profile.md) | Where the time goes under frequent losses and short jobs, the limits, and the change to one stage |
 | [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
 | [integrity](integrity.md) | Checksums without windows, computing each update twice, and finding faulty cores with small slices |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |

@@ -1,0 +1,1 @@
+"""Shows where a job's time goes while nodes come and go (journal/churn-profile.md)."""
