@@ -10,7 +10,7 @@ from soapstone.planner.layout import RecomputationScope
 from soapstone.planner.planning import plan_job, search_nodes
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Explorer
-from soapstone.planner.search.finalists import simulate_strategy
+from soapstone.planner.search.finalists import get_default_seconds, simulate_strategy
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
 from soapstone.planner.search.space import BASELINE_NAMES, Space
@@ -191,3 +191,11 @@ def test_the_estimate_of_data_parallelism_has_no_wait_for_slots():
     layout, _, estimate, *_ = explorer.add_layout(explorer.builder.build_layout(shape), shape)
     simulation = simulate_strategy(problem, layout.build_strategy(problem.hardware), {}).simulation
     assert estimate.step_seconds == pytest.approx(simulation.step_seconds, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "last_step", "expected_seconds"), [(2, 2, 0.4), (2, 100, 2), (8, 2, 4)]
+)
+def test_a_short_job_on_few_nodes_gets_a_short_search(node_count, last_step, expected_seconds):
+    problem = Problem(describe_job(batch_size=4, last_step=last_step), describe_cluster(node_count))
+    assert get_default_seconds(problem, 4.0) == pytest.approx(expected_seconds)

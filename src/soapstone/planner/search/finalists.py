@@ -27,6 +27,10 @@ from soapstone.spec.plan import Phase, Stage, Strategy
 MIN_SEARCH_SECONDS = 0.3
 MAX_DEFAULT_SEARCH_SECONDS = 45.0
 _BASELINE_SEARCH_SECONDS = 2.0
+_FEW_NODE_COUNT = 4
+_FEW_NODE_GAIN = 0.05
+"""On few nodes, a long search saves about this part of a job (journal/churn-profile.md)."""
+
 _MAX_COST_RATIO = 1.3
 """A candidate whose estimate exceeds this multiple of the best simulated step is not simulated."""
 
@@ -73,11 +77,15 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
 def get_default_seconds(problem: Problem, step_seconds: float) -> float:
     """Return the time of a search: one to three steps, unless ten ideal steps save less.
 
-    A small cluster has few good plans, and gets at most a second for each node.
+    A small cluster has few good plans, and gets at most a second for each node. On the smallest,
+    a short job gets less.
     """
     gain_seconds = step_seconds - compute_lower_bound(problem).seconds
-    step_count = min(3, max(1, (problem.job.last_step - problem.job.start_step) / 100))
+    job_step_count = problem.job.last_step - problem.job.start_step
+    step_count = min(3, max(1, job_step_count / 100))
     max_seconds = min(len(problem.hardware), MAX_DEFAULT_SEARCH_SECONDS)
+    if len(problem.hardware) <= _FEW_NODE_COUNT:
+        max_seconds = min(max_seconds, _FEW_NODE_GAIN * job_step_count * step_seconds)
     seconds = min(step_count * step_seconds, 10 * gain_seconds, max_seconds)
     return max(MIN_SEARCH_SECONDS, seconds)
 
