@@ -8,6 +8,7 @@ from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.runtime.carryover import build_work_key
+from soapstone.spec.job import PlanConstraints
 from tests.support.planning import (
     build_two_groups,
     describe_cluster,
@@ -88,7 +89,7 @@ def test_a_loss_costs_more_with_fewer_replicas_or_micro_batches_and_most_without
     fractions = [
         compute_lost_fraction([replicas], True, 64),
         compute_lost_fraction([replicas[:4], replicas[4:]], True, 64),
-        compute_lost_fraction([replicas[:4], replicas[4:]], True, 16),
+        compute_lost_fraction([replicas[:4], replicas[4:]], True, 32),
         compute_lost_fraction([replicas], False, 64),
     ]
     assert fractions == sorted(set(fractions)) and fractions[-1] == 0.5
@@ -98,6 +99,39 @@ def test_frequent_losses_make_the_search_choose_small_micro_batches_in_resident_
     plan = plan_job(describe_job(batch_size=64), replace(describe_cluster(8), losses_per_second=2))
     assert plan.schedule.micro_batch_count == 64
     assert all(stage.is_resident for stage in plan.strategy.stages)
+
+
+def repair_at_loss_rate(previous, losses_per_step, job=JOB, **fields):
+    rate = losses_per_step / previous.predicted.step_seconds
+    nodes = describe_cluster(8, **fields).nodes[1:]
+    cluster = replace(CLUSTER, nodes=nodes, losses_per_second=rate)
+    return plan_job(job, cluster, previous=previous, keeps_stages=True)
+
+
+def test_frequent_losses_turn_a_pipeline_into_one_stage_that_retains_gradients(previous):
+    plan = repair_at_loss_rate(previous, 1)
+    assert list(map(len, list_replica_names(plan))) == [7]
+    assert plan.strategy.retains_gradients
+    for old, new in zip(previous.list_owners(), plan.list_owners(), strict=True):
+        assert previous.nodes[old] in ("node0", plan.nodes[new])
+    assert list_keeping_nodes(plan, repair_at_loss_rate(plan, 1)) == list(plan.nodes)
+
+
+@pytest.mark.parametrize(
+    ("losses_per_step", "job", "fields"),
+    [
+        (0.05, JOB, {}),
+        (1, replace(JOB, plan=PlanConstraints(stages=2)), {}),
+        (1, JOB, {"memory_bytes": 500 << 20}),
+        (1, JOB, {"network_gbit_s": 0.2}),
+    ],
+    ids=["rare losses", "required stages", "scarce memory", "slow links"],
+)
+def test_a_pipeline_stays_unless_one_stage_is_allowed_and_faster(losses_per_step, job, fields):
+    previous = build_two_groups(JOB, describe_cluster(8), 4)
+    previous = build_plan(job, describe_cluster(8, **fields), previous.strategy)
+    plan = repair_at_loss_rate(previous, losses_per_step, job, **fields)
+    assert list_keeping_nodes(previous, plan) == list(plan.nodes)
 
 
 @pytest.mark.parametrize("lost_node", [0, 4, 9])

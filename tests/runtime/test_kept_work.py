@@ -84,9 +84,10 @@ def test_random_losses_in_random_plans_change_no_bit(tmp_path, group, caplog):
         assert "unproven" not in caplog.text, f"seed {seed}"
 
 
-def resize_to_nodes(job, plan, indices):
-    nodes = build_cluster(max(indices) + 1).nodes
-    cluster = replace(build_cluster(1), nodes=tuple(nodes[index] for index in indices))
+def resize_to_nodes(job, plan, indices, losses_per_second=0.0):
+    all_nodes = build_cluster(max(indices) + 1).nodes
+    nodes = tuple(all_nodes[index] for index in indices)
+    cluster = replace(build_cluster(1), nodes=nodes, losses_per_second=losses_per_second)
     return plan_job(job, cluster, previous=plan, keeps_stages=True)
 
 
@@ -126,6 +127,26 @@ def test_survivors_compute_only_the_lost_units(tmp_path, stage_count, lost_index
     assert generations.history == run_reference(job)
     assert generations.kept_counts == [0, 8 * stage_count - len(units[f"n{lost_index}"])]
     assert generations.kept_counts[1] > 0
+
+
+@pytest.mark.parametrize("stage_count", [1, 2])
+def test_only_a_pipeline_computes_on_in_its_old_mesh(tmp_path, stage_count):
+    job, plan = build_pipeline(tmp_path, stage_count, 4)
+    with closing(Generations(job)) as generations:
+        run_until_loss(generations, plan, "n3")
+        assert generations.engines["n0"].can_continue(plan, 0, 1) == (stage_count > 1)
+
+
+def test_a_change_to_one_stage_keeps_no_unit_of_the_pipeline(tmp_path):
+    job, plan = build_pipeline(tmp_path, 2, 3)
+    loss_rate = 2 / plan.predicted.step_seconds
+    single_stage = resize_to_nodes(job, plan, range(5), loss_rate)
+    assert len(single_stage.strategy.stages) == 1
+    with closing(Generations(job)) as generations:
+        run_until_loss(generations, plan, "n5")
+        generations.run_plan(single_stage)
+    assert generations.history == run_reference(job)
+    assert generations.kept_counts == [0, 0]
 
 
 def test_sent_sums_are_lost_unless_the_plan_retains_them(tmp_path):

@@ -19,6 +19,7 @@ from soapstone.planner.node_sets import list_worker_sets, try_node_sets
 from soapstone.planner.problem import Problem
 from soapstone.planner.replan.repair import list_remaining_owners, repair_plan
 from soapstone.planner.replan.resize import resize_plan
+from soapstone.planner.replan.single_stage import find_single_stage
 from soapstone.planner.search.candidates import estimate_best
 from soapstone.planner.search.finalists import Finalist, search_strategy, simulate_strategy
 from soapstone.planner.search.random_strategy import draw_strategy
@@ -70,7 +71,8 @@ def plan_job(
 
     With `previous`, chunks stay with the owners that remain, and `search` starts from that plan.
     The predicted step time is then the estimator's, because a job is waiting for the plan.
-    If it `keeps_stages`, only the replicas change, unless that would waste too many nodes.
+    If it `keeps_stages`, only the replicas change, unless that would waste too many nodes, or
+    frequent losses make a single stage faster.
     """
     if previous is None:
         return find_plan(job, cluster, strategy_name, search_seed, search_seconds).plan
@@ -82,7 +84,9 @@ def plan_job(
         finalist = _draw_finalist(problem, Random(search_seed), owners)
         return _build_result(problem, finalist, time.perf_counter() - start_time).plan
     may_resize = keeps_stages and strategy_name in ("search", "data")
-    repair = may_resize and resize_plan(problem, previous)
+    repair = resize_plan(problem, previous) if may_resize else None
+    if repair and strategy_name == "search":
+        repair = find_single_stage(problem, previous, repair.step_seconds) or repair
     repair = repair or repair_plan(problem, previous, strategy_name)
     return _build_plan(problem, *repair, time.perf_counter() - start_time)
 

@@ -326,10 +326,14 @@ class Engine:
             self._monitor.can_finish_step = False
 
     def can_continue(self, plan: Plan, node_index: int, step: int) -> bool:
-        """Return whether further work pays if the node gets `node_index` in `plan` after `step`."""
+        """Return whether further work pays if the node gets `node_index` in `plan` after `step`.
+
+        A single stage has nothing to drain, and would need a further round for the lost units.
+        """
         stages = self._lowerings[Mode.TRAINING].strategy.stages
         return (
-            self.state.step == step
+            len(stages) > 1
+            and self.state.step == step
             and build_work_key(plan, node_index) == self._work_key
             and all(len(stage.replicas) >= _MIN_CONTINUING_REPLICAS for stage in stages)
             and all(stage.is_resident for stage in stages)

@@ -1,7 +1,7 @@
 """The previous plan's stages on the nodes that there are now, so that workers keep their work."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import chain
 from statistics import harmonic_mean
@@ -55,24 +55,34 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
     tokens = previous.strategy.micro_batch_tokens
     strategy = build_strategy(problem.hardware, new_stages, tokens, exchange)
     strategy = replace(strategy, pack_gradients=previous.strategy.pack_gradients)
-    for retains_gradients in dict.fromkeys((exchange == "direct", False)):
-        with suppress(DoesNotFitError):
-            retaining = replace(strategy, retains_gradients=retains_gradients)
-            assembly = _assemble(problem, retaining, previous)
-            seconds = previous.predicted.step_seconds / speedup
-            return Repair(assembly, seconds, previous.estimate_scale)
-    return None
+    owners = list_remaining_owners(problem, previous)
+    try:  # Kept work refers to the transfers of its slices, so the slicing must not change.
+        assembly = assemble_retaining(problem, strategy, owners, previous.schedule)
+    except DoesNotFitError:
+        return None
+    return Repair(assembly, previous.predicted.step_seconds / speedup, previous.estimate_scale)
 
 
-def _assemble(problem: Problem, strategy: Strategy, previous: Plan) -> Assembly:
-    """Assemble `strategy` with the owners, lanes and sliced micro-batches of `previous`.
+def assemble_retaining(
+    problem: Problem,
+    strategy: Strategy,
+    owners: Mapping[int, int],
+    schedule: Schedule | None = None,
+) -> Assembly:
+    """Assemble `strategy`, with `retains_gradients` if that is possible, or raise DoesNotFitError.
 
-    Kept work refers to the transfers of its slices, so the slicing must not change.
+    Chunks stay with their `owners`. The lanes and the sliced micro-batches are those of `schedule`.
     """
-    assembler = Assembler(problem, strategy, previous.schedule)
-    return assembler.assemble(
-        list_remaining_owners(problem, previous), previous.schedule.lane_count
-    )
+
+    def assemble(retains_gradients: bool) -> Assembly:
+        variant = replace(strategy, retains_gradients=retains_gradients)
+        lane_count = schedule.lane_count if schedule else None
+        return Assembler(problem, variant, schedule).assemble(owners, lane_count)
+
+    if strategy.gradient_exchange == "direct":
+        with suppress(DoesNotFitError):
+            return assemble(True)
+    return assemble(False)
 
 
 def _list_roles(strategy: Strategy) -> dict[Group, Role]:
