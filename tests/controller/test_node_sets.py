@@ -5,10 +5,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.planning import planner_process, sizing
+from soapstone.controller.planning import planner_process
 from soapstone.controller.planning.planner_process import choose_plan, outline_plan
 from soapstone.controller.planning.sizing import size_job
-from soapstone.planner import planning
+from soapstone.planner import fit_check, planning, problem
+from soapstone.planner.fit_check import FitCheck
 from soapstone.protocol.api import Planning, Specification
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
@@ -33,7 +34,7 @@ def test_a_job_is_sized_on_a_smaller_node_if_the_largest_lacks_disk():
 
 
 def test_a_job_is_refused_if_only_its_estimate_fits(monkeypatch):
-    monkeypatch.setattr(sizing, "_find_best_seconds", lambda problem, strategy: 1.0)
+    monkeypatch.setattr(FitCheck, "candidate", Mock(estimate=Mock(step_seconds=1.0)))
     job = describe_job(512, 3, sequence_length=16384)
     cluster = describe_cluster(2, memory_bytes=420 * MIB)
     with pytest.raises(InputError, match="does not fit on 2 nodes"):
@@ -59,23 +60,44 @@ def test_no_set_below_min_nodes_is_planned():
 
 @pytest.mark.parametrize("least_count", [5, 7, 8])
 def test_the_smallest_node_count_is_confirmed_between_powers_of_two(monkeypatch, least_count):
-    def refuse_few_nodes(job, cluster, strategy, is_quick=False):
-        if len(cluster.nodes) < least_count:
+    def refuse_few_nodes(check, is_quick=False):
+        if len(check._problem.hardware) < least_count:
             raise InputError("the job does not fit")
 
-    monkeypatch.setattr(sizing, "check_fit", refuse_few_nodes)
+    monkeypatch.setattr(FitCheck, "confirm_fit", refuse_few_nodes)
     specification = Specification(describe_job(64, 1), Planning("fsdp"))
     assert size_job(specification, describe_cluster(8)).min_nodes == least_count
 
 
 def test_the_smallest_node_count_is_found_without_a_search(monkeypatch):
-    def refuse_few_nodes(problem):
-        if len(problem.hardware) < 6:
+    def refuse_few_nodes(check):
+        if len(check._problem.hardware) < 6:
             raise InputError("no regular layout fits")
 
-    monkeypatch.setattr(planning, "_check_plain_fit", refuse_few_nodes)
-    monkeypatch.setattr(planning, "search_strategy", None)
+    monkeypatch.setattr(FitCheck, "_assemble_candidate", refuse_few_nodes)
+    monkeypatch.setattr(fit_check, "search_strategy", None)
     assert size_job(Specification(describe_job(64, 1)), describe_cluster(8)).min_nodes == 6
+
+
+def test_sizing_builds_one_graph_and_estimates_each_node_count_once(monkeypatch):
+    build_graph = Mock(wraps=problem.build_graph)
+    estimate_best = Mock(wraps=fit_check.estimate_best)
+    monkeypatch.setattr(problem, "build_graph", build_graph)
+    monkeypatch.setattr(fit_check, "estimate_best", estimate_best)
+    size_job(Specification(describe_job(512, 3)), describe_cluster(8, memory_bytes=400 * MIB))
+    node_counts = [len(call.args[0].hardware) for call in estimate_best.call_args_list]
+    assert len(node_counts) == len(set(node_counts)) > 1
+    assert build_graph.call_count == 1
+
+
+def test_a_given_plan_is_admitted_without_a_simulation(monkeypatch):
+    job = describe_job(256, 3)
+    cluster = describe_cluster(3)
+    given = choose_plan(Specification(job, Planning("pipeline")), cluster, None)
+    monkeypatch.setattr(planning, "simulate_step", None)
+    sizing = size_job(Specification(job, Planning(plan=given)), cluster)
+    assert sizing.min_nodes == sizing.max_nodes == 3
+    assert 0.5 < sizing.step_node_seconds / (3 * given.predicted.step_seconds) <= 1
 
 
 @pytest.mark.parametrize("strategy", ["search", "data"])

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from soapstone.planner.memory.fit import select_allowed_nodes
-from soapstone.planner.planning import adapt_plan, check_fit
+from soapstone.planner.planning import assemble_plan, check_fit
 from soapstone.protocol.api import Planning
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import prefix_errors
@@ -17,4 +17,4 @@ def check_admission(job_path: Path, job: Job, cluster: Cluster, planning: Planni
         if planning.plan is None:
             check_fit(job, cluster, planning.strategy)
         else:
-            adapt_plan(job, cluster, planning.plan)
+            assemble_plan(job, cluster, planning.plan)

@@ -65,7 +65,6 @@ def run_plan(
     from soapstone.planner.node_sets import try_node_sets
     from soapstone.planner.planning import (
         SimulatedPlan,
-        adapt_plan,
         find_plan,
         search_nodes,
         simulate_plan,
@@ -108,7 +107,7 @@ def run_plan(
     def plan_on_nodes(job: Job, nodes: Cluster) -> SimulatedPlan:
         if planning.plan is None:
             return find_plan(job, nodes, planning.strategy, planning.search_seed)
-        return simulate_plan(job, nodes, adapt_plan(job, nodes, planning.plan))
+        return simulate_plan(job, nodes, planning.plan)
 
     def plan_job(job: Job) -> SimulatedPlan:
         with prefix_errors(job_path):

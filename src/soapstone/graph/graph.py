@@ -2,13 +2,13 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import NamedTuple
 
 from soapstone.graph.dimension import Subtree, TreePath
 from soapstone.graph.encoding import Encoding
-from soapstone.graph.operator import Operator, Pass
+from soapstone.graph.operator import Operator, Pass, Shard
 from soapstone.graph.tensor import Parameter, Region, Tensor
 
 
@@ -21,9 +21,13 @@ class Chunk(NamedTuple):
 
 
 class Graph:
-    """Operators in topological order, which is also the order in which fan-out gradients add."""
+    """Operators in topological order, which is also the order in which fan-out gradients add.
 
-    def __init__(self, operators: Sequence[Operator]) -> None:
+    `list_passes(operator, shard)` caches the passes of the last `cached_shard_count` shards.
+    """
+
+    def __init__(self, operators: Sequence[Operator], cached_shard_count: int = 0) -> None:
+        self.list_passes = lru_cache(cached_shard_count)(_list_passes)
         self.operators = tuple(operators)
         self.use_counts = Counter(p for operator in operators for p in operator.parameters)
         self.max_use_count = max(self.use_counts.values(), default=1)
@@ -105,6 +109,10 @@ class Graph:
         for chunk in self.chunks:
             chunks[chunk.parameter].append(chunk)
         return chunks
+
+
+def _list_passes(operator: Operator, shard: Shard) -> list[Pass]:
+    return operator.list_passes(shard)
 
 
 def _cut_rows(rows: Subtree, max_rows: int) -> Iterator[tuple[int, int]]:

@@ -7,7 +7,7 @@ from soapstone.models.registry import parse_architecture
 from soapstone.spec.job import Job
 
 
-def build_graph(job: Job) -> Graph:
+def build_graph(job: Job, cached_shard_count: int = 0) -> Graph:
     """Return the graph of `job.model`, from the token embedding to the loss."""
     model = parse_architecture(job.model.config)
     check_sequence_length(model, job.data.sequence_length)
@@ -20,4 +20,4 @@ def build_graph(job: Job) -> Graph:
         z_loss=job.z_loss,
         gradient_version=job.gradient_version,
     )
-    return Graph(model.list_operators(options))
+    return Graph(model.list_operators(options), cached_shard_count)

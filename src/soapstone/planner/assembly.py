@@ -48,6 +48,15 @@ class Assembly:
         """The strategy that was assembled."""
         return self.lowering.strategy
 
+    @property
+    def task_seconds(self) -> float:
+        """The time of the busiest node's tasks, if each stage's replicas end together."""
+        count = self.schedule.micro_batch_count
+        seconds = np.zeros(len(self.memory_bytes))
+        for stage, row in zip(self.strategy.stages, self.schedule.micro_batch_seconds, strict=True):
+            seconds[np.ravel(stage.replicas)] += count / sum(1 / value for value in row)
+        return float(seconds.max())
+
 
 class Assembler:
     """Lowers one strategy, and completes it within the nodes' limits.

@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.constraints import check_constraints
 from soapstone.planner.cost.bound import compute_lower_bound
+from soapstone.planner.fit_check import FitCheck
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error, check_totals
 from soapstone.planner.node_sets import list_worker_sets, try_node_sets
 from soapstone.planner.problem import Problem
 from soapstone.planner.replan.repair import list_remaining_owners, repair_plan
 from soapstone.planner.replan.resize import resize_plan
 from soapstone.planner.replan.single_stage import find_single_stage
-from soapstone.planner.search.candidates import estimate_best
 from soapstone.planner.search.finalists import Finalist, search_strategy, simulate_strategy
 from soapstone.planner.search.random_strategy import draw_strategy
 from soapstone.planner.simulator.step import Simulation, simulate_step
@@ -29,7 +29,7 @@ from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.ownership import encode_runs
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Job, PlanConstraints
+from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
 from soapstone.spec.step_sizes import estimate_tokens
 
@@ -135,34 +135,9 @@ def search_nodes(
 
 
 @pause_collector()
-def check_fit(
-    job: Job, cluster: Cluster, strategy_name: StrategyName = "search", is_quick: bool = False
-) -> None:
-    """Raise the InputError that `plan_job` would raise. The search ends with its first plan.
-
-    If the check `is_quick`, a job without constraints must fit in a regular layout. A search that
-    finds no plan takes minutes for a large model.
-    """
-    problem = Problem(job, cluster)
-    check_totals(problem)
-    if strategy_name == "random":
-        return
-    if strategy_name == "search" and job.plan == PlanConstraints():
-        try:
-            return _check_plain_fit(problem)
-        except InputError:
-            if is_quick:
-                raise
-    check_constraints(
-        job, problem.graph, search_strategy(problem, strategy_name, 0, 0).assembly.strategy
-    )
-
-
-def _check_plain_fit(problem: Problem) -> None:
-    """Raise InputError unless the best of a few regular layouts fits, which is quickly known."""
-    if not (candidate := estimate_best(problem, "search")) or candidate.estimate.memory_ratio > 1:
-        raise InputError("no regular layout fits")
-    Assembler(problem, candidate.layout.build_strategy(problem.hardware)).assemble({}, 1)
+def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search") -> None:
+    """Raise the InputError that `plan_job` would raise, without searching for a fast plan."""
+    FitCheck(Problem(job, cluster), strategy_name).confirm_fit()
 
 
 @pause_collector()
@@ -179,23 +154,25 @@ def build_plan(job: Job, cluster: Cluster, strategy: Strategy) -> Plan:
 
 
 def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
-    """Validate a user's `plan` and return it for `cluster`, with predictions for those nodes.
-
-    Nodes that the cluster has keep their roles by name; the other roles go to its other nodes in
-    order. Raise InputError unless it fits as written.
-    """
-    try:
-        return simulate_plan(job, cluster, plan).plan
-    except DoesNotFitError as error:
-        raise InputError(
-            f"the given plan does not fit: {error}. Change its owners, lane_count or "
-            "snapshot_interval, or use larger nodes"
-        ) from None
+    """Validate a user's `plan` and return it for `cluster`, with predictions for those nodes."""
+    return simulate_plan(job, cluster, plan).plan
 
 
 @pause_collector()
 def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = True) -> SimulatedPlan:
     """Validate and simulate `plan` as it is, on its nodes of `cluster`."""
+    problem, assembly = assemble_plan(job, cluster, plan)
+    finalist = Finalist(assembly, simulate_step(problem, assembly, contention))
+    return _build_result(problem, finalist, plan.search_seconds)
+
+
+@pause_collector()
+def assemble_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Assembly]:
+    """Return the programs of `plan` on `cluster`. Raise InputError unless it fits as written.
+
+    Nodes that the cluster has keep their roles by name; the other roles go to its other nodes in
+    order.
+    """
     problem = Problem(job, _select_plan_nodes(cluster, plan), plan.snapshot_interval)
     check_strategy(job, problem.graph, plan.strategy, len(plan.nodes))
     check_schedule(plan.strategy, plan.schedule)
@@ -207,11 +184,17 @@ def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = Tru
             f"the plan's owners do not give each of {chunk_count} chunks "
             f"one of {len(plan.nodes)} nodes"
         )
-    assembly = Assembler(problem, plan.strategy, plan.schedule).restore(
-        plan.schedule, plan.list_owners()
-    )
-    finalist = Finalist(assembly, simulate_step(problem, assembly, contention))
-    return _build_result(problem, finalist, plan.search_seconds)
+    try:
+        assembler = Assembler(problem, plan.strategy, plan.schedule)
+        assembly = assembler.restore(plan.schedule, plan.list_owners())
+    except DoesNotFitError as error:
+        raise DoesNotFitError(
+            f"the given plan does not fit: {error}. Change its owners, lane_count or "
+            "snapshot_interval, or use larger nodes",
+            error.ratio,
+        ) from None
+    check_constraints(problem.job, problem.graph, plan.strategy)
+    return problem, assembly
 
 
 @pause_collector()

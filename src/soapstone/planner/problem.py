@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from soapstone.data.reader import estimate_reader_bytes
 from soapstone.graph.encoding import Encoding
+from soapstone.graph.graph import Graph
 from soapstone.graph.operators.rotary import list_rotary_tables
 from soapstone.graph.tensor import Parameter
 from soapstone.models.build import build_graph
@@ -34,17 +35,30 @@ from soapstone.spec.step_sizes import apply_planned_size, find_largest_size
 _INT8_WORKER_BYTES = 16 << 20
 """Workers of int8 jobs were measured to need this much more (journal/experts.md)."""
 
+_CACHED_SHARD_COUNT = 8192
+"""Candidates have most shards in common. This many suffice for a large pipeline in slices."""
+
 
 class Problem:
-    """What to plan for. The job's `snapshot_every` overrides `snapshot_interval`."""
+    """What to plan for. The job's `snapshot_every` overrides `snapshot_interval`.
 
-    def __init__(self, job: Job, cluster: Cluster, snapshot_interval: int | None = None) -> None:
+    A `similar` problem has the same job on other nodes, and shares its analysis of the model.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        cluster: Cluster,
+        snapshot_interval: int | None = None,
+        similar: "Problem | None" = None,
+    ) -> None:
         check_sample_length(job)
         self.largest_step = find_largest_size(job)
         job = apply_planned_size(job)
         # A micro-batch must hold any validation sample too.
         self.job = replace(job, data=replace(job.data, max_sample_tokens=job.max_sample_tokens))
-        self.graph = build_graph(job)
+        self.graph: Graph = similar.graph if similar else build_graph(job, _CACHED_SHARD_COUNT)
+        self._similar = similar
         self.required_degrees = list_required_degrees(self.job, self.graph)
         self.hardware = Hardware(cluster, job.precision)
         self.losses_per_second = cluster.losses_per_second
@@ -104,6 +118,8 @@ class Problem:
     @cached_property
     def structure(self) -> GraphStructure:
         """The graph's edges and repeated operators."""
+        if self._similar:
+            return self._similar.structure
         return GraphStructure(self.graph, self.job.data.max_sample_tokens)
 
     @cached_property

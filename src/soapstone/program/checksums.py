@@ -8,11 +8,11 @@ starts with its sender's checksum.
 
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import replace
 from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from soapstone.kernels.view_terms import ViewTerm
 from soapstone.program.instructions import (

@@ -7,6 +7,7 @@ from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -33,8 +34,11 @@ INBOXES = {Phase.FORWARD: Pool.FORWARD_INBOX, Phase.INPUT_GRADIENT: Pool.GRADIEN
 OUTBOXES = {Phase.FORWARD: Pool.FORWARD_OUTBOX, Phase.INPUT_GRADIENT: Pool.GRADIENT_OUTBOX}
 
 
-@dataclass(eq=False, slots=True)
-class Buffer:
+class _Record(msgspec.Struct, frozen=True, gc=False):
+    """A wide replica has millions of these, and a frozen dataclass is ten times slower to build."""
+
+
+class Buffer(msgspec.Struct, eq=False, gc=False):
     """Contiguous memory for `region` in `encoding`, at `offset` bytes in its pool."""
 
     region: Region
@@ -53,7 +57,7 @@ class View(NamedTuple):
     @property
     def is_contiguous(self) -> bool:
         """Whether the view has all columns of its buffer."""
-        return self.region.column_count == self.buffer.region.column_count
+        return self.region[2:] == self.buffer.region[2:]
 
 
 class Location(NamedTuple):
@@ -91,8 +95,7 @@ class Checksum:
     item_counts: NDArray[np.float64]
 
 
-@dataclass(frozen=True, slots=True)
-class Compute:
+class Compute(_Record):
     """Run a pass of operator number `operator` on `shard`."""
 
     operator: int
@@ -111,8 +114,7 @@ class Compute:
         return self.shard.tokens
 
 
-@dataclass(frozen=True, slots=True)
-class Combine:
+class Combine(_Record):
     """Reduce `sources` into `output` over the tree `merge_counts`. One source is a copy.
 
     A copy converts between the encodings of the two buffers.
@@ -126,8 +128,7 @@ class Combine:
     after: Checksum | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Send:
+class Send(_Record):
     """Start sending a contiguous view. Data moves once the peer has posted the Receive.
 
     Both checksums precede the transfer, which carries the sum at `SENT_CHECKSUM_INDEX`.
@@ -140,8 +141,7 @@ class Send:
     after: Checksum | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Receive:
+class Receive(_Record):
     """Reserve a contiguous view for the peer's Send on `channel`."""
 
     channel: int
@@ -149,8 +149,7 @@ class Receive:
     peer: Location
 
 
-@dataclass(frozen=True, slots=True)
-class Wait:
+class Wait(_Record):
     """Block until a transfer of this rank is complete.
 
     The checksum that arrives with a view is added to the template's sum at `checksum_index`.
@@ -160,29 +159,25 @@ class Wait:
     checksum_index: int | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Gather:
+class Gather(_Record):
     """Start fetching weights from their owners. The first Compute that uses them waits."""
 
     use: ParameterUse
 
 
-@dataclass(frozen=True, slots=True)
-class Clear:
+class Clear(_Record):
     """Zero an accumulator that is not resident."""
 
     use: ParameterUse
 
 
-@dataclass(frozen=True, slots=True)
-class Flush:
+class Flush(_Record):
     """Start sending an accumulator to its owners: if it is resident, only the step's last time."""
 
     use: ParameterUse
 
 
-@dataclass(frozen=True, slots=True)
-class WaitFlush:
+class WaitFlush(_Record):
     """Block until an accumulator that is not resident has been sent."""
 
     use: ParameterUse
@@ -204,6 +199,8 @@ def list_buffers(instruction: Instruction) -> Sequence[Buffer]:
     if type(instruction) is Send or type(instruction) is Receive:
         return (instruction.view.buffer,)
     if type(instruction) is Combine:
+        if len(instruction.sources) == 1:
+            return instruction.output.buffer, instruction.sources[0].buffer
         return [view.buffer for view in (instruction.output, *instruction.sources)]
     if type(instruction) is Compute:
         uses = instruction.weights + instruction.accumulators
@@ -224,13 +221,13 @@ def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]
         reads = instruction.sources
     else:
         return []
-    return [
-        (write.buffer, read.buffer)
-        for write in writes
-        for read in reads
-        if write.buffer.region == write.region == read.region == read.buffer.region
-        and write.buffer.encoding is read.buffer.encoding
-    ]
+    pairs = []
+    for write in writes:
+        for read in reads:
+            is_whole = write.buffer.region == read.buffer.region == write.region == read.region
+            if is_whole and write.buffer.encoding is read.buffer.encoding:
+                pairs.append((write.buffer, read.buffer))
+    return pairs
 
 
 class Piece(NamedTuple):

@@ -3,10 +3,13 @@
 from bisect import bisect_left
 from collections.abc import Sequence
 from itertools import chain
-from typing import NamedTuple
+
+import msgspec
 
 from soapstone.program.instructions import (
     Buffer,
+    Combine,
+    Compute,
     Pool,
     Template,
     Yield,
@@ -22,7 +25,7 @@ def align_size(size_bytes: int) -> int:
     return -(-size_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
 
 
-class Lifetime(NamedTuple):
+class Lifetime(msgspec.Struct, frozen=True, gc=False):
     """A block that is in use from position `first` to position `last`, inclusive."""
 
     first: int
@@ -32,22 +35,28 @@ class Lifetime(NamedTuple):
 
 def assign_offsets(lifetimes: Sequence[Lifetime]) -> tuple[list[int], int]:
     """Return best-fit offsets at which no two live blocks overlap, and the total size."""
-    events = [(block.first, False, index) for index, block in enumerate(lifetimes)]
-    events += [(block.last, True, index) for index, block in enumerate(lifetimes)]
-    offsets = [0] * len(lifetimes)
+    block_count = len(lifetimes)
+    # The allocations, and then the releases, so that a stable sort keeps that order in a position.
+    positions = [block.first for block in lifetimes] + [block.last for block in lifetimes]
+    sizes = [align_size(block.size_bytes) for block in lifetimes]
+    offsets = [0] * block_count
     total_bytes = 0
     gaps: list[tuple[int, int]] = []  # Disjoint (start, stop) ranges, sorted.
-    for _, is_release, index in sorted(events):
-        size = align_size(lifetimes[index].size_bytes)
-        if is_release:
+    for event in sorted(range(2 * block_count), key=positions.__getitem__):
+        index = event % block_count
+        size = sizes[index]
+        if event >= block_count:
             _add_gap(gaps, offsets[index], offsets[index] + size)
             continue
-        fitting = [
-            (stop - start, i) for i, (start, stop) in enumerate(gaps) if stop - start >= size
-        ]
-        if fitting:
-            start, stop = gaps.pop(min(fitting)[1])
-            _add_gap(gaps, start + size, stop)
+        best_index = -1
+        best_size = total_bytes + 1
+        for gap_index, (start, stop) in enumerate(gaps):
+            if size <= stop - start < best_size:
+                best_index = gap_index
+                best_size = stop - start
+        if best_size <= total_bytes:
+            start, stop = gaps[best_index]
+            gaps[best_index : best_index + 1] = [(start + size, stop)] * (best_size > size)
         else:
             start = gaps.pop()[0] if gaps and gaps[-1][1] == total_bytes else total_bytes
             total_bytes = start + size
@@ -81,9 +90,10 @@ def lay_out_template(template: Template) -> None:
         for instruction in instructions:
             position += 1
             piece += type(instruction) is Yield
+            use = (piece, position)
             for buffer in list_buffers(instruction):
-                last_uses[buffer] = (piece, position)
-                first_uses.setdefault(buffer, (piece, position))
+                last_uses[buffer] = use
+                first_uses.setdefault(buffer, use)
     aliases = _merge_in_place_buffers(template, first_uses, last_uses)
     pools: dict[Pool, dict[Buffer, Lifetime]] = {pool: {} for pool in Pool}
     for buffer, (first_piece, first) in first_uses.items():
@@ -112,6 +122,8 @@ def _merge_in_place_buffers(
     """
     aliases: dict[Buffer, Buffer] = {}
     for position, instruction in enumerate(chain(*template.phases.values()), start=1):
+        if type(instruction) is not Combine and type(instruction) is not Compute:
+            continue
         for written, read in list_in_place_pairs(instruction):
             buffer = aliases.get(read, read)
             if (

@@ -123,9 +123,9 @@ def _build_templates(
     batch_tokens = find_largest_size(job).sample_count * job.max_sample_tokens
     slices = list_slices(job, graph, strategy)
     _Lowerer(graph, strategy, budget, templates, Slicing.INPUT_GRADIENT in slicing).run(mode)
-    for stage_templates in templates:
+    for stage, stage_templates in zip(strategy.stages, templates, strict=True):
         for template in stage_templates:
-            for phase, instructions in template.phases.items():
+            for phase, instructions in template.phases.items() if not stage.is_resident else ():
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
         select_yields(stage_templates)
         for template in stage_templates:
@@ -168,7 +168,9 @@ class _Lowerer:
         for operator, split in zip(graph.operators, self._splits, strict=True):
             self._rounds.append([])
             for tile in list_tiles(operator, split, budget, defers_sums):
-                passes = zip(*(operator.list_passes(placed.shard) for placed in tile), strict=True)
+                passes = zip(
+                    *(graph.list_passes(operator, shard) for shard, _ in tile), strict=True
+                )
                 self._rounds[-1] += [list(zip(tile, same, strict=True)) for same in passes]
         self._recomputed_by: dict[Tensor, int] = {}
 
@@ -279,7 +281,7 @@ class _Lowerer:
             reads = tuple(dataflow.resolve_read(r, location, phase, pending) for r in work.reads)
             term_paths = self._graph.list_term_paths(self._graph.operators[operator], work)
             writes = [
-                write._replace(path=term_path + write.path)
+                write._replace(path=term_path + write.path) if term_path else write
                 for write, term_path in zip(work.writes, term_paths, strict=True)
             ]
             if work.is_identity:

@@ -171,18 +171,28 @@ class _Loads:
         self._sizes = sizes
         self._users = users
         self._limits = limits
+        self._aligned_sizes = [align_size(4 * size) // 4 for size in sizes]
+        self._disk_elements: list[int] = limits.disk_elements.tolist()
         self._free_bytes = limits.memory_bytes.copy()
         self.elements = np.zeros(len(limits.speeds), np.int64)
         self.owners: dict[int, int] = {}
 
-    def has_space(self, chunk: int, nodes: int | NDArray[np.int64]) -> NDArray[np.bool_]:
-        has_disk = self.elements[nodes] + self._sizes[chunk] <= self._limits.disk_elements[nodes]
-        return has_disk & (self._get_bytes(chunk, nodes) <= self._free_bytes[nodes])
+    def has_space(self, chunk: int, node: int) -> bool:
+        has_disk = self.elements.item(node) + self._sizes[chunk] <= self._disk_elements[node]
+        return has_disk and self._get_bytes(chunk, node) <= self._free_bytes.item(node)
 
     def find_least_loaded(self, chunk: int, nodes: NDArray[np.int64]) -> int | None:
-        nodes = nodes[self.has_space(chunk, nodes)]
-        loads = (self.elements[nodes] + self._sizes[chunk]) / self._limits.speeds[nodes]
-        return int(nodes[loads.argmin()]) if len(nodes) else None
+        if not len(nodes):
+            return None
+        elements = self.elements[nodes] + self._sizes[chunk]
+        loads = elements / self._limits.speeds[nodes]
+        if self.has_space(chunk, node := int(nodes[loads.argmin()])):
+            return node
+        needed_bytes = self._users[chunk].element_bytes[nodes] * self._aligned_sizes[chunk]
+        is_full = needed_bytes > self._free_bytes[nodes]
+        loads[is_full | (elements > self._limits.disk_elements[nodes])] = np.inf
+        index = loads.argmin()
+        return int(nodes[index]) if loads[index] < np.inf else None
 
     def find_most_space(self) -> int:
         free_elements = self._limits.disk_elements - self.elements
@@ -193,5 +203,5 @@ class _Loads:
         self.elements[node] += self._sizes[chunk]
         self._free_bytes[node] -= self._get_bytes(chunk, node)
 
-    def _get_bytes(self, chunk: int, nodes: int | NDArray[np.int64]) -> NDArray[np.int64]:
-        return self._users[chunk].element_bytes[nodes] * (align_size(4 * self._sizes[chunk]) // 4)
+    def _get_bytes(self, chunk: int, node: int) -> int:
+        return self._users[chunk].element_bytes.item(node) * self._aligned_sizes[chunk]

@@ -5,9 +5,10 @@ weight gradients read whole.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
 from itertools import chain, pairwise
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Access, Pass
@@ -163,7 +164,8 @@ def _list_earlier_reads(graph: Graph, instruction: Instruction, rows: range) -> 
 
 def _get_pass(graph: Graph, compute: Compute, rows: range) -> Pass:
     """Return the pass of `compute` for `rows`. Its writes tell it from the operator's others."""
-    passes = graph.operators[compute.operator].list_passes(compute.shard._replace(tokens=rows))
+    shard = compute.shard._replace(tokens=rows)
+    passes = graph.list_passes(graph.operators[compute.operator], shard)
     tensors = [write.tensor for write in compute.work.writes]
     (work,) = (item for item in passes if [write.tensor for write in item.writes] == tensors)
     return work

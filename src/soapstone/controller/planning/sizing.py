@@ -12,11 +12,10 @@ from soapstone.planner.cost.durability import (
 )
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
-from soapstone.planner.memory.fit import check_totals
+from soapstone.planner.fit_check import FitCheck
 from soapstone.planner.node_sets import try_node_sets
-from soapstone.planner.planning import adapt_plan, check_fit, pause_collector
+from soapstone.planner.planning import assemble_plan, check_fit, pause_collector
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.candidates import estimate_best
 from soapstone.protocol.api import Specification
 from soapstone.protocol.record import Sizing
 from soapstone.spec.cluster import Cluster
@@ -55,12 +54,12 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
             choose_snapshot_interval(job, work, hardware) for hardware in offers
         )
     else:
-        plan = adapt_plan(job, cluster, planning.plan)
-        min_nodes = len(plan.nodes)
+        problem, assembly = assemble_plan(job, cluster, planning.plan)
+        min_nodes = len(planning.plan.nodes)
         efficient_nodes = min_nodes
         max_nodes = min_nodes
-        node_seconds = plan.predicted.step_seconds * min_nodes
-        interval = plan.snapshot_interval
+        node_seconds = assembly.task_seconds * min_nodes  # A simulation can take half a minute.
+        interval = problem.snapshot_interval
     return Sizing(
         min_nodes,
         max_nodes,
@@ -89,17 +88,18 @@ def _find_node_range(
     The largest nodes come first.
     """
     nodes = cluster.nodes
+    whole = Problem(job, cluster)
 
     @cache
+    def get_check(count: int) -> FitCheck:
+        return FitCheck(Problem(job, cluster.select_nodes(nodes[:count]), similar=whole), strategy)
+
     def estimate_seconds(count: int) -> float | None:
         """Return the step time on `count` nodes, or None if no regular plan fits."""
-        problem = Problem(job, cluster.select_nodes(nodes[:count]))
-        try:
-            check_totals(problem)
-        except InputError:
-            return None
-        return _find_best_seconds(problem, strategy)
+        candidate = get_check(count).candidate
+        return candidate.estimate.step_seconds if candidate else None
 
+    @cache
     def is_fitting(count: int) -> bool:
         """Return whether an assembled plan fits the first `count` nodes.
 
@@ -108,14 +108,14 @@ def _find_node_range(
         if estimate_seconds(count) is None:
             return False
         try:
-            check_fit(job, cluster.select_nodes(nodes[:count]), strategy, count < len(nodes))
+            get_check(count).confirm_fit(is_quick=count < len(nodes))
         except InputError:
             return False
         return True
 
     count = next(filter(is_fitting, list_node_counts(len(nodes))), None)
     if count is None:
-        check_fit(job, cluster, strategy)
+        get_check(len(nodes)).confirm_fit()
         return len(nodes), None, None, 0.0
     smaller = range(count // 2 + 1, count)
     index = bisect_left(smaller, True, key=lambda count: estimate_seconds(count) is not None)
@@ -133,8 +133,3 @@ def _find_node_range(
         count = 2 * count
         seconds = doubled_seconds
     return min_nodes, efficient_nodes, None, seconds * count
-
-
-def _find_best_seconds(problem: Problem, strategy: StrategyName) -> float | None:
-    best = estimate_best(problem, "search" if strategy == "random" else strategy)
-    return best.estimate.step_seconds if best and best.estimate.memory_ratio <= 1 else None

@@ -1,5 +1,6 @@
 """What storing every step costs, and the choice between full state and the redo log."""
 
+from itertools import chain
 from statistics import fmean
 from typing import NamedTuple
 
@@ -43,7 +44,8 @@ class ModelWork(NamedTuple):
 def measure_model_work(job: Job, graph: Graph) -> ModelWork:
     """Return the work of a step of `job`, from the passes of its `graph`."""
     tokens = job.data.max_sample_tokens
-    costs = (p.cost for op in graph.operators for p in op.list_passes(op.get_whole_shard(tokens)))
+    passes = (graph.list_passes(op, op.get_whole_shard(tokens)) for op in graph.operators)
+    costs = (work.cost for work in chain(*passes))
     flops = sum(cost.flops for cost in costs if cost.kind != "rowwise")
     return ModelWork(graph.parameter_count, flops / tokens * get_step_tokens(job))
 

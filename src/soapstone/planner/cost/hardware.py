@@ -120,9 +120,10 @@ class Hardware:
     def describe_replica(self, nodes: Sequence[int]) -> Hashable:
         """Return a value that is equal for replicas on which a task takes equally long."""
         specs = [self.nodes[node] for node in nodes]
+        has_rack_delay = self.cluster.cross_rack_round_trip_ms is not None
         return (
             _number_names([spec.host for spec in specs]),
-            _number_names([spec.rack for spec in specs]),
+            _number_names([spec.rack for spec in specs if has_rack_delay]),
             *map(_get_rates, specs),
         )
 

@@ -1,12 +1,14 @@
 """The work, traffic and critical path of a stage's templates."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Hashable, Sequence
 from enum import Enum
-from functools import cache, partial
+from functools import cache, lru_cache, partial
+from operator import itemgetter
 from typing import NamedTuple
 
 from soapstone.graph.operator import ParameterShard
+from soapstone.graph.tensor import Region
 from soapstone.planner.cost import rates
 from soapstone.planner.cost.hardware import Hardware, Usage, create_usage
 from soapstone.planner.cost.rates import Work
@@ -30,6 +32,11 @@ Traffic = dict[tuple[int, int], tuple[float, int]]
 
 _INSTRUCTION_WORK = Work(0.0, rates.INSTRUCTION_SECONDS)
 _POST_WORK = Work(0.0, rates.INSTRUCTION_SECONDS + rates.POST_SECONDS)
+_WAIT_INDEX, _POST_INDEX = range(2)
+"""The indices of those two among the works of a profile."""
+
+_Step = tuple[int, int | None, bool]
+"""The index of a sum of works, the channel of the transfer after it, and whether that is a wait."""
 
 
 class UseKind(Enum):
@@ -66,10 +73,19 @@ class PhaseProfile:
         self.traffic: Traffic = {}
         self.outbound: dict[int, Traffic] = defaultdict(dict)
         self.uses: list[ShardUse] = []
-        self.work: list[Work] = []
-        self.useful_work = self.recomputed_work = Work()
+        self._kernel_works: tuple[list[Work], list[Work]] = ([], [])  # Useful, and repeated.
         self._transfers: dict[int, tuple[int, int, float]] = {}
+        self._works = {_INSTRUCTION_WORK: _WAIT_INDEX, _POST_WORK: _POST_INDEX}
+        self._sums: dict[tuple[int, ...], int] = {}
         self._steps = [self._compress(rank, t.phases[phase]) for rank, t in enumerate(templates)]
+        self.useful_work, self.recomputed_work = (
+            rates.sum_works(works)._replace(serial_seconds=0.0, kernel_count=0)
+            for works in self._kernel_works
+        )
+        works = list(self._works)
+        self._step_works = [rates.sum_works([works[i] for i in indices]) for indices in self._sums]
+        counts = (Counter(map(itemgetter(0), steps)).items() for steps in self._steps)
+        self.work = [rates.sum_works([self._step_works[i].scale(n) for i, n in c]) for c in counts]
         self._seconds: dict[Hashable, float] = {}
 
     def get_seconds(self, hardware: Hardware, nodes: Sequence[int]) -> float:
@@ -79,49 +95,54 @@ class PhaseProfile:
             self._seconds[key] = max(self._trace(hardware, nodes), 1e-6)
         return self._seconds[key]
 
-    def _compress(
-        self, rank: int, instructions: Sequence[Instruction]
-    ) -> list[tuple[Work, Instruction | None]]:
+    def _compress(self, rank: int, instructions: Sequence[Instruction]) -> list[_Step]:
         """Return the rank's transfers within the stage, each with the work that precedes it."""
-        steps: list[tuple[Work, Instruction | None]] = []
+        steps: list[_Step] = []
         uses: dict[tuple[UseKind, ParameterShard], float] = {}
-        works: list[Work] = []  # Since the last transfer within the stage.
+        indices: list[int] = []  # Of the works since the last transfer within the stage.
+        works = self._works
+        sums = self._sums
         position = 0.0
         for instruction in instructions:
-            transfer = instruction.transfer if type(instruction) is Wait else instruction
-            if type(transfer) is not Send and type(transfer) is not Receive:
-                for use in _list_uses(instruction, self._phase):
-                    uses[use] = uses.get(use, position) if use[0] == UseKind.FETCH else position
-                works.append(self._record_work(instruction))
-                position += works[-1].parallel_seconds
+            if type(instruction) is Wait:
+                transfer = instruction.transfer
+                indices.append(_WAIT_INDEX)
+            elif type(instruction) is Send or type(instruction) is Receive:
+                transfer = instruction
+                indices.append(_POST_INDEX)
+                if type(instruction) is Send:
+                    self._record_send(rank, instruction)
+            else:
+                if type(instruction) is not Combine:
+                    for use in _list_uses(instruction, self._phase):
+                        is_first = use[0] == UseKind.FETCH
+                        uses[use] = uses.get(use, position) if is_first else position
+                work = self._record_work(instruction)
+                indices.append(works.setdefault(work, len(works)))
+                position += work.parallel_seconds
                 continue
-            works.append(_POST_WORK if instruction is transfer else _INSTRUCTION_WORK)
-            if type(instruction) is Send:
-                self._record_send(rank, instruction)
             if transfer.peer.stage == self._stage:
-                steps.append((rates.sum_works(works), instruction))
-                works = []
-        steps.append((rates.sum_works(works), None))
-        self.work.append(rates.sum_works([work for work, _ in steps]))
+                index = sums.setdefault(tuple(indices), len(sums))
+                steps.append((index, transfer.channel, transfer is not instruction))
+                indices.clear()
+        steps.append((sums.setdefault(tuple(indices), len(sums)), None, False))
         scale = position or 1.0
         self.uses += [ShardUse(kind, rank, shard, at / scale) for (kind, shard), at in uses.items()]
         return steps
 
     def _record_work(self, instruction: Instruction) -> Work:
-        if isinstance(instruction, Compute):
-            work = rates.get_kernel_work(instruction.work.cost, self._fill)
+        if type(instruction) is Combine:
+            return _get_combine_work(
+                instruction.output.region, len(instruction.sources), self._fill
+            )
+        if type(instruction) is Compute:
             if self._phase == Phase.WEIGHT_GRADIENT:
                 work = rates.get_pass_work(instruction.work, self._fill)
-            is_repeated = instruction.work.phase == Phase.FORWARD and self._phase != Phase.FORWARD
-            kernel_work = work._replace(serial_seconds=0.0, kernel_count=0)
-            if is_repeated:
-                self.recomputed_work = self.recomputed_work.add(kernel_work)
             else:
-                self.useful_work = self.useful_work.add(kernel_work)
+                work = rates.get_kernel_work(instruction.work.cost, self._fill)
+            is_repeated = instruction.work.phase == Phase.FORWARD and self._phase != Phase.FORWARD
+            self._kernel_works[is_repeated].append(work)
             return work
-        if isinstance(instruction, Combine):
-            byte_count = 4 * self._fill * instruction.output.region.element_count
-            return rates.get_memory_work(byte_count * (1 + len(instruction.sources)))
         if isinstance(instruction, Clear):
             seconds = 8 * instruction.use.shard.region.element_count * rates.MEMORY_SECONDS_PER_BYTE
             return Work(0.0, rates.INSTRUCTION_SECONDS + seconds)
@@ -142,33 +163,42 @@ class PhaseProfile:
         posted: dict[int, float] = {}
         completed: dict[int, float] = {}
         waiting: dict[int, int] = {}
-        work_seconds: list[dict[Work, float]] = [{} for _ in nodes]
-        link_clocks = create_usage()
-        runnable = list(range(len(nodes)))
+        work_seconds: list[dict[int, float]] = [{} for _ in nodes]
+        link_clocks = [0.0] * (3 * len(nodes))
+        runnable = deque(range(len(nodes)))
         while runnable:
-            rank = runnable.pop(0)
-            for work, instruction in streams[rank]:
-                if (seconds := work_seconds[rank].get(work)) is None:
-                    seconds = work_seconds[rank][work] = hardware.get_seconds(nodes[rank], work)
-                clocks[rank] += seconds
-                if isinstance(instruction, Wait):
-                    if (channel := instruction.transfer.channel) not in completed:
+            rank = runnable.popleft()
+            clock = clocks[rank]
+            known_seconds = work_seconds[rank]
+            for index, channel, is_wait in streams[rank]:
+                if index not in known_seconds:
+                    known_seconds[index] = hardware.get_seconds(
+                        nodes[rank], self._step_works[index]
+                    )
+                clock += known_seconds[index]
+                if channel is None:
+                    break
+                if is_wait:
+                    if (end := completed.get(channel)) is None:
                         waiting[channel] = rank
                         break
-                    clocks[rank] = max(clocks[rank], completed[channel])
-                elif not isinstance(instruction, Send | Receive):
-                    continue
-                elif (channel := instruction.channel) not in posted:
-                    posted[channel] = clocks[rank]
+                    clock = end if end > clock else clock  # Three times as fast as `max`.
+                elif (start := posted.pop(channel, None)) is None:
+                    posted[channel] = clock
                 else:
-                    start = max(posted[channel], clocks[rank])
                     queues, latency = list_transfer_seconds(*self._transfers[channel])
-                    end = _queue_transfer(queues, start, link_clocks) + latency
+                    end = _queue_transfer(queues, max(start, clock), link_clocks) + latency
                     completed[channel] = end
                     if (peer := waiting.pop(channel, None)) is not None:
                         clocks[peer] = max(clocks[peer], end)
                         runnable.append(peer)
+            clocks[rank] = clock
         return max(clocks)
+
+
+@lru_cache(maxsize=1 << 14)
+def _get_combine_work(region: Region, source_count: int, fill: float) -> Work:
+    return rates.get_memory_work(4 * fill * region.element_count * (1 + source_count))
 
 
 def _list_transfer_seconds(
@@ -189,12 +219,12 @@ def _list_transfer_seconds(
     return queues, hardware.get_round_trip_seconds((nodes[sender], nodes[receiver]))
 
 
-def _queue_transfer(queues: list[tuple[int, float]], start: float, clocks: Usage) -> float:
+def _queue_transfer(queues: list[tuple[int, float]], start: float, clocks: list[float]) -> float:
     """Return when a transfer that is posted at `start` has passed all its `queues`."""
     end = start
     for key, seconds in queues:
-        clocks[key] = clock = max(clocks[key], start) + seconds
-        end = max(end, clock)
+        clocks[key] = clock = (clocks[key] if clocks[key] > start else start) + seconds
+        end = clock if clock > end else end
     return end
 
 

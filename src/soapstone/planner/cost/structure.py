@@ -33,7 +33,7 @@ class GraphStructure:
         for index, operator in enumerate(operators):
             for tensor in operator.inputs:
                 self.consumers[self.producers[tensor]].append(index)
-            passes = operator.list_passes(operator.get_whole_shard(tokens))
+            passes = graph.list_passes(operator, operator.get_whole_shard(tokens))
             backward = [work for work in passes if work.phase != Phase.FORWARD]
             self.backward_reads.append({read.tensor for work in backward for read in work.reads})
             self.is_rowwise.append(all(work.cost.kind == "rowwise" for work in passes))

@@ -27,6 +27,7 @@ class ExchangeModel:
         self._hardware = problem.hardware
         self._owners = owners
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
+        self._totals: dict[tuple[ParameterShard, ...], _Totals] = {}
         self._routes = ExchangeRoutes(lowering)
         self._topology = lowering.strategy.gradient_exchange
         self._format = rates.get_gradient_format(self._routes.is_packed, problem.job.precision)
@@ -133,15 +134,21 @@ class ExchangeModel:
         if self._topology == "ring" and is_flush:
             yield from (([node], self._sum_pieces(shards, node)) for node in nodes)
         elif self._topology in ("direct", "ring") or kind in (UseKind.GATHER, UseKind.FLUSH):
-            yield nodes, self._sum_pieces(shards)
+            yield nodes, self._sum_by_owner(shards)
         else:
-            totals = self._sum_pieces(shards)
+            totals = self._sum_by_owner(shards)
             parts = defaultdict(list)
             neighborhoods = self._routes.get_neighborhoods(shards[0], is_flush)
             for node in nodes:
                 parts[neighborhoods[node][0].domains[node]].append(node)
             for part in parts.values():
                 yield part, _relay_totals(totals, neighborhoods[part[0]], part[0])
+
+    def _sum_by_owner(self, shards: list[ParameterShard]) -> _Totals:
+        """Return `_sum_pieces`, which is the same for all ranks of a cut by tokens."""
+        if (key := tuple(shards)) not in self._totals:
+            self._totals[key] = self._sum_pieces(shards)
+        return self._totals[key]
 
     def _sum_pieces(
         self, shards: Iterable[ParameterShard], relay_source: int | None = None

@@ -61,14 +61,12 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     spans += [Span("convert", [node], a, a) for node, a in enumerate(converts)]
     background_spans = list(flows.spans)
     count = schedule.micro_batch_count
-    task_seconds = np.zeros(len(hardware))
-    for stage, row in zip(assembly.strategy.stages, schedule.micro_batch_seconds, strict=True):
-        task_seconds[np.ravel(stage.replicas)] += count / sum(1 / seconds for seconds in row)
+    task_seconds = assembly.task_seconds
     for node, element_count in enumerate(assembly.owned_elements):
         if element_count:
             load = exchange.build_store_load(node, element_count)
             # As `CommitPacer` does, a short commit yields to its two holders' weights.
-            is_paced = load.seconds < _PACED_FRACTION * task_seconds.max()
+            is_paced = load.seconds < _PACED_FRACTION * task_seconds
             holders = (node, exchange.get_partner(node)) if is_paced else ()
             fetches = {flows.last_fetches[n] for n in holders if n in flows.last_fetches}
             store = graph.add_activity(load, [updates[node], *fetches])
@@ -77,7 +75,7 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     barrier_load = Load({}, _get_barrier_seconds(problem, assembly, exchange))
     barrier = graph.add_activity(barrier_load, flows.flushes + converts)
     tasks = TaskSimulation(problem, folding, graph, exchange, flows, updates, converts)
-    least_seconds = float(max(task_seconds.max(), graph.sum_busy_seconds().max()))
+    least_seconds = float(max(task_seconds, graph.sum_busy_seconds().max()))
     solve_count = min(1000, 100 + len(graph.loads) // 4 + count * len(assembly.profiles))
     timeline = graph.run(least_seconds / solve_count, contention)
     busy_seconds = graph.sum_busy_seconds().tolist()
