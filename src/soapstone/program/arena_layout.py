@@ -11,10 +11,9 @@ from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter
 from soapstone.kernels.constants import get_max_delta_bytes, get_max_packed_bytes
-from soapstone.program.instructions import Compute, Template
+from soapstone.program.instructions import Template
 from soapstone.program.layout import align_size
 from soapstone.program.sparse_tables import measure_table_bytes, select_sparse_shards
-from soapstone.spec.plan import Phase
 
 SEND_BUFFER_COUNT = 3
 RECEIVE_BUFFER_COUNT = 6
@@ -173,7 +172,7 @@ class ArenaLayout(_Layout):
         self.workspace = self._reserve(self.workspace_bytes)
         self.multipliers = {
             parameter: self._reserve(FLOAT32.get_size_bytes(2, parameter.rows.size))
-            for parameter in _list_parameters(templates)
+            for parameter in dict.fromkeys(chain(*(item.parameters for item in templates)))
             if parameter.is_quantized
         }
         shared_accumulators = () if retains_gradients else self.accumulators
@@ -224,12 +223,6 @@ def measure_worker_bytes(
     arena = ArenaLayout(graph, templates, task_bytes, state, has_deltas, retains_gradients)
     outside_bytes = arena.sparse_bytes + _TEMPORARY_ROW_COPIES * arena.message_bytes
     return state.size_bytes + arena.size_bytes + arena.accumulator_bytes + outside_bytes
-
-
-def _list_parameters(templates: Iterable[Template]) -> Collection[Parameter]:
-    instructions = chain(*(template.phases[Phase.FORWARD] for template in templates))
-    passes = (item for item in instructions if isinstance(item, Compute))
-    return dict.fromkeys(use.shard.parameter for item in passes for use in item.weights)
 
 
 def _find_containing_shards(

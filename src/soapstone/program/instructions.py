@@ -1,4 +1,7 @@
-"""The instructions that one rank of a stage runs for one micro-batch."""
+"""The instructions that one rank of a stage runs for one micro-batch.
+
+Wide replicas have millions, so they are structs, which build ten times as fast as dataclasses.
+"""
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -13,7 +16,7 @@ from numpy.typing import NDArray
 
 from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import ParameterShard, Pass, Preparation, Shard
-from soapstone.graph.tensor import Reduction, Region
+from soapstone.graph.tensor import Parameter, Reduction, Region
 from soapstone.spec.plan import Phase
 
 _FLOPS_PER_BYTE = 4.0
@@ -32,10 +35,6 @@ class Pool(IntEnum):
 
 INBOXES = {Phase.FORWARD: Pool.FORWARD_INBOX, Phase.INPUT_GRADIENT: Pool.GRADIENT_INBOX}
 OUTBOXES = {Phase.FORWARD: Pool.FORWARD_OUTBOX, Phase.INPUT_GRADIENT: Pool.GRADIENT_OUTBOX}
-
-
-class _Record(msgspec.Struct, frozen=True, gc=False):
-    """A wide replica has millions of these, and a frozen dataclass is ten times slower to build."""
 
 
 class Buffer(msgspec.Struct, eq=False, gc=False):
@@ -95,7 +94,7 @@ class Checksum:
     item_counts: NDArray[np.float64]
 
 
-class Compute(_Record):
+class Compute(msgspec.Struct, frozen=True, gc=False):
     """Run a pass of operator number `operator` on `shard`."""
 
     operator: int
@@ -114,7 +113,7 @@ class Compute(_Record):
         return self.shard.tokens
 
 
-class Combine(_Record):
+class Combine(msgspec.Struct, frozen=True, gc=False):
     """Reduce `sources` into `output` over the tree `merge_counts`. One source is a copy.
 
     A copy converts between the encodings of the two buffers.
@@ -128,7 +127,7 @@ class Combine(_Record):
     after: Checksum | None = None
 
 
-class Send(_Record):
+class Send(msgspec.Struct, frozen=True, gc=False):
     """Start sending a contiguous view. Data moves once the peer has posted the Receive.
 
     Both checksums precede the transfer, which carries the sum at `SENT_CHECKSUM_INDEX`.
@@ -141,7 +140,7 @@ class Send(_Record):
     after: Checksum | None = None
 
 
-class Receive(_Record):
+class Receive(msgspec.Struct, frozen=True, gc=False):
     """Reserve a contiguous view for the peer's Send on `channel`."""
 
     channel: int
@@ -149,7 +148,7 @@ class Receive(_Record):
     peer: Location
 
 
-class Wait(_Record):
+class Wait(msgspec.Struct, frozen=True, gc=False):
     """Block until a transfer of this rank is complete.
 
     The checksum that arrives with a view is added to the template's sum at `checksum_index`.
@@ -159,25 +158,25 @@ class Wait(_Record):
     checksum_index: int | None = None
 
 
-class Gather(_Record):
+class Gather(msgspec.Struct, frozen=True, gc=False):
     """Start fetching weights from their owners. The first Compute that uses them waits."""
 
     use: ParameterUse
 
 
-class Clear(_Record):
+class Clear(msgspec.Struct, frozen=True, gc=False):
     """Zero an accumulator that is not resident."""
 
     use: ParameterUse
 
 
-class Flush(_Record):
+class Flush(msgspec.Struct, frozen=True, gc=False):
     """Start sending an accumulator to its owners: if it is resident, only the step's last time."""
 
     use: ParameterUse
 
 
-class WaitFlush(_Record):
+class WaitFlush(msgspec.Struct, frozen=True, gc=False):
     """Block until an accumulator that is not resident has been sent."""
 
     use: ParameterUse
@@ -295,6 +294,12 @@ class Template:
         """The forward passes of the finished template that read only some rows of their weights."""
         forward = self.phases[Phase.FORWARD]
         return [item for item in forward if type(item) is Compute and item.work.get_parameter_rows]
+
+    @cached_property
+    def parameters(self) -> list[Parameter]:
+        """The parameters that the finished template uses, in order of their first use."""
+        passes = (item for item in self.phases[Phase.FORWARD] if type(item) is Compute)
+        return list(dict.fromkeys(use.shard.parameter for item in passes for use in item.weights))
 
     @cached_property
     def input_pieces(self) -> dict[int, int]:

@@ -43,7 +43,7 @@ class Estimate(NamedTuple):
     """`memory_ratio` is the least possible arena over the limit, on the tightest node.
 
     If the layout `is_memory_bound`, it could use more slots. Each group waits for its
-    `idle_fractions` of the time until it could end. Each stage runs `slice_count` slices.
+    `idle_fractions` of the time until it could end. Slices add `slice_count` tasks to each stage.
     """
 
     step_seconds: float
@@ -139,7 +139,7 @@ class _Estimator:
             float(memory_ratio),
             is_memory_bound,
             idle_fractions,
-            sum(self._slicing[0]) * self._slicing[1],
+            sum(self._slicing[0]) * (self._slicing[1] - 1),
         )
 
     def _measure_stores(self, owned: Array) -> tuple[Array, Array, float, Array]:

@@ -11,6 +11,7 @@ from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.node_groups import Replicas
 from soapstone.planner.layout import Layout, Placement, RecomputationScope, Residency
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
+from soapstone.planner.memory.slots import count_backward_sliced
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Explorer
 from soapstone.planner.search.cuts import Balance
@@ -68,12 +69,16 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
         explorer.explore(explorer.effort + min(seconds, _MAX_SEARCH_SECONDS))
     owners = list_remaining_owners(problem, previous)
     errors: dict[Layout, DoesNotFitError] = {}
+    schedule = previous.schedule
+    usual_count = count_backward_sliced(schedule.micro_batch_count, previous.node_count)
+    slices = schedule if schedule.backward_sliced_count > usual_count else None
     for layout, _, estimate, *_ in iterate_attempts(explorer, errors):
         is_reshaped = name == "search" and layout not in kept
         # In a large cluster, few owners would compute with their chunks, which can double the step.
         keeps_owners = not is_reshaped or len(problem.hardware) <= _LARGE_NODE_COUNT
         try:
-            assembler = Assembler(problem, layout.build_strategy(problem.hardware))
+            strategy = layout.build_strategy(problem.hardware)
+            assembler = Assembler(problem, strategy, slices if layout in kept else None)
             assembly = assembler.assemble(owners if keeps_owners else {}, layout.lane_count)
         except DoesNotFitError as error:
             errors[layout] = error.with_traceback(None)

@@ -155,19 +155,20 @@ class Explorer:
         task_count = count * (
             sum(2 + stage.is_deferred for stage in stages) + 2 * layout.shares_head
         )
-        simulated_count = task_count // get_fold_factor(
-            problem.hardware, [g.replicas for g in groups], task_count
-        )
-        is_too_long = simulated_count > MAX_TASK_COUNT and len(stages) > len(groups)
         is_redundant = (
             any(first == second for first, second in pairwise(stages)) and shape.is_looped
         )
         required_count = None if self.builder.is_baseline else problem.job.plan.stages
-        stage_count = len(stages) + layout.shares_head
-        if stage_count != required_count if required_count else is_too_long or is_redundant:
+        if len(stages) + layout.shares_head != required_count if required_count else is_redundant:
             return None
         estimate = estimate_layout(problem, layout)
         self._estimate_effort += 1e-3 + 2e-5 * len(stages)
+        simulated_count = task_count + estimate.slice_count * len(stages)
+        simulated_count //= get_fold_factor(
+            problem.hardware, [g.replicas for g in groups], simulated_count
+        )
+        if simulated_count > MAX_TASK_COUNT and len(stages) > len(groups) and not required_count:
+            return None
         width = max(g.width for g in groups)
         residency = min(stage.residency for stage in stages)
         is_recomputing = any(stage.style.recomputation for stage in stages)

@@ -12,17 +12,19 @@ from soapstone.planner.cost.bound import compute_lower_bound
 from soapstone.planner.cost.estimator import blend_bound
 from soapstone.planner.layout import Layout, RecomputationScope
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
+from soapstone.planner.memory.slots import count_backward_sliced
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Candidate, Explorer
 from soapstone.planner.search.space import BASELINE_NAMES, SearchName
 from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.planner.search.styles import StyleSearch
-from soapstone.planner.simulator.folding import MAX_TASK_COUNT, get_fold_factor
+from soapstone.planner.simulator.folding import get_fold_factor
 from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.planner.workload import get_micro_batch_count
+from soapstone.program.slicing import list_slices
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import PlanConstraints
-from soapstone.spec.plan import Phase, Stage, Strategy
+from soapstone.spec.plan import Phase, Schedule, Stage, Strategy
 
 MIN_SEARCH_SECONDS = 0.3
 MAX_DEFAULT_SEARCH_SECONDS = 45.0
@@ -53,9 +55,10 @@ def simulate_strategy(
     strategy: Strategy,
     previous_owners: Mapping[int, int],
     lane_count: int | None = None,
+    slices: Schedule | None = None,
 ) -> Finalist:
     """Assemble and simulate `strategy`. Raise DoesNotFitError if it exceeds a limit."""
-    assembly = Assembler(problem, strategy).assemble(previous_owners, lane_count)
+    assembly = Assembler(problem, strategy, slices).assemble(previous_owners, lane_count)
     return Finalist(assembly, simulate_step(problem, assembly))
 
 
@@ -67,11 +70,10 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
     stages = candidate.layout.stages
     operator_count = len(problem.graph.operators)
     width = max(stage.group.width for stage in stages)
-    lowering = operator_count * (5e-4 * (len(stages) > 1) + width * (4 + width) * 4e-5)
-    task_count = candidate.task_count + candidate.estimate.slice_count * len(stages)
-    tasks = task_count * 7e-5 + min(task_count, 20_000) * 4e-5
-    chunks = len(problem.chunk_sizes) * (6e-5 + len(problem.hardware) * 6e-7)
-    return 0.003 + lowering + tasks + chunks
+    is_sliced = candidate.estimate.slice_count > 0
+    lowering = operator_count * (3e-4 * is_sliced + width * (8 + width) * 2e-5)
+    chunks = len(problem.chunk_sizes) * (4e-5 + len(problem.hardware) * 5e-7)
+    return 0.007 + lowering + candidate.task_count * 1e-4 + chunks
 
 
 def get_default_seconds(problem: Problem, step_seconds: float) -> float:
@@ -189,15 +191,21 @@ class _Search:
                 return best
         return None
 
-    def _simulate_candidate(self, candidate: Candidate, strategy: Strategy | None = None) -> bool:
-        """Return whether `candidate` fits, or `strategy` in its stead."""
+    def _simulate_candidate(
+        self, candidate: Candidate, strategy: Strategy | None = None, slices: Schedule | None = None
+    ) -> bool:
+        """Return whether `candidate` fits, or `strategy` with `slices` in its stead."""
         problem = self._problem
         layout = candidate.layout
         self._tried.add(candidate.key)
         self._effort += get_effort(problem, candidate)
         try:
             assembly, simulation, _ = simulate_strategy(
-                problem, strategy or layout.build_strategy(problem.hardware), {}, layout.lane_count
+                problem,
+                strategy or layout.build_strategy(problem.hardware),
+                {},
+                layout.lane_count,
+                slices,
             )
         except DoesNotFitError as error:
             self._errors[layout] = error.with_traceback(None)
@@ -218,21 +226,29 @@ class _Search:
         if problem.job.plan != PlanConstraints():
             return True
         strategy = candidate.layout.build_strategy(problem.hardware)
-        micro_batch_count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
+        count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
         # The best of many other finalists has partly been lucky with the assumed speeds.
         penalty = candidate.penalty - problem.hardware.speed_deviation / 6
         is_memory_bound = candidate.estimate.is_memory_bound
-        max_task_count = MAX_TASK_COUNT if is_memory_bound else _MAX_REGULAR_TASK_COUNT
+        max_task_count = inf if is_memory_bound else _MAX_REGULAR_TASK_COUNT
         for pipeline in iterate_regular_pipelines(problem, strategy, is_memory_bound):
-            task_count = len(Phase) * micro_batch_count * len(pipeline.stages)
             groups = {stage.replicas for stage in pipeline.stages}
-            task_count //= get_fold_factor(problem.hardware, groups, task_count)
-            resized = candidate._replace(task_count=task_count, penalty=penalty)
-            if task_count > max_task_count:
-                continue
-            if self._explorer.effort + self._effort + get_effort(problem, resized) > seconds:
-                return False
-            self._simulate_candidate(resized, pipeline)
+            variants: list[tuple[Schedule | None, int]] = [(None, candidate.estimate.slice_count)]
+            slice_count = len(list_slices(problem.job, problem.graph, pipeline))
+            node_count = len(set().union(*groups))
+            if is_memory_bound and slice_count and not count_backward_sliced(count, node_count):
+                # Slices shorten the time for which a micro-batch holds its scarce slots.
+                slices = Schedule(count, sliced_count=count, backward_sliced_count=count)
+                variants.insert(0, (slices, 2 * count * (slice_count - 1)))
+            for schedule, added_count in variants:
+                task_count = (len(Phase) * count + added_count) * len(pipeline.stages)
+                task_count //= get_fold_factor(problem.hardware, groups, task_count)
+                resized = candidate._replace(task_count=task_count, penalty=penalty)
+                if task_count > max_task_count:
+                    continue
+                if self._explorer.effort + self._effort + get_effort(problem, resized) > seconds:
+                    return False
+                self._simulate_candidate(resized, pipeline, schedule)
         return True
 
     def _simulate_unequal_shards(self, candidate: Candidate) -> None:

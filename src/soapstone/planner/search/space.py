@@ -68,9 +68,10 @@ class Space:
             tokens = self._budgets[-1]
             changes.append({"width": widths[1], "tokens": tokens, "style": MAX_STYLE_COUNT - 1})
         divisors = [n for n in range(1, self._layer_count) if self._layer_count % n == 0]
+        layer_counts = [self._layer_count + 2] * (name == "search")  # With the embedding and head.
         for width in widths * (name in ("search", "3d")):
             counts = list_node_counts(min(node_count // width, MAX_GROUP_COUNT))
-            for count in sorted({*counts, *divisors}):
+            for count in sorted({*counts, *divisors, *layer_counts}):
                 grids = self._list_grids(count, [1, 3] if name == "search" else [1])
                 changes += [grid | {"width": width} for grid in grids]
         if name == "search" and 1 < least_width < node_count:  # A deep pipeline uses all nodes too.
@@ -89,7 +90,12 @@ class Space:
             ]
             if step < 0 or saves_memory:
                 levels = list(RecomputationScope)[: shape.recomputation : -1] if step > 0 else []
-                changes += [{"recomputation": level} for level in levels]
+                # Deferred weight gradients keep recomputed tensors in the slots.
+                changes += [
+                    {"recomputation": level, "is_deferred": is_deferred}
+                    for level in levels
+                    for is_deferred in {shape.is_deferred, False}
+                ]
             if step < 0 and shape.recomputation:
                 changes.append({"recomputation": RecomputationScope(shape.recomputation - 1)})
             if self._name in ("search", "3d"):

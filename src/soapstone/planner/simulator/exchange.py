@@ -27,7 +27,6 @@ class ExchangeModel:
         self._hardware = problem.hardware
         self._owners = owners
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
-        self._totals: dict[tuple[ParameterShard, ...], _Totals] = {}
         self._routes = ExchangeRoutes(lowering)
         self._topology = lowering.strategy.gradient_exchange
         self._format = rates.get_gradient_format(self._routes.is_packed, problem.job.precision)
@@ -54,8 +53,12 @@ class ExchangeModel:
         usage = create_usage()
         hardware = self._hardware
         blocking_counts = Counter[int]()
-        for (kind, rank, is_by_row), shards in groups.items():
-            nodes = [replica[rank] for replica in replicas]
+        # The ranks of a cut by tokens have the same shards.
+        ranks_by_key: dict[tuple[UseKind, bool, tuple[ParameterShard, ...]], list[int]] = {}
+        for (kind, rank, is_by_row), shard_list in groups.items():
+            ranks_by_key.setdefault((kind, is_by_row, tuple(shard_list)), []).append(rank)
+        for (kind, is_by_row, shards), ranks in ranks_by_key.items():
+            nodes = [replica[rank] for rank in ranks for replica in replicas]
             parts = [(nodes, self._sum_rows(shards, tokens))] if is_by_row else None
             for senders, totals in parts or self._route_pieces(kind, shards, nodes):
                 if kind in (UseKind.FETCH, UseKind.GATHER):
@@ -65,9 +68,9 @@ class ExchangeModel:
                     self._add_flush(usage, senders, totals)
             if kind == UseKind.FETCH:
                 self._add_preparation(usage, nodes, shards)
-            if kind in (UseKind.GATHER, UseKind.FLUSH):
+            for rank in ranks if kind in (UseKind.GATHER, UseKind.FLUSH) else ():
                 blocking_counts[rank] += sum(
-                    any(owner != nodes[0] for _, owner, _ in self._list_pieces(shard))
+                    any(owner != replicas[0][rank] for _, owner, _ in self._list_pieces(shard))
                     for shard in shards
                 )
         # Two shards that are not resident are under way at a time.
@@ -117,7 +120,7 @@ class ExchangeModel:
         is_accumulator = use.kind == UseKind.LAST_FLUSH
         return not self._routes.has_whole_shard(use.shard, replica[use.rank], is_accumulator)
 
-    def _sum_rows(self, shards: list[ParameterShard], tokens: float) -> _Totals:
+    def _sum_rows(self, shards: Sequence[ParameterShard], tokens: float) -> _Totals:
         """Sum the rows that `tokens` look up by owner. About one token in three is new."""
         share = min(1.0, tokens / 3 / shards[0].parameter.rows.size)
         totals = self._sum_pieces(shards)
@@ -127,28 +130,22 @@ class ExchangeModel:
         return totals
 
     def _route_pieces(
-        self, kind: UseKind, shards: list[ParameterShard], nodes: list[int]
+        self, kind: UseKind, shards: Sequence[ParameterShard], nodes: list[int]
     ) -> Iterator[tuple[list[int], _Totals]]:
         """Yield parts of `nodes`, with what each node of the part exchanges with each peer."""
         is_flush = kind == UseKind.LAST_FLUSH
         if self._topology == "ring" and is_flush:
             yield from (([node], self._sum_pieces(shards, node)) for node in nodes)
         elif self._topology in ("direct", "ring") or kind in (UseKind.GATHER, UseKind.FLUSH):
-            yield nodes, self._sum_by_owner(shards)
+            yield nodes, self._sum_pieces(shards)
         else:
-            totals = self._sum_by_owner(shards)
+            totals = self._sum_pieces(shards)
             parts = defaultdict(list)
             neighborhoods = self._routes.get_neighborhoods(shards[0], is_flush)
             for node in nodes:
                 parts[neighborhoods[node][0].domains[node]].append(node)
             for part in parts.values():
                 yield part, _relay_totals(totals, neighborhoods[part[0]], part[0])
-
-    def _sum_by_owner(self, shards: list[ParameterShard]) -> _Totals:
-        """Return `_sum_pieces`, which is the same for all ranks of a cut by tokens."""
-        if (key := tuple(shards)) not in self._totals:
-            self._totals[key] = self._sum_pieces(shards)
-        return self._totals[key]
 
     def _sum_pieces(
         self, shards: Iterable[ParameterShard], relay_source: int | None = None

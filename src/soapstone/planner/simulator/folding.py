@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Sequence
 from itertools import accumulate, chain, groupby
 from math import ceil
+from statistics import median_low
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ MAX_TASK_COUNT = 120_000
 """Longer steps take too long to simulate."""
 
 _SAMPLED_TASK_COUNT = 30_000
-MIN_SAMPLED_REPLICAS = 6
+_MIN_SAMPLED_REPLICAS = 6
 
 
 def _list_runs(groups: Collection[Replicas]) -> list[list[Replicas]]:
@@ -35,22 +36,24 @@ def _list_runs(groups: Collection[Replicas]) -> list[list[Replicas]]:
 
 
 def get_fold_factor(hardware: Hardware, groups: Collection[Replicas], task_count: int) -> int:
-    """Return how many replicas each simulated one stands for.
+    """Return how many replicas each simulated one stands for. Each slice counts as a task.
 
     That is 1 if nodes share a host, since a sample would miss their contention.
     """
     runs = set(chain(*_list_runs(groups)))
     hosts = [hardware.host_numbers[n] for replicas in runs for nodes in replicas for n in nodes]
-    size = min(map(len, runs)) * (len(set(hosts)) == len(hosts))
-    factor = min(size // MIN_SAMPLED_REPLICAS, round(task_count / _SAMPLED_TASK_COUNT))
-    # The longest steps make do with half as many replicas.
-    return max(1, factor, min(2 * size // MIN_SAMPLED_REPLICAS, task_count // MAX_TASK_COUNT))
+    size = median_low(map(len, runs)) * (len(set(hosts)) == len(hosts))
+    max_factor = size / _MIN_SAMPLED_REPLICAS
+    factor = task_count / _SAMPLED_TASK_COUNT
+    # The longest steps use half as many replicas.
+    return max(1, min(int(max_factor), round(factor)), int(min(2 * max_factor, factor / 2)))
 
 
 class Folding:
     """`sample` has a replica for each of the `classes[stage]` of neighbouring replicas.
 
     Its tasks take `scales[stage]` times as long, so that its stages are as busy as the real ones.
+    Each stage keeps its slots for each micro-batch of a step.
     """
 
     def __init__(self, hardware: Hardware, assembly: Assembly) -> None:
@@ -59,6 +62,10 @@ class Folding:
         count = schedule.micro_batch_count
         groups = [stage.replicas for stage in stages]
         task_count = count * sum(2 + stage.defer_weight_gradients for stage in stages)
+        variants = assembly.lowering.sliced_templates.values()
+        slice_count = max((len(templates[0].exact_rows) for templates in variants), default=1)
+        sliced_count = schedule.sliced_count + schedule.backward_sliced_count
+        task_count += sliced_count * (slice_count - 1) * len(stages)
         self.factor = factor = get_fold_factor(hardware, set(groups), task_count)
         self.classes = [
             [
@@ -67,12 +74,15 @@ class Folding:
                     stop - len(run) + len(run) * (i + 1) // size,
                 )
                 for run, stop in zip(runs, accumulate(map(len, runs)), strict=True)
-                for size in [round(len(run) / factor)]
+                for size in [max(1, round(len(run) / factor))]
                 for i in range(size)
             ]
             for runs in _list_runs(groups)
         ]
-        slots = self._select_middles(schedule.slots)
+        slots = tuple(
+            tuple(max(1, round(n * len(group) / len(row) / factor)) for n in row)
+            for row, group in zip(self._select_middles(schedule.slots), groups, strict=True)
+        )
         seconds = self._select_middles(schedule.micro_batch_seconds)
         replicas = self._select_middles(groups)
         sampled_count = round(count / factor)
