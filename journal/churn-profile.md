@@ -37,3 +37,22 @@ Detection and the plan take 0.2 to 0.3 s, in which the workers still compute. Th
 | The repair itself may turn a pipeline into one stage | It needs no search and no quiet step. The estimate takes 0.07 s, and only if losses cost over 5% of a step. |
 | A loss costs a pipeline twice the lost node's micro-batches and waits | Fitted to the four pipelines above: 0.35, 0.48, 0.27 and 0.28 of a step, against 0.37, 0.42, 0.33 and 0.28 |
 | On up to four nodes, the first search takes at most 5% of the job's time | A job of 8 s held its nodes for 1.8 s of planning. In six simulated cases, the full search gained 0 to 8% over the shortest. |
+
+## The limit
+
+`python -m benchmarks.churn_profile.limit` simulates data parallelism with the measured times: 0.94 s a sample, 0.54 s for the rest of a step, and a node absent for 2.23 steps.
+
+| Gap between kills, in steps | 2 | 1 | 0.5 |
+|---|---|---|---|
+| Absent nodes and their lost work alone | 0.94 | 0.89 | 0.77 |
+| The same in whole samples, with switches that take no time | 0.86 | 0.81 | 0.69 |
+| A set-up of 0.42 s for each kill, at which returned nodes join: today's design | 0.79 | 0.72 | 0.56 |
+
+120 samples are five rounds on 24 nodes, and six on 20 to 23. So one absent node costs 15% instead of 4%. Variants of the last row, in a similar simulation:
+
+| Variant | 2 | 1 | 0.5 |
+|---|---|---|---|
+| Computing on in the old mesh, as before | 0.73 | 0.64 | 0.48 |
+| Switching at once | 0.79 | 0.73 | 0.55 |
+| With half the set-up | 0.81 | 0.75 | 0.59 |
+| With a further switch whenever returned nodes save a round | 0.79 to 0.80 | 0.73 | 0.55 |
