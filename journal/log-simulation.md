@@ -76,4 +76,4 @@ of four gradients after a recovery, and the check allows three. Nothing is lost 
 Seeds 100,000 to 104,999 at 095310ed had 10,666 restores, 423 overrides, 19,297 jobs and 1,285 verdicts, in 66 CPU-minutes on a Zen 4. None lost anything or showed the longer chain.
 Seeds 102,300 and 104,576 hang for one reason: an override without any witness, under a clock that was set back, begins a log whose epoch is below what the nodes promised to another log.
 Its controller ignores those foreign promises, and the nodes refuse its copy. Ending the term would not suffice, because a term without witnesses draws its epoch before the nodes connect.
-A correct clock and a new term end it. `tests/known_issues/test_restore.py` has the shortest history.
+[The fix](bugs/new-log-below-promised-epoch.md) therefore also passes the promises to the next term.

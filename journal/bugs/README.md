@@ -494,6 +494,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A wiped etcd member started under its old identity](wiped-etcd-member-starts.md)
 - [A wrong redo log counted as two copies](wrong-redo-log-counts-as-copies.md)
 - [During a `verify`, a wrong step lost its warning](wrong-step-exported-during-verify.md)
+- [After the clock was set back, a new log got no witnesses](new-log-below-promised-epoch.md)
 - [A replica was set aside twice](replica-set-aside-twice.md)
 - [A frozen controller woke in its restored term, and showed an old step](frozen-controller-in-restored-term.md)
 - [A rank ran the pieces of one micro-batch out of order](pieces-out-of-order.md)

@@ -1,16 +1,21 @@
 """Restored metadata without enough witnesses is served only after `recover --accept-loss`."""
 
+import time
+from pathlib import Path
+
 import msgspec
 import pytest
 import requests
 from msgspec.structs import replace
 
+from soapstone.controller.log.service import LogService
 from soapstone.operations.doctor import examine_cluster
 from soapstone.protocol import api
 from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.protocol.request_order import REQUEST_COUNT_HEADER, REQUEST_ID_HEADER
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Ancestor
+from tests.support.commands import wait_until
 from tests.support.controllers import TOKEN
 from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster
 
@@ -139,3 +144,19 @@ def test_a_duplicate_of_a_cancel_from_before_the_restore_cancels_no_successor(cl
         successor_id = cluster.client.accept_loss().successors[job_id]
         send_cancel(count)
         assert cluster.client.get_status(successor_id).state != "cancelled"
+
+
+def test_an_override_gets_witnesses_after_the_clock_was_set_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(LogService, "get_unix_time", lambda _: time.time() + 10**6)
+    with WitnessedCluster(tmp_path) as cluster:
+        cluster.client.submit_job(WAITING_JOB)
+        cluster.stop_controller()
+        monkeypatch.undo()
+        for path in filter(Path.is_file, tmp_path.iterdir()):
+            path.unlink()
+        cluster.start_controller([], is_embedded=True, has_stored_replicas=True)
+        cluster.wait_for_problem("witness")
+        cluster.client.accept_loss()
+        cluster.connect_nodes(cluster.nodes)
+        wait_until(lambda: sum(w.is_current for w in cluster.read_log_status().witnesses) == 3)
+        assert cluster.client.submit_job(WAITING_JOB)

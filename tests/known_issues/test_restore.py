@@ -27,12 +27,3 @@ LIMITS = {
 @pytest.mark.parametrize("text", list_cases(LIMITS))
 def test_a_restore_without_evidence_undoes_nothing(text, monkeypatch):
     History(1, monkeypatch).run(f"{text}; wait 10")
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the new log's epoch is too low")
-def test_a_new_log_gets_witnesses_after_the_clock_was_set_back(monkeypatch):
-    """The replicas of the lost log refuse the new one, whose epoch is below what they promised."""
-    History(1, monkeypatch).run_events(
-        "nodes 2; stop_clock; submit; train 5; kill all; lose_metadata; wait 5; attempt_override; "
-        "wait 5; start 0 1; wait 20; submit"
-    )

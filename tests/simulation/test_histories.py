@@ -397,3 +397,11 @@ def test_a_restore_keeps_every_verdict(has_verdict_cache, seed, text, monkeypatc
 @pytest.mark.parametrize("seed", [1, 2], ids=["full-state", "redo-log"])
 def test_an_override_mixes_no_timelines(seed, text, monkeypatch):
     History(seed, monkeypatch).run(text)
+
+
+def test_a_new_log_gets_witnesses_after_the_clock_was_set_back(monkeypatch):
+    """The first epoch of the new log is below what the replicas of the lost log have promised."""
+    History(1, monkeypatch).run_events(
+        "nodes 2; stop_clock; submit; train 5; kill all; lose_metadata; wait 5; attempt_override; "
+        "wait 5; start 0 1; wait 20; submit"
+    )

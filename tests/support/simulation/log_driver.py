@@ -160,6 +160,7 @@ class LogDriver:
             self.advance_soon(self._queue.draw_delay(RETRY_SECONDS))
             return
         except DeposedError:
+            self._world.record_promises(self.log.peers.values())
             self._controller.kill()
             return
         self._world.observe_log(self.log)

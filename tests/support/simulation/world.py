@@ -165,6 +165,11 @@ class World:
         if known is None or log.state.position >= known.position or known.is_provisional:
             self.evidence = dataclasses.replace(self.evidence, last_state=log.state)
 
+    def record_promises(self, peers):
+        """Pass the epochs of `peers` to the next term, since real sessions outlast a term."""
+        epoch = max((peer.status.promised_epoch for peer in peers), default=0)
+        self.evidence = dataclasses.replace(self.evidence, promised_epoch=epoch)
+
     def call_metadata(self, function):
         """Return `function(metadata, term)` of the last controller, which may wait for the log."""
         controller = self.controllers[-1]

@@ -264,8 +264,9 @@ class MetadataLog:
         self._replicator.check_corruption(state)
         for name, peer in self.peers.items():
             other = peer.get_own_state(state)
+            is_needed = peer in self._followers or not peer.is_foreign(state)
             is_fenced = peer.status.promised_epoch > state.position.epoch
-            if (other and is_ahead(other, state)) or (is_fenced and not peer.is_foreign(state)):
+            if (other and is_ahead(other, state)) or (is_fenced and is_needed):
                 raise DeposedError(f"the replica of node {name} has a later epoch or history")
             if peer.predates(state):
                 raise DeposedError(f"node {name} has joined this cluster before its metadata")

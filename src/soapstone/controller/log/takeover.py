@@ -20,12 +20,13 @@ EPOCH_END_COUNT = 8
 
 @dataclass(frozen=True)
 class Evidence:
-    """What a controller knows about the metadata from outside the store and the witnesses."""
+    """What a controller knows about the metadata at the start of a term, from outside the store."""
 
     last_state: LogState | None = None  # The highest that it has seen.
     store_id: str = ""  # etcd's cluster id, which a restored snapshot changes.
     has_stored_replicas: bool | None = False  # Whether any node has a replica, None if unknown.
     has_lost_keys: bool = False  # The store has dropped corrupt entries.
+    promised_epoch: int = 0  # The highest that a connected node has promised, to any log.
 
 
 class Takeover:
@@ -169,7 +170,8 @@ class Takeover:
 
     def _fence_replicas(self) -> None:
         peers = [peer for peer in self._peers.values() if not peer.is_foreign(self.reference)]
-        highest = find_highest_epoch(self.reference, peers)
+        promised_epochs = [self._evidence.promised_epoch, *(p.status.promised_epoch for p in peers)]
+        highest = find_highest_epoch(self.reference, promised_epochs)
         if highest > self._epoch or not self._epoch:
             self._stored.verify_head()  # A deposed controller must not fence its successor.
             self._epoch = draw_later_number(self._environment, highest, 1000)
@@ -247,6 +249,6 @@ def is_ahead(state: LogState, stored: LogState | None) -> bool:
     return stored is None or quorum.select_highest([stored, state]) is not stored
 
 
-def find_highest_epoch(state: LogState | None, peers: list[Peer]) -> int:
+def find_highest_epoch(state: LogState | None, promised_epochs: list[int]) -> int:
     """Return the epoch that a new one must exceed."""
-    return max([state.position.epoch if state else 0, *(p.status.promised_epoch for p in peers)])
+    return max([state.position.epoch if state else 0, *promised_epochs])

@@ -167,11 +167,13 @@ class Controller:
         is_failover = self._has_seen_active
         self._has_seen_active = True
         options = self.options
+        hellos = self.sessions.hellos.values()
         evidence = Evidence(
             self._state_file.state,
             self.store.mark.cluster_id,
             options.has_stored_replicas if options.is_embedded else None,
             has_lost_keys=not self.store.lost_keys <= {"pulse", "term", *self._restored_keys},
+            promised_epoch=max((h.status.promised_epoch for h in hellos), default=0),
         )
         arguments = (self.store, term, options, evidence, self._state_file)
         log = await asyncio.to_thread(LogService, *arguments)
