@@ -9,9 +9,11 @@ memory, and keeps no ids. Memory is the peak sum of the proportional set sizes o
 import argparse
 import contextlib
 import gzip
+import itertools
 import json
 import lzma
 import random
+import shutil
 import subprocess
 import sys
 import sysconfig
@@ -81,28 +83,40 @@ def time_command(arguments):
             peak_bytes = max(peak_bytes, sum(item.memory_full_info().pss for item in members))
 
 
+def write_inputs(directory, texts, suffixes):
+    """Write the parts that `directory` lacks."""
+    for suffix, index in itertools.product(suffixes, range(PART_COUNT)):
+        if not (path := directory / f"{index}.{suffix}").exists():
+            write_part(path, texts[index::PART_COUNT], suffix)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("tokenizer", help="A directory with tokenizer.json.")
-    parser.add_argument("--megabytes", type=int, default=400)
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--formats", nargs="+", default=FORMATS)
+    add = parser.add_argument
+    add("tokenizer", help="A directory with tokenizer.json.")
+    add("--megabytes", type=int, default=400)
+    add("--library-megabytes", type=int, help="Time the library on this part. Default: all.")
+    add("--repeats", type=int, default=3)
+    add("--formats", nargs="+", default=FORMATS)
+    add("--input-directory", type=Path, help="Keep the inputs of --megabytes here, and reuse them.")
     options = parser.parse_args()
     texts = build_texts(options.megabytes)
+    library_megabytes = options.library_megabytes or options.megabytes
     with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        for suffix in options.formats:
-            for index in range(PART_COUNT):
-                write_part(directory / f"{index}.{suffix}", texts[index::PART_COUNT], suffix)
+        directory = options.input_directory or Path(name)
+        write_inputs(directory, texts, options.formats)
+        del texts[library_megabytes * 10**6 // DOCUMENT_CHARACTERS :]
         for _ in range(options.repeats):
-            library_seconds = time_library(options.tokenizer, texts)
-            print(f"library: {options.megabytes / library_seconds:.1f} MB/s", flush=True)
+            library_rate = library_megabytes / time_library(options.tokenizer, texts)
+            print(f"library: {library_rate:.1f} MB/s", flush=True)
             for suffix in options.formats:
-                arguments = ("--tokenizer", options.tokenizer, "--output", f"{directory}/output/")
+                arguments = ("--tokenizer", options.tokenizer, "--output", f"{name}/output/")
                 seconds, peak_bytes = time_command([directory / f"?.{suffix}", *arguments])
+                shutil.rmtree(f"{name}/output")
+                rate = options.megabytes / seconds
                 print(
-                    f"{suffix}: {options.megabytes / seconds:.1f} MB/s, "
-                    f"{library_seconds / seconds:.0%} of the library, {peak_bytes >> 20} MiB",
+                    f"{suffix}: {rate:.1f} MB/s, {rate / library_rate:.0%} of the library, "
+                    f"{peak_bytes >> 20} MiB",
                     flush=True,
                 )
 

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from itertools import islice
+from itertools import accumulate, islice
 from typing import NamedTuple
 
 import xxhash
@@ -46,8 +46,9 @@ class Corpus:
     def __init__(self, urls: Sequence[str]) -> None:
         self._urls = urls
         self._statuses = list(map(read_input_status, urls))
-        sizes = [status.size_bytes for status in self._statuses if status is not None]
-        self.total_bytes = sum(sizes) if len(sizes) == len(urls) else None
+        sizes = (status.size_bytes if status else 0 for status in self._statuses)
+        self._offsets = list(accumulate(sizes, initial=0))
+        self.total_bytes = None if None in self._statuses else self._offsets[-1]
 
     def hash_inputs(self, position: CorpusPosition) -> str | None:
         """Return a hash of the names and versions of the inputs up to `position`.
@@ -61,25 +62,40 @@ class Corpus:
         versions = [(s.size_bytes, s.version, s.stamp) for s in statuses if s is not None]
         return xxhash.xxh3_128_hexdigest(ascii((self._urls[:count], versions)).encode())
 
+    def group_inputs(self, first_index: int, min_bytes: float) -> list[range]:
+        """Divide the indices from `first_index` on into runs of at least `min_bytes`.
+
+        Runs may be read concurrently. With a pipe there is only one, since its writer may fill the
+        inputs in order.
+        """
+        groups = []
+        start = first_index
+        for stop in range(first_index + 1, len(self._urls)):
+            if self.total_bytes and self._offsets[stop] - self._offsets[start] >= min_bytes:
+                groups.append(range(start, stop))
+                start = stop
+        return [*groups, range(start, len(self._urls))]
+
     def read_blocks(
         self,
+        indices: range,
         start: CorpusPosition,
         options: TextOptions,
         keys: Sequence[str],
         is_token_boundary: BoundaryCheck,
     ) -> Iterator[tuple[TextBlock, CorpusPosition]]:
-        """Yield each block after `start`, with the position after it. Tables supply `keys`."""
-        done_bytes = 0
-        for index, (url, status) in enumerate(zip(self._urls, self._statuses, strict=True)):
-            size_bytes = status.size_bytes if status else 0
-            if index >= start.input_index:
-                with open_input(url, status) as source:
-                    blocks = enumerate(_read_input(source, options, keys, is_token_boundary), 1)
-                    skipped_count = start.block_count if index == start.input_index else 0
-                    for block_count, block in islice(blocks, skipped_count, None):
-                        read_bytes = min(source.file.read_bytes if source.file else 0, size_bytes)
-                        yield block, CorpusPosition(index, block_count, done_bytes + read_bytes)
-            done_bytes += size_bytes
+        """Yield each block after `start` of the inputs `indices`, with the position after it.
+
+        Tables supply the columns `keys`.
+        """
+        for index in indices:
+            with open_input(self._urls[index], self._statuses[index]) as source:
+                blocks = enumerate(_read_input(source, options, keys, is_token_boundary), 1)
+                skipped_count = start.block_count if index == start.input_index else 0
+                for block_count, block in islice(blocks, skipped_count, None):
+                    read_bytes = source.file.read_bytes if source.file else 0
+                    done_bytes = min(self._offsets[index] + read_bytes, self._offsets[index + 1])
+                    yield block, CorpusPosition(index, block_count, done_bytes)
 
 
 def _read_input(

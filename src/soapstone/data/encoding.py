@@ -3,13 +3,14 @@
 from collections.abc import Generator, Iterable, Iterator
 from functools import partial
 from itertools import chain
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from soapstone.cgroups import count_usable_cpus
-from soapstone.data.corpus import CorpusPosition, TextOptions
-from soapstone.data.parallel import map_in_processes
+from soapstone.data.corpus import Corpus, CorpusPosition, TextOptions
+from soapstone.data.read_ahead import map_streams
 from soapstone.data.records import RecordConverter, TextBlock, refuse_invalid_records
 from soapstone.data.text_pieces import TextPiece, split_piece
 from soapstone.data.token_writer import Sequences
@@ -32,29 +33,38 @@ class _Batch(NamedTuple):
     position: CorpusPosition
 
 
-def encode_blocks(
-    blocks: Iterable[tuple[TextBlock, CorpusPosition]],
+def encode_corpus(
+    corpus: Corpus,
+    start: CorpusPosition,
     encoder: TextEncoder,
     converter: RecordConverter,
     options: TextOptions,
+    temporary_directory: Path,
 ) -> Generator[EncodedBatch, None, None]:
-    """Yield the encoded batches of `blocks`, in order.
+    """Yield the encoded batches of `corpus` after `start`, in order.
 
     A small input uses the tokenizer's own threads, and a large one a process for each core. Threads
     are limited by parsing and conversions that hold the GIL (journal/command-timings.md).
     """
     encode_batch = partial(_encode_batch, encoder=encoder, converter=converter, options=options)
-    batches = _group_blocks(blocks)
-    first_batches = []
-    for batch in batches:
-        first_batches.append(batch)
-        if len(first_batches) * _BATCH_BYTES > _MIN_PARALLEL_BYTES:
-            break
+    arguments = start, options, converter.keys, encoder.is_token_boundary
+    streams = [
+        _group_blocks(corpus.read_blocks(indices, *arguments))
+        for indices in corpus.group_inputs(start.input_index, _MIN_PARALLEL_BYTES)
+    ]
+    is_large = len(streams) > 1
+    if not is_large:  # The size of a pipe or of a compressed file shows only by reading it.
+        first_batches = []
+        for batch in streams[0]:
+            first_batches.append(batch)
+            if is_large := len(first_batches) * _BATCH_BYTES > _MIN_PARALLEL_BYTES:
+                break
+        streams = [chain(first_batches, streams[0])]
     process_count = count_usable_cpus()
-    if process_count < 2 or len(first_batches) * _BATCH_BYTES <= _MIN_PARALLEL_BYTES:
-        yield from map(encode_batch, chain(first_batches, batches))
+    if is_large and process_count > 1:
+        yield from map_streams(encode_batch, streams, process_count, temporary_directory)
     else:
-        yield from map_in_processes(encode_batch, chain(first_batches, batches), process_count)
+        yield from map(encode_batch, chain.from_iterable(streams))
 
 
 def _group_blocks(blocks: Iterable[tuple[TextBlock, CorpusPosition]]) -> Iterator[_Batch]:

@@ -12,7 +12,7 @@ import msgspec
 
 from soapstone.atomic_files import sync_path, write_json
 from soapstone.data.corpus import Corpus, CorpusPosition, TextOptions
-from soapstone.data.encoding import EncodedBatch, encode_blocks
+from soapstone.data.encoding import EncodedBatch, encode_corpus
 from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.hub import get_repository, locate_source
 from soapstone.data.input_stream import STANDARD_INPUT
@@ -213,11 +213,9 @@ def _write_corpus(
 
         converter = ChatConverter(encoder.files, encoder.special_tokens, progress.started_at)
     progress.shards = writer.shards
-    blocks = corpus.read_blocks(
-        progress.position, options, converter.keys, encoder.is_token_boundary
-    )
+    batches = encode_corpus(corpus, progress.position, encoder, converter, options, staging)
     stored_at = time.monotonic()
-    with closing(encode_blocks(blocks, encoder, converter, options)) as batches:
+    with closing(batches):
         for batch in batches:
             writer.write_sequences(batch.sequences)
             if batch.skip_reasons and not progress.skipped_count:
