@@ -13,11 +13,13 @@ from msgspec.structs import replace
 
 from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.node import backup_destination, backup_process, backup_uploads, backups
+from soapstone.node.background_process import MIN_CPU_SECONDS, NICENESS, BackgroundProcess
 from soapstone.node.backup_service import BackupService
 from soapstone.protocol.encoding import compress_value
 from soapstone.storage.errors import StoreError
 from tests.support import stores
 from tests.support.backups import run_backup, run_backup_in_process
+from tests.support.commands import wait_until
 from tests.support.faults.recorder import compute_backup_digest
 from tests.support.jobs import build_tiny_job
 
@@ -260,3 +262,34 @@ def test_a_backup_omits_an_unstored_tokenizer(store, backup_request, tmp_path):
     run_backup_in_process(store, request)
     assert (tmp_path / "backups/step-3/state.json").exists()
     assert not (tmp_path / "backups/step-3/tokenizer.model").exists()
+
+
+@pytest.mark.parametrize("has_low_priority", [False, True])
+def test_a_writer_has_its_priority_before_its_first_report(store, backup_request, has_low_priority):
+    request = replace(backup_request, has_low_priority=has_low_priority)
+    values = []
+    is_cancelled = threading.Event()
+
+    def record_niceness():
+        values.append(find_writer().nice())
+        is_cancelled.set()
+
+    with pytest.raises(StoreError, match="cancelled"):
+        backups.back_up_state(store.store, request, stores.SECRET, is_cancelled, record_niceness)
+    assert values == [NICENESS if has_low_priority else os.nice(0)]
+
+
+def test_only_cpu_time_shows_that_a_background_process_has_not_hung():
+    with psutil.Popen(["sh", "-c", "while :; do :; done"]) as process:
+        try:
+            background = BackgroundProcess()
+            wait_until(lambda: process.cpu_times().user > MIN_CPU_SECONDS)
+            background.lower_priority(process.pid)
+            assert background.has_computed()
+            process.suspend()
+            wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+            background.has_computed()
+            assert not background.has_computed()
+        finally:
+            process.kill()
+    assert not background.has_computed()

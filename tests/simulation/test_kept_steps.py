@@ -2,10 +2,12 @@
 
 import errno
 import os
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller.backups import dispatch
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.recomputation_commands import rebuild_job
 from soapstone.controller.replication.retention import MAX_SPARE_ORIGIN_COUNT
@@ -119,6 +121,16 @@ def test_a_backup_reserves_disk_space_only_for_running_jobs():
     world.controllers[-1].send = record_backup
     finish_job(world, start_job(world, checkpoint=Checkpoint(backup_url="s3://b", backup_every=20)))
     assert reserved_bytes == {20: 2000, 30: 0}
+
+
+@pytest.mark.parametrize(("min_bytes", "expected"), [(1000, True), (1001, False)])
+def test_only_a_large_backup_has_a_low_priority(min_bytes, expected, monkeypatch):
+    monkeypatch.setattr(dispatch, "MIN_LOW_PRIORITY_BYTES", min_bytes)
+    world = World(seed=1, node_count=2)
+    send = world.controllers[-1].send = Mock(wraps=world.controllers[-1].send)
+    start_job(world, 25, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
+    sent = (call.args[1] for call in send.call_args_list)
+    assert {m.has_low_priority for m in sent if isinstance(m, messages.WriteBackup)} == {expected}
 
 
 def test_a_failing_backup_is_given_up_when_its_step_fills_a_disk():

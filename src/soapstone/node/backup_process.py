@@ -5,8 +5,6 @@ The child ends at its next progress report once the agent has closed the socket 
 
 import os
 import threading
-import time
-from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -29,29 +27,15 @@ from soapstone.storage.errors import CorruptDataError
 from soapstone.transport.child_process import connect_to_parent
 from soapstone.transport.connection import Connection
 
-NICENESS = 19
-# A process that training leaves little CPU time has not hung. Polling for a reply takes less.
-CPU_CHECK_SECONDS = 1.0
-MIN_CPU_SECONDS = 0.002
 
-
-def run_task(
-    task: BackupTask,
-    record_progress: ProgressCallback,
-    lower_priority: Callable[[], None] = lambda: None,
-) -> None:
-    """Return once the backup of `task` is complete. One of several parts calls `lower_priority`."""
+def run_task(task: BackupTask, record_progress: ProgressCallback) -> None:
+    """Return once the backup of `task` is complete."""
     staging_directory = Path(task.staging_directory) if task.staging_directory else None
-    write_directory = partial(_write_directory, task, lower_priority)
+    write_directory = partial(_write_directory, task)
     publish_backup(task.request, staging_directory, write_directory, record_progress)
 
 
-def _write_directory(
-    task: BackupTask,
-    lower_priority: Callable[[], None],
-    directory: Path,
-    record_progress: ProgressCallback,
-) -> None:
+def _write_directory(task: BackupTask, directory: Path, record_progress: ProgressCallback) -> None:
     os.umask(0o077)  # Not earlier, since other users may share the directories above the job's.
     request = task.request
     writer = PartWriter(task, record_progress)
@@ -73,8 +57,6 @@ def _write_directory(
         scratch.mkdir()
 
         def write_part(index: int) -> str:
-            if len(writer.files) > 1:
-                lower_priority()  # The followers' threads have started, and keep theirs.
             return writer.write_part(index, scratch, content)
 
         content_name = os.path.relpath(content.resolve(), directory.parent.resolve())
@@ -96,7 +78,6 @@ def _follow_leader(task: BackupTask, content_name: str, link: "_AgentLink") -> N
             content = stack.enter_context(open_job_directory(path, may_create=False)) / content_name
             content.stat()  # A node without the shared file system must not take a part.
         scratch = content.parent if task.staging_directory else get_scratch_directory(content)
-        link.lower_priority()
         writer = PartWriter(task, link.record_progress)
         digest = ""
         while (index := link.call_agent(PartRequest(digest), int | None)) is not None:
@@ -109,7 +90,6 @@ class _AgentLink:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
         self._lock = threading.Lock()
-        self._has_low_priority = False
 
     def call_agent(self, message: object, reply_type: Any) -> Any:
         with self._lock:
@@ -123,33 +103,18 @@ class _AgentLink:
         with self._lock, suppress(OSError):
             self._connection.send(result)
 
-    def lower_priority(self) -> None:
-        """Let this thread and those that it starts yield the CPU to training."""
-        if not self._has_low_priority:
-            self._has_low_priority = True
-            threading.Thread(target=self._report_cpu_use, daemon=True).start()
-            os.nice(NICENESS)
-
-    def _report_cpu_use(self) -> None:
-        with suppress(OSError):
-            while True:
-                previous_seconds = time.process_time() - time.thread_time()
-                time.sleep(CPU_CHECK_SECONDS)
-                if time.process_time() - time.thread_time() - previous_seconds >= MIN_CPU_SECONDS:
-                    self.record_progress(0)
-
 
 def _serve_agent(connection: Connection) -> None:
     link = _AgentLink(connection)
     result: BackupReport | str = BackupReport()
     try:
-        task = connection.receive(BackupTask)
+        task = link.call_agent(None, BackupTask)
         restrict_process(task.data_roots)
         if task.layout is not None:
             _follow_leader(task, task.layout.content_name, link)
         else:
             if not task.request.is_check_only:
-                run_task(task, link.record_progress, link.lower_priority)
+                run_task(task, link.record_progress)
             result = inspect_destination(task.request, link.record_progress)
     except Exception as error:
         result = str(error) if isinstance(error, SoapstoneError) else repr(error)

@@ -17,6 +17,7 @@ from pathlib import Path
 from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.data.roots import get_process_roots, is_url
 from soapstone.node import backup_cleanup, backup_process
+from soapstone.node.background_process import BackgroundProcess
 from soapstone.node.backup_destination import BackupReport
 from soapstone.node.backup_messages import FollowerTask, PartLayout, PartRequest
 from soapstone.node.backup_parts import BackupTask
@@ -90,15 +91,22 @@ def _run_child(
         staging_directory = None
         if is_url(request.url):
             staging_directory = str(stack.enter_context(disk.create_temporary_directory()) / "step")
-        child = stack.enter_context(connect_to_child(backup_process.__name__))
+        background = BackgroundProcess()
+        on_start = background.lower_priority if request.has_low_priority else None
+        child = stack.enter_context(connect_to_child(backup_process.__name__, on_start))
         settings = (secret, disk.timeout_seconds, get_process_roots(), store.identity.name)
-        child.send(BackupTask(request, staging_directory, *settings, layout))
         while True:
             has_report = wait([child.socket], POLL_SECONDS)
             check_cancelled()
             if not has_report:
+                if background.has_computed():
+                    disk.transferred_bytes += 1
+                    handle_report(0)
                 continue
-            report = child.receive(int | str | PartRequest | BackupReport)
+            report = child.receive(int | str | PartRequest | BackupReport | None)
+            if report is None:  # The child has finished its imports, so this send cannot block.
+                child.send(BackupTask(request, staging_directory, *settings, layout))
+                continue
             if isinstance(report, BackupReport):
                 return report
             if isinstance(report, str):

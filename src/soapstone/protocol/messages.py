@@ -426,6 +426,8 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     writer_nodes: tuple[str, ...] = ()
     # The nodes that may write parts. The leader takes the first ones that it can use.
     followers: tuple[BackupFollower, ...] = ()
+    # True if its processes yield the CPU to training, from their start.
+    has_low_priority: bool = False
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from soapstone.transport.connection import Connection
@@ -12,8 +12,13 @@ EXIT_TIMEOUT_SECONDS = 2.0
 
 
 @contextmanager
-def connect_to_child(module_name: str) -> Iterator[Connection]:
-    """Run the module `module_name`. The exit closes the connection, and ends the child."""
+def connect_to_child(
+    module_name: str, on_start: Callable[[int], None] | None = None
+) -> Iterator[Connection]:
+    """Run the module `module_name`, and pass its process id to `on_start`.
+
+    The exit closes the connection, and ends the child.
+    """
     parent_socket, child_socket = socket.socketpair()
     with child_socket:
         command = [sys.executable, "-P", "-m", module_name]
@@ -21,6 +26,8 @@ def connect_to_child(module_name: str) -> Iterator[Connection]:
     with process:
         try:
             with parent_socket:
+                if on_start is not None:
+                    on_start(process.pid)
                 yield Connection(parent_socket)
         finally:
             with suppress(subprocess.TimeoutExpired):

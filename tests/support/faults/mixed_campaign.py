@@ -96,7 +96,9 @@ def install_features(environment):
     os.environ.update(environment)
     worker.count_commit_streams = lambda *_: STREAM_COUNT
     module_name = "tests.support.faults.small_backup_parts"
-    patches.wrap_function(backups, "connect_to_child", lambda original, _: original(module_name))
+    patches.wrap_function(
+        backups, "connect_to_child", lambda original, _, *rest: original(module_name, *rest)
+    )
 
     def write_or_fail(original, descriptor, *arguments):
         """Fail single writes, so that some streams of a step succeed."""

@@ -26,6 +26,7 @@ from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member, abbreviate_list
 from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.controller.records.digests import CommittedDigests
+from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
@@ -41,6 +42,8 @@ logger = logging.getLogger(__name__)
 MAX_RETRY_DOUBLINGS = 6
 # While a backup keeps its step, a job stores its latest step and the next one beside that.
 RESERVED_STEP_COUNT = 2
+# A smaller backup takes about a second of CPU time, which the lowest priority could make a minute.
+MIN_LOW_PRIORITY_BYTES = 1 << 28
 
 
 class Backups:
@@ -301,6 +304,7 @@ class Backups:
             timeout_seconds=timeout_seconds,
             is_check_only=self._is_check_only,
             writer_nodes=list_node_ids(writer.node.host, context.membership),
+            has_low_priority=self._estimate_state_bytes() >= MIN_LOW_PRIORITY_BYTES,
         )
         if not self._is_check_only:
             followers = select_followers(context.membership, target, message.source.stores.keys())
@@ -311,6 +315,13 @@ class Backups:
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
         self._active = (message.copy_id, transfer, pin)
         context.environment.send([target], message)
+
+    def _estimate_state_bytes(self) -> int:
+        """Return the size of one step, or 0 for a job that has no sizing and is not running."""
+        context = self._context
+        if (sizing := context.writer.desired.sizing) is not None:
+            return sizing.state_bytes
+        return sum(context.membership.step_bytes.get(context.job_id, {}).values()) // COPY_COUNT
 
     def _build_step_url(self, backup_url: str, step: int) -> str:
         return f"{backup_url}/{self._context.job_id}/step-{step}"
