@@ -12,11 +12,15 @@ import argparse
 import json
 import shutil
 import signal
-import statistics
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import psutil
 
 from benchmarks.loopback_cluster import LoopbackCluster, add_cluster_arguments
 from benchmarks.main_job import add_job_arguments, write_job
@@ -24,6 +28,15 @@ from tests.support.commands import wait_until
 
 TIMEOUT_SECONDS = 1800
 WARM_UP_STEP_COUNT = 2
+
+
+class CpuSample(NamedTuple):
+    """Elapsed `seconds`, and the CPU time of the agents with their stores, writers and workers."""
+
+    seconds: float
+    agent_seconds: float
+    writer_seconds: float
+    worker_seconds: float
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,14 +54,30 @@ def parse_arguments() -> argparse.Namespace:
     return options
 
 
-def watch_backups(cluster: LoopbackCluster, job_id: str) -> dict[int, tuple[float, float]]:
+def watch_backups(
+    cluster: LoopbackCluster, job_id: str, cpu_samples: list[CpuSample]
+) -> dict[int, tuple[float, float]]:
     """Return the Unix times between which each step was pending, once all has ended."""
     spans: dict[int, tuple[float, float]] = {}
+    agents = [psutil.Process(cluster.processes[name].pid) for name in cluster.node_names]
+
+    workers: dict[psutil.Process, float] = {}  # With the zygotes and the replayers.
 
     def has_ended() -> bool:
+        for worker in workers:
+            with suppress(psutil.NoSuchProcess):
+                workers[worker] = sum(worker.cpu_times()[:2])
+        times = [agent.cpu_times() for agent in agents]
+        agent_seconds = sum(item.user + item.system for item in times)
+        writer_seconds = sum(item.children_user + item.children_system for item in times)
+        cpu_samples.append(
+            CpuSample(time.time(), agent_seconds, writer_seconds, sum(workers.values()))
+        )
         status = cluster.get_json(f"/jobs/{job_id}")
         if status["state"] == "failed" or status["backup_error"]:
             raise RuntimeError(status["backup_error"] or status["reason"])
+        if not workers and status["step"] > 0:
+            workers.update({child: 0.0 for agent in agents for child in agent.children(True)})
         if (step := status["pending_backup_step"]) is not None:
             spans[step] = (spans.get(step, [time.time()])[0], time.time())
         time.sleep(0.03)
@@ -58,20 +87,34 @@ def watch_backups(cluster: LoopbackCluster, job_id: str) -> dict[int, tuple[floa
     return spans
 
 
-def measure_slowdown(rows: list[dict], spans: list[tuple[float, float]]) -> dict:
+def measure_slowdown(
+    rows: list[dict], spans: list[tuple[float, float]], cpu_samples: list[CpuSample]
+) -> dict:
     """Return the mean time of the steps that overlap `spans`, against that of the others."""
-    seconds: dict[bool, list[float]] = {False: [], True: []}
-    for row in rows[WARM_UP_STEP_COUNT:]:
+    times, *totals = np.array(cpu_samples).T
+    steps: dict[bool, list[list[float]]] = {False: [], True: []}
+    for row in rows[WARM_UP_STEP_COUNT:-1]:
         end = row["committed_at"]
-        overlaps = any(end > first and end - row["step_seconds"] < last for first, last in spans)
-        seconds[overlaps].append(row["step_seconds"])
-    normal, slowed = (statistics.mean(seconds[key]) for key in (False, True))
-    return {
-        "step": round(normal, 3),
-        "step_during_backup": round(slowed, 3),
-        "steps_during_backups": len(seconds[True]),
-        "slowdown": round(slowed / normal - 1, 4),
-        "backup_during_training": [round(last - first, 1) for first, last in spans],
+        start = end - row["step_seconds"]
+        overlaps = any(end > first and start < last for first, last in spans)
+        cpu_seconds = (np.ptp(np.interp([start, end], times, total)) for total in totals)
+        steps[overlaps].append([end - start, *cpu_seconds])
+    normal, slowed = (CpuSample(*np.mean(steps[key], axis=0)) for key in (False, True))
+    step_count = len(steps[True]) / len(spans)
+    # Other load on the machine changes the cores' speed, and with it all times of a step.
+    scale = slowed.worker_seconds / normal.worker_seconds
+    store_seconds = slowed.agent_seconds - scale * normal.agent_seconds
+    figures = {
+        "step": normal.seconds,
+        "step_during_backup": slowed.seconds,
+        "steps_during_backup": step_count,
+        "slowdown": slowed.seconds / normal.seconds - 1,
+        "slowdown_at_equal_worker_cpu": slowed.seconds / (scale * normal.seconds) - 1,
+        "store_cpu_per_backup": store_seconds * step_count,
+        "writer_cpu_per_backup": (slowed.writer_seconds - normal.writer_seconds) * step_count,
+    }
+    return {name: round(value, 3) for name, value in figures.items()} | {
+        "backup_during_training": [round(last - first, 1) for first, last in spans]
     }
 
 
@@ -97,15 +140,16 @@ def measure_backups(options: argparse.Namespace, cluster: LoopbackCluster) -> di
         settings = (f"backup_url={root}", f"backup_every={options.backup_every}")
         arguments += [f"--set=checkpoint.{setting}" for setting in settings]
     job_id = cluster.run_command("submit", job_path, *arguments)
-    spans = watch_backups(cluster, job_id)
+    cpu_samples: list[CpuSample] = []
+    spans = watch_backups(cluster, job_id, cpu_samples)
     result: dict = {"nodes": options.nodes, "backup": [], "restore": []}
     if options.backup_every:
         del spans[options.steps]
-        result |= measure_slowdown(cluster.get_history(job_id), list(spans.values()))
+        result |= measure_slowdown(cluster.get_history(job_id), list(spans.values()), cpu_samples)
     for index in range(options.rounds):
         shutil.rmtree(root, ignore_errors=True)
         cluster.run_command("update", job_id, f"--set=checkpoint.backup_url={root}/{index}")
-        ((first, last),) = watch_backups(cluster, job_id).values()
+        ((first, last),) = watch_backups(cluster, job_id, []).values()
         result["backup"].append(round(last - first, 2))
         backup = root / f"{index}/{job_id}/step-{options.steps}"
         restore_seconds = time_restore(cluster, job_path, backup, options.strategy)

@@ -54,11 +54,13 @@ def time_submissions(directory: Path, corpus_bytes: int) -> None:
         seconds = time.perf_counter() - start_time
         read_bytes = count_read_bytes() - start_bytes
         print(
-            f"user {index}: {seconds:.1f} s, {read_bytes / 1e6:.0f} MB read with Python's modules, "
-            f"{read_bytes / corpus_bytes:.2%} of the corpus",
+            f"user {index}: {seconds:.1f} s, {read_bytes / 1e6:.0f} MB read with pipes and "
+            f"Python's modules, {read_bytes / corpus_bytes:.2%} of the corpus",
             flush=True,
         )
         subprocess.check_output([*COMMAND, "cancel", output.strip()], env=environment)
+    entry_bytes = sum(path.stat().st_size for path in directory.glob("corpus/.soapstone/*"))
+    print(f"cache entries: {entry_bytes / 1e6:.1f} MB, {entry_bytes / corpus_bytes:.2%}")
 
 
 def main() -> None:
