@@ -43,3 +43,24 @@ That reduced 15 commits to 150 kB, of which 99 kB are the controller's restructu
 | `test_snapshot_restore.py` waits for the nodes (68504cb9) | **Weaker:** the first replies after the restore were no longer checked. They now are again, except that they may omit kept steps whose holders have not joined. |
 | Simulated commands are skipped while a job's list of files is unread | As the routes, which wait. Only schedules with long lists are affected. |
 | Two expected failures became passing tests; the other changes | Moves and renames |
+
+## Runs
+
+All used eight cores of a Zen 5 virtual machine whose other cores were busy, with default timeouts and seeds that no one had used.
+
+### Large jobs
+
+`python -m benchmarks.node_loss` kills nodes of `train` after step 2, deletes their directories, and compares each row with the reference's.
+
+| Commit | Job | Lost | Result |
+|---|---|---|---|
+| 95254ed6 | 1,000 nodes, a Llama of 0.3M parameters, batch 1,000 | 10, one after another within one recovery | All 7 steps equal the reference's; the last 5 ran on 987 nodes. None of 288 replies went back. |
+| 7e256882 | 1.1B in int8 on 4 nodes | 1 | The job paused with its reason: three nodes' shares of the disk were 0.7 GiB too small. |
+| 8c78468d | The same on 8 nodes | 1 | Steps 1 to 4 equal the reference's, 3 and 4 on 7 nodes. The run was stopped in step 5 of 5, because it had filled its 50 GB of disk. |
+
+### Directed checks
+
+| Commit | Check | Result |
+|---|---|---|
+| 57944700 | Jobs of 1,000 token files on real processes. After each of 20 failovers, another command or a lost disk was the first to need the unread list. | Equal digests, exports and backups; no traceback |
+| 5ddffd71 | `tokenize` reading ahead: 10 inputs in four formats, against the previous code, and with five kills | Equal bytes |
