@@ -273,6 +273,7 @@ def _add_strip(
             np.bool_(False),
             (start, end),
             (np.bool_(True), limit, group.bfloat16, tile_locks),
+            (np.int64(0), np.int64(0)),
         )
         headroom_mask |= chain_mask
         checksum += chain_checksum

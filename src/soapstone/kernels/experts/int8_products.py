@@ -25,7 +25,7 @@ from soapstone.kernels.experts.operands import (
     round_up,
 )
 from soapstone.kernels.experts.products import check_product
-from soapstone.kernels.fused_checksums import add_output_terms
+from soapstone.kernels.fused_checksums import add_output_checksum
 from soapstone.kernels.int8 import blocks
 from soapstone.kernels.int8.kernel import load_row_scales
 from soapstone.kernels.int8.layout import HEADER_BYTES, MAX_BLOCK_LENGTH
@@ -365,4 +365,4 @@ def _multiply_band(
                 step = _Step(left, right, next_right, length, sums, start > 0, row_words, terms)
                 addends = scratch + _SUMS if is_end and pair else 0
                 _run_step(step, output, entries, range(column, stop if is_end else column), addends)
-    add_output_terms(checksums, scratch, simd.load(np.int64, terms))
+    add_output_checksum(checksums, scratch, simd.sum_lanes(simd.load(np.int64, terms)))

@@ -321,6 +321,7 @@ def _multiply_band(
                 np.bool_(False),
                 (start, end),
                 (np.bool_(False), np.float64(0), bfloat16, np.int64(0)),
+                (np.int64(0), np.int64(0)),
             )
             for index in outputs:
                 result = scratch + _RESULT + (index - first) * _RESULT_STRIDE

@@ -10,7 +10,7 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.fused_checksums import add_output_terms
+from soapstone.kernels.fused_checksums import add_output_checksum
 from soapstone.kernels.int8 import layout
 from soapstone.kernels.int8.output import add_terms, write_row
 from soapstone.kernels.int8.quantize import locate_block, locate_panel, locate_scale
@@ -340,7 +340,7 @@ def _run_unit(
         _multiply_strip(product, steps, unit, stride, scratch, stacks, has_output, 0, False)
         if has_output:
             terms = simd.load(np.int64, scratch + _OUTPUT_TERMS)
-            add_output_terms(product.output_checksums, scratch, terms)
+            add_output_checksum(product.output_checksums, scratch, simd.sum_lanes(terms))
         return 0, state
     _multiply_strip(
         product, steps, unit, stride, scratch, stacks, has_output, work.tile_locks, True

@@ -10,7 +10,6 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
-from soapstone.kernels.fused_checksums import add_block_checksums
 from soapstone.kernels.jit.compiler import inline_function, native_function
 from soapstone.kernels.matmul import partition, schedule
 from soapstone.kernels.matmul.packing import Block
@@ -101,16 +100,6 @@ def get_empty_block() -> Block:
 def count_panels(block: Block) -> int:
     """Return the number of panels of the right operand's `block`."""
     return (block.index_count + TILE_COLUMNS - 1) // TILE_COLUMNS
-
-
-@inline_function
-def add_unit_checksums(checksums: Any, scratch: int, unit: WorkUnit) -> None:
-    """Add the terms of the output that `unit` has written to the claimed `checksums`."""
-    rows = range(unit.left.first_index, unit.left.first_index + unit.left.index_count)
-    offsets = range(
-        4 * unit.right.first_index, 4 * (unit.right.first_index + unit.right.index_count)
-    )
-    add_block_checksums(checksums, scratch, rows, offsets)
 
 
 @native_function

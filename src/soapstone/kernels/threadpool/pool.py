@@ -335,7 +335,9 @@ class Kernel:
 
     def run(self, item_count: int, *arguments: Any) -> int:
         """Run items 0 to `item_count` - 1 on the pool; return the bitwise OR of their results."""
-        pool = get_pool() if item_count > 1 else _state.get_serial_pool()
+        # A stream would finish all earlier launches before it runs one on another pool.
+        is_shared = item_count > 1 or hasattr(_state.local, "launches")
+        pool = get_pool() if is_shared else _state.get_serial_pool()
         return self.run_on(pool, item_count, arguments)
 
     def run_in_order(self, item_count: int, *arguments: Any) -> int:
