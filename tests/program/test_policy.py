@@ -174,6 +174,34 @@ def test_lanes_that_share_the_cores_do_not_change_the_measured_speed():
             assert speeds.groups[0,].slowdown == pytest.approx(1)
 
 
+def test_only_a_nodes_final_weight_gradients_run_jointly():
+    phases = (FORWARD, INPUT_GRADIENT, WEIGHT_GRADIENT, WEIGHT_GRADIENT)
+    pieces = [PieceShape(phase, 0.25, 0) for phase in phases]
+    queue = []
+    policy = NodePolicy(
+        [StageShape([(0,)], pieces, {}, (), max_final_joint_count=8)],
+        Schedule(4, ((3,),), ((1.0,),)),
+        {(0,): 1},
+        {0: 0},
+        range(4),
+        Speeds(),
+        lambda _, message: queue.append(message),
+        lambda _, command: queue.append(command),
+    )
+    policy.dispatch(0.0)
+    runs = []
+    while queue:
+        if isinstance(item := queue.pop(0), RunPiece):
+            runs.append((item.piece, item.micro_batches))
+            queue.append(PieceEnd(0, item.lane, False))
+            queue += [SlotRelease(0, number, 1) for number in item.micro_batches if item.piece == 3]
+        elif not isinstance(item, (OpenSlot, CloseStage)):
+            policy.handle_message(item, 0.0)
+            policy.dispatch(0.0)
+    assert runs[-2:] == [(2, [2, 3]), (3, [1, 2, 3])]
+    assert all(len(micro_batches) == 1 for _, micro_batches in runs[:-2])
+
+
 def test_input_gradients_do_not_starve_a_ready_forward_task():
     phases = (FORWARD, INPUT_GRADIENT)
     cluster = PolicyCluster([[(0,)], [(1,)]], ((30,), (30,)), phases=phases, get_delay=lambda: 1.1)

@@ -170,7 +170,7 @@ class _Group:
         self._share_seconds(now)
         lane = self._free_lanes.pop()
         self._lane_seconds[lane] = 0.0
-        self._running[lane] = units = replica.start_piece()
+        self._running[lane] = units = replica.start_piece(self.replicas.values())
         self._is_report_due |= not units[0].piece
         micro_batches = [unit.micro_batch for unit in units]
         command = RunPiece(replica.stage, micro_batches, units[0].piece, lane)

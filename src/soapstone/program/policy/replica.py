@@ -1,7 +1,7 @@
 """A leader's record of one replica: its slots, and the micro-batches that have a piece ready."""
 
 import heapq
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from soapstone.program.policy.messages import (
     Assignment,
@@ -143,8 +143,18 @@ class StageReplica:
         direction = 1 if is_forward else -1
         return priority, has_free_slot, direction * self._first_stage, -direction * self.stage
 
-    def start_piece(self) -> list[Unit]:
-        """Return the micro-batch of the best ready piece, and those that run it jointly."""
+    def has_only_weight_gradients(self) -> bool:
+        """Return whether all remaining pieces of the batch in this stage are weight gradients."""
+        return self._is_closed and all(
+            unit.piece == len(unit.pieces) or unit.pieces[unit.piece].phase == Phase.WEIGHT_GRADIENT
+            for unit in self._units.values()
+        )
+
+    def start_piece(self, group: Iterable["StageReplica"]) -> list[Unit]:
+        """Return the micro-batch of the best ready piece, and those that run it jointly.
+
+        `group` has the replicas of all stages that run on the same nodes.
+        """
         phase = self._choose_phase()
         assert phase is not None
         ready = self._ready[phase]
@@ -159,7 +169,12 @@ class StageReplica:
             # The last stage's input gradients only follow its own forward tasks.
             is_last_stage = self.stage == len(self._shapes) - 1
             self._is_forward_due = phase == Phase.INPUT_GRADIENT and not is_last_stage
-        max_count = self._shapes[self.stage].max_joint_count
+        shape = self._shapes[self.stage]
+        max_count = shape.max_joint_count
+        if shape.max_final_joint_count > max_count and all(
+            replica.has_only_weight_gradients() for replica in group
+        ):
+            max_count = shape.max_final_joint_count
         if phase == Phase.WEIGHT_GRADIENT and max_count > 1:
             others = [self._units[number] for _, number in sorted(ready)]
             units += [

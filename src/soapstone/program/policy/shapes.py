@@ -24,7 +24,8 @@ class StageShape(NamedTuple):
     """The nodes of a stage, and the pieces of a whole micro-batch and of each sliced variant.
 
     `gradient_targets` are the earlier stages to which it sends gradients. A weight-gradient piece
-    runs on up to `max_joint_count` micro-batches at once.
+    runs on up to `max_joint_count` micro-batches at once, and on up to `max_final_joint_count` when
+    its node has no other kind of piece left. The node's threads are idle between two pieces.
     """
 
     replicas: Sequence[tuple[int, ...]]
@@ -32,6 +33,7 @@ class StageShape(NamedTuple):
     sliced_pieces: Mapping[Slicing, Sequence[PieceShape]]
     gradient_targets: Sequence[int]
     max_joint_count: int = 1
+    max_final_joint_count: int = 1
 
     @property
     def router_node(self) -> int:
@@ -64,7 +66,9 @@ def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
         deferred = (item for t in templates for item in t.phases[Phase.WEIGHT_GRADIENT])
         is_joint = any(type(item) is Compute and item.work.run_many for item in deferred)
         joint_count = MAX_JOINT_COUNT if is_joint else 1
-        shapes.append(StageShape(stage.replicas, whole, sliced, targets, joint_count))
+        # The pieces of several ranks overlap their transfers in separate lanes instead.
+        final_count = MAX_JOINT_COUNT if stage.width == 1 else joint_count
+        shapes.append(StageShape(stage.replicas, whole, sliced, targets, joint_count, final_count))
     return shapes
 
 
