@@ -134,3 +134,11 @@ def test_recorded_jobs_run_only_when_their_launches_are_called(thread_count):
     assert [launch() for launch in launches] == [True, True, False]
     assert visits[:, 0].tolist() == [2, 1, 1, 1]
     assert count_visits.run(4, visits, 2)
+
+
+def test_a_recorded_job_of_one_item_stays_on_the_shared_pool():
+    """On another pool, a stream would first wait for all earlier jobs."""
+    pool.start_threads(3)
+    with pool.record_launches() as launches:
+        count_visits.run(1, np.zeros((1, 1), np.int64), 2)
+    assert launches[0].pool is pool.get_pool()

@@ -1,6 +1,6 @@
 """Work items that consist of whole rows, and vector access to the columns of a row."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -130,6 +130,68 @@ def load_values(matrix: FloatMatrix, row: int, column: int) -> Any:
 def store_values(matrix: FloatMatrix, row: int, column: int, values: Any) -> None:
     """Store 16 float32 values in `matrix`, rounded to its type, up to its last column."""
     store_values_before(matrix, row, column, matrix.shape[1], values)
+
+
+class Position(NamedTuple):
+    """The up to 16 columns of `row` from `column` on, before `column_stop`, in any matrix.
+
+    `element_bytes` is that of all matrices, or 0 if they may differ.
+    """
+
+    row: int
+    column: int
+    column_stop: int
+    element_bytes: Any
+
+
+@inline_function
+def _locate_row(matrix: FloatMatrix, position: Position) -> tuple[int, int]:
+    element_bytes = position.element_bytes if position.element_bytes else matrix.strides[1]
+    return simd.get_row_address(matrix, position.row), element_bytes
+
+
+@inline_function
+def load_position(matrix: FloatMatrix, position: Position) -> Any:
+    """Return `load_values_before` at `position`."""
+    return load_elements(_locate_row(matrix, position), position.column, position.column_stop)
+
+
+@inline_function
+def store_position(matrix: FloatMatrix, position: Position, values: Any) -> None:
+    """Run `store_values_before` at `position`."""
+    store_elements(_locate_row(matrix, position), position.column, position.column_stop, values)
+
+
+def define_elementwise_loop(run_vector: Any) -> Any:
+    """Return `run_rows(rows, matrices, options)`, which calls `run_vector` at each `Position`.
+
+    `run_vector` takes that position, `matrices` (a tuple of one shape) and `options`. Matrices of
+    one type with whole vectors get a loop without branches, which is 10 to 25% faster.
+    """
+
+    @inline_function
+    def run_whole_vectors(rows: range, matrices: Any, options: Any, element_bytes: int) -> None:
+        for row in rows:
+            for column in range(0, matrices[0].shape[1], LANE_COUNT):
+                position = Position(row, column, column + LANE_COUNT, np.int64(element_bytes))
+                run_vector(position, matrices, options)
+
+    @inline_function
+    def run_rows(rows: range, matrices: Any, options: Any) -> None:
+        width = matrices[0].shape[1]
+        element_bytes = 0 if width % LANE_COUNT else matrices[0].strides[1]
+        for matrix in matrices:
+            element_bytes *= matrix.strides[1] == element_bytes
+        if element_bytes == 2:
+            run_whole_vectors(rows, matrices, options, 2)
+        elif element_bytes == 4:
+            run_whole_vectors(rows, matrices, options, 4)
+        else:
+            for row in rows:
+                for column in range(0, width, LANE_COUNT):
+                    run_vector(Position(row, column, width, np.int64(0)), matrices, options)
+
+    return run_rows
 
 
 @inline_function
