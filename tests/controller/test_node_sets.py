@@ -34,7 +34,7 @@ def test_a_job_is_sized_on_a_smaller_node_if_the_largest_lacks_disk():
 
 
 def test_a_job_is_refused_if_only_its_estimate_fits(monkeypatch):
-    monkeypatch.setattr(FitCheck, "candidate", Mock(estimate=Mock(step_seconds=1.0)))
+    monkeypatch.setattr(FitCheck, "candidates", [Mock(estimate=Mock(step_seconds=1.0))])
     job = describe_job(512, 3, sequence_length=16384)
     cluster = describe_cluster(2, memory_bytes=420 * MIB)
     with pytest.raises(InputError, match="does not fit on 2 nodes"):
@@ -81,11 +81,11 @@ def test_the_smallest_node_count_is_found_without_a_search(monkeypatch):
 
 def test_sizing_builds_one_graph_and_estimates_each_node_count_once(monkeypatch):
     build_graph = Mock(wraps=problem.build_graph)
-    estimate_best = Mock(wraps=fit_check.estimate_best)
+    list_quick_candidates = Mock(wraps=fit_check.list_quick_candidates)
     monkeypatch.setattr(problem, "build_graph", build_graph)
-    monkeypatch.setattr(fit_check, "estimate_best", estimate_best)
+    monkeypatch.setattr(fit_check, "list_quick_candidates", list_quick_candidates)
     size_job(Specification(describe_job(512, 3)), describe_cluster(8, memory_bytes=400 * MIB))
-    node_counts = [len(call.args[0].hardware) for call in estimate_best.call_args_list]
+    node_counts = [len(call.args[0].hardware) for call in list_quick_candidates.call_args_list]
     assert len(node_counts) == len(set(node_counts)) > 1
     assert build_graph.call_count == 1
 

@@ -89,7 +89,7 @@ def test_a_sample_of_millions_of_tokens_is_refused_without_estimates(monkeypatch
     def fail_enumeration(problem, name):
         raise AssertionError("strategies are estimated for a sample that fits no node")
 
-    monkeypatch.setattr("soapstone.planner.fit_check.estimate_best", fail_enumeration)
+    monkeypatch.setattr("soapstone.planner.fit_check.list_quick_candidates", fail_enumeration)
     with pytest.raises(InputError, match="does not fit"):
         check_fit(describe_job(sequence_length=1 << 24), describe_cluster(4))
 

@@ -90,3 +90,16 @@ def test_repairs_of_a_searched_plan_inherit_its_correction_of_the_estimate():
     for _ in range(2):
         plan = plan_job(job, cluster, previous=plan)
         assert plan.predicted.step_seconds == pytest.approx(searched.predicted.step_seconds)
+
+
+def test_a_repair_keeps_the_slices_of_a_pipeline_with_scarce_slots():
+    job = describe_job(256, 2, batch_size=24)
+    plan = build_two_groups(job, describe_cluster(8), 4)
+    stages = tuple(replace(stage, defer_weight_gradients=True) for stage in plan.strategy.stages)
+    plan = build_plan(job, describe_cluster(8), replace(plan.strategy, stages=stages))
+    schedule = replace(plan.schedule, sliced_count=24, backward_sliced_count=24)
+    counts = [
+        plan_job(job, describe_cluster(7), previous=previous).schedule.backward_sliced_count
+        for previous in (plan, replace(plan, schedule=schedule))
+    ]
+    assert counts == [0, 24]

@@ -85,6 +85,19 @@ def test_a_pipeline_of_single_nodes_is_a_seed_with_fewer_samples_than_nodes():
     assert (1, 9) in {(shape.width, shape.group_count) for shape in seeds}
 
 
+def test_a_stage_for_each_layer_is_a_seed_of_two_widths():
+    problem = Problem(describe_job(layer_count=9), describe_cluster(24))
+    seeds = Space(problem, "search", 24).list_seeds()
+    assert {shape.width for shape in seeds if shape.group_count == 11} == {1, 2}
+
+
+def test_recomputation_without_deferral_is_a_neighbor_if_memory_is_scarce():
+    problem = Problem(describe_job(), describe_cluster(4))
+    shape = Shape(1, 256, 4, 4, 4, is_deferred=True)
+    expected = shape._replace(recomputation=RecomputationScope.BLOCKS, is_deferred=False)
+    assert expected in Space(problem, "search", 4).list_neighbors(shape, saves_memory=True)
+
+
 def test_a_fast_rank_gets_more_shards_of_a_single_sample():
     job = describe_job(2048, 2, sequence_length=512, batch_size=1)
     cluster = describe_cluster(3, gflops_per_core=[120.0, 60.0, 60.0])
@@ -179,7 +192,7 @@ def test_groups_mix_slow_and_fast_nodes_if_their_speeds_are_uncertain(speed_devi
     speeds = [100.0 + 2 * node for node in range(16)]
     cluster = describe_cluster(16, gflops_per_core=speeds, speed_deviation=speed_deviation)
     builder = LayoutBuilder(problem := Problem(describe_job(), cluster))
-    layout = builder.build_layout(Shape(1, problem.job.max_sample_tokens, 16, 4, 4, sizing="even"))
+    layout = builder.build_layout(Shape(1, problem.job.max_sample_tokens, 16, 4, 4, sizing="equal"))
     sums = [sum(speeds[node] for node in group.nodes) for group in layout.list_groups()]
     assert max_ratio - 0.05 <= max(sums) / min(sums) < max_ratio
 

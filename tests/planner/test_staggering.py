@@ -2,12 +2,14 @@
 
 import copy
 from collections import defaultdict
+from unittest.mock import Mock
 
 import pytest
 
 from soapstone.planner.assembly import Assembler
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.problem import Problem
+from soapstone.planner.search import finalists
 from soapstone.planner.search.staggering import iterate_regular_pipelines
 from soapstone.planner.simulator.step import simulate_step
 from soapstone.program.checker import check_strategy
@@ -85,3 +87,13 @@ def test_overlapping_groups_pass_the_work_of_a_slow_node_on_to_other_stages():
 def test_three_nodes_have_no_regular_pipeline_for_one_layer_and_a_large_head():
     problem = Problem(describe_job(layer_count=1), describe_cluster(3))
     assert not list(iterate_regular_pipelines(problem, build_groups(problem, 2)))
+
+
+def test_a_memory_bound_pipeline_is_also_simulated_with_all_micro_batches_in_slices(monkeypatch):
+    simulate_strategy = Mock(wraps=finalists.simulate_strategy)
+    monkeypatch.setattr(finalists, "simulate_strategy", simulate_strategy)
+    job = describe_job(256, 4, sequence_length=1024, batch_size=16, vocabulary_size=1024)
+    problem = Problem(job, describe_cluster(8, memory_bytes=400 << 20, network_gbit_s=1.0))
+    finalists.search_strategy(problem, seconds=1.5)
+    slices = [call.args[-1] for call in simulate_strategy.call_args_list if call.args[-1]]
+    assert slices and all(s.backward_sliced_count == s.micro_batch_count for s in slices)

@@ -2,12 +2,13 @@
 
 from contextlib import suppress
 from functools import cached_property
+from math import inf
 
 from soapstone.planner.assembly import Assembler
 from soapstone.planner.constraints import check_constraints
 from soapstone.planner.memory.fit import check_totals
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.candidates import Candidate, estimate_best
+from soapstone.planner.search.candidates import Candidate, list_quick_candidates
 from soapstone.planner.search.finalists import search_strategy
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import PlanConstraints
@@ -15,26 +16,31 @@ from soapstone.spec.plan import StrategyName
 
 
 class FitCheck:
-    """Estimates and confirms that a plan of the strategy `name` fits `problem`."""
+    """Estimates and confirms that a plan of the strategy `name` fits `problem`.
 
-    def __init__(self, problem: Problem, name: StrategyName) -> None:
+    The search for an estimate that fits ends after `max_seconds`.
+    """
+
+    def __init__(self, problem: Problem, name: StrategyName, max_seconds: float = inf) -> None:
+        self._max_seconds = max_seconds
         self._problem = problem
         self._name = name
 
     @cached_property
-    def candidate(self) -> Candidate | None:
-        """The best of a few regular layouts, or None if no estimate fits."""
+    def candidates(self) -> list[Candidate]:
+        """A few regular layouts whose estimates fit, best first."""
         with suppress(InputError):
             check_totals(self._problem)
-            best = estimate_best(self._problem, "search" if self._name == "random" else self._name)
-            return best if best and best.estimate.memory_ratio <= 1 else None
-        return None
+            name = "search" if self._name == "random" else self._name
+            ranked = list_quick_candidates(self._problem, name, self._max_seconds)
+            return [candidate for candidate in ranked if candidate.estimate.memory_ratio <= 1]
+        return []
 
     def confirm_fit(self, is_quick: bool = False) -> None:
         """Raise the InputError that `plan_job` would raise. The search ends with its first plan.
 
-        If the check `is_quick`, a job without constraints must fit in `candidate`. A search that
-        finds no plan takes minutes for a large model.
+        If the check `is_quick`, a job without constraints must fit in one of `candidates`. A search
+        that finds no plan takes minutes for a large model.
         """
         problem = self._problem
         job = problem.job
@@ -51,7 +57,11 @@ class FitCheck:
         check_constraints(job, problem.graph, strategy)
 
     def _assemble_candidate(self) -> None:
-        if self.candidate is None:
-            raise InputError("no regular layout fits")
-        strategy = self.candidate.layout.build_strategy(self._problem.hardware)
-        Assembler(self._problem, strategy).assemble({}, 1)
+        """Raise InputError unless the best candidate fits, or the one with the least memory."""
+        problem = self._problem
+        by_memory = sorted(self.candidates, key=lambda candidate: candidate.estimate.memory_ratio)
+        for layout in dict.fromkeys(c.layout for c in self.candidates[:1] + by_memory[:1]):
+            with suppress(InputError):
+                Assembler(problem, layout.build_strategy(problem.hardware)).assemble({}, 1)
+                return
+        raise InputError("no regular layout fits")

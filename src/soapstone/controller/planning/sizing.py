@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from contextlib import suppress
 from functools import cache, partial
+from math import inf
 
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import (
@@ -28,6 +29,8 @@ from soapstone.spec.plan import StrategyName
 MIN_DOUBLING_SPEEDUP = 1.25
 # Below this speedup, two jobs end sooner side by side than one after the other.
 EFFICIENT_DOUBLING_SPEEDUP = 1.8
+# A node count between two powers of two counts as too small if this search finds no layout.
+MAX_BISECTION_STEP_SECONDS = 1.0
 
 
 @pause_collector()
@@ -92,12 +95,14 @@ def _find_node_range(
 
     @cache
     def get_check(count: int) -> FitCheck:
-        return FitCheck(Problem(job, cluster.select_nodes(nodes[:count]), similar=whole), strategy)
+        problem = Problem(job, cluster.select_nodes(nodes[:count]), similar=whole)
+        is_bisecting = count not in list_node_counts(len(nodes))
+        return FitCheck(problem, strategy, MAX_BISECTION_STEP_SECONDS if is_bisecting else inf)
 
     def estimate_seconds(count: int) -> float | None:
         """Return the step time on `count` nodes, or None if no regular plan fits."""
-        candidate = get_check(count).candidate
-        return candidate.estimate.step_seconds if candidate else None
+        candidates = get_check(count).candidates
+        return candidates[0].estimate.step_seconds if candidates else None
 
     @cache
     def is_fitting(count: int) -> bool:

@@ -94,6 +94,7 @@ class _Estimator:
         self._slicing = self._choose_slicing()
         if any(self._slicing[0][1:]):
             loads.slot_bytes *= _SLICED_SLOT_RATIO
+            loads.transfer_seconds /= self._slicing[1]
         self._work_seconds = self._shares * loads.busy_seconds.sum(axis=0)
 
     def estimate_step(self) -> Estimate:

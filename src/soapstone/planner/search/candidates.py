@@ -3,8 +3,9 @@
 from bisect import insort
 from collections import defaultdict
 from itertools import pairwise
-from math import exp, log, sqrt
+from math import exp, inf, log, sqrt
 from random import Random
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -78,6 +79,7 @@ class Explorer:
         self._seeds = self._space.list_seeds()
         self._tried_shapes: set[Shape] = set()
         self._parents: dict[Kind, list[Candidate]] = defaultdict(list)
+        self._parent_keys: set[tuple[float, float]] = set()
         self._kind_efforts: dict[Kind, float] = defaultdict(lambda: _FIRST_TURN_SECONDS)
         self._neighbors: dict[Shape, list[Shape]] = {}
         self._leaders: dict[Family, Candidate] = {}
@@ -95,13 +97,13 @@ class Explorer:
     def explore(self, effort: float) -> bool:
         """Return whether candidates were added until there is one and `effort` is spent.
 
-        The walk gets a quarter of the effort, and all of it once the descent has ended.
+        The walk gets an eighth of the effort, and all of it once the descent has ended.
         """
         count = len(self.candidates)
         while self.effort < effort or not self.candidates:
             if self._seeds:
                 self._add_shape(self._seeds.pop(0))
-            elif 4 * self._walk_effort < self.effort:
+            elif 8 * self._walk_effort < self.effort:
                 if not (self._extend_walk() or self._extend_descent()):
                     break
             elif not (self._extend_descent() or self._extend_walk()):
@@ -179,6 +181,7 @@ class Explorer:
             + log(task_count) / 8
             + (residency < Residency.BOTH)
             + is_recomputing / 2
+            + (len(groups) > 1) * fmean(not stage.is_deferred for stage in stages)
         )
         if loss_count := problem.losses_per_second * estimate.step_seconds:
             replicas = [stage.group.replicas for stage in layout.list_stages()[0]]
@@ -194,6 +197,8 @@ class Explorer:
             *flags,
             middle.style.recomputation / 4,
             middle.is_deferred / 4,
+            # The walk selects errors of the estimator, which the layout of its shape does not have.
+            bool(regular_seconds) / 2,
         )
         key = (round(log(estimate.step_seconds), 4), round(estimate.memory_ratio, 2))
         candidate = Candidate(
@@ -248,6 +253,9 @@ class Explorer:
         ):
             layout = self.builder.build_layout(shape, best.estimate.idle_fractions)
             best = min(best, (layout and self.add_layout(layout, shape)) or best, key=self.get_cost)
+        if best.key in self._parent_keys:  # Its change had no effect, so its neighbors are known.
+            return
+        self._parent_keys.add(best.key)
         kind = (
             shape.width,
             shape.group_count > 1,
@@ -290,13 +298,23 @@ class Explorer:
 
 
 def estimate_best(problem: Problem, name: SearchName) -> Candidate | None:
-    """Return the best of the first few regular layouts, for a caller whose user waits."""
+    """Return the first of `list_quick_candidates`, if there is one."""
+    return next(iter(list_quick_candidates(problem, name)), None)
+
+
+def list_quick_candidates(
+    problem: Problem, name: SearchName, max_seconds: float = inf
+) -> list[Candidate]:
+    """Return the first few regular layouts, best first, for a caller whose user waits.
+
+    While none fits, the search continues for 50 times as long, or until `max_seconds`.
+    """
     explorer = Explorer(problem, name)
     explorer.has_walk = False
     explorer.explore(0)
     seconds = explorer.effort + _QUICK_SECONDS_PER_NODE * (len(problem.hardware) + 20)
     explorer.explore(seconds)
     while (ranked := explorer.list_ranked()) and ranked[0].estimate.memory_ratio > 1:
-        if not explorer.explore(min(2 * explorer.effort, 50 * seconds)):
+        if not explorer.explore(min(2 * explorer.effort, 50 * seconds, max_seconds)):
             break
-    return next(iter(ranked), None)
+    return ranked

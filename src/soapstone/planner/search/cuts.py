@@ -94,9 +94,11 @@ class _Cutter:
             share = group.get_makespan(count * lap_counts[group]) / lap_counts[group]
             share /= work_fractions[numbers[group]]
             weights = prefix[:, Column.WEIGHT_ELEMENTS]
-            seconds = (
-                prefix[:, :3].sum(axis=1)
-                + prefix[:, 3:6] @ group.transfer_seconds * group.mean_speed
+            seconds = prefix[:, :6] @ (
+                1,
+                1,
+                1,
+                *np.multiply(group.transfer_seconds, group.mean_speed),
             )
             # A node also exchanges, updates and stores its stage's parameters.
             element_bytes = sum(problem.get_format(True, flag)[0] for flag in (False, True))

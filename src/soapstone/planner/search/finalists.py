@@ -38,8 +38,6 @@ _MAX_COST_RATIO = 1.3
 
 _MAX_FAILURE_COUNT = 6
 _NEIGHBOR_COUNT = 20
-_MAX_REGULAR_TASK_COUNT = 30_000
-"""Longer regular pipelines are simulated only if slots are scarce, where estimates err most."""
 
 
 class Finalist(NamedTuple):
@@ -230,7 +228,8 @@ class _Search:
         # The best of many other finalists has partly been lucky with the assumed speeds.
         penalty = candidate.penalty - problem.hardware.speed_deviation / 6
         is_memory_bound = candidate.estimate.is_memory_bound
-        max_task_count = inf if is_memory_bound else _MAX_REGULAR_TASK_COUNT
+        # Long simulations pay only if slots are scarce, where estimates err most.
+        max_effort = MAX_DEFAULT_SEARCH_SECONDS / (2 if is_memory_bound else 10)
         for pipeline in iterate_regular_pipelines(problem, strategy, is_memory_bound):
             groups = {stage.replicas for stage in pipeline.stages}
             variants: list[tuple[Schedule | None, int]] = [(None, candidate.estimate.slice_count)]
@@ -244,9 +243,9 @@ class _Search:
                 task_count = (len(Phase) * count + added_count) * len(pipeline.stages)
                 task_count //= get_fold_factor(problem.hardware, groups, task_count)
                 resized = candidate._replace(task_count=task_count, penalty=penalty)
-                if task_count > max_task_count:
+                if (effort := get_effort(problem, resized)) > max_effort:
                     continue
-                if self._explorer.effort + self._effort + get_effort(problem, resized) > seconds:
+                if self._explorer.effort + self._effort + effort > seconds:
                     return False
                 self._simulate_candidate(resized, pipeline, schedule)
         return True

@@ -24,8 +24,8 @@ from soapstone.spec.plan import ExchangeName, Phase
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 """Its multiples modulo 1 spread most evenly."""
 
-Sizing = Literal["even", "equal", "racks", "loads"]
-"""Groups differ by one replica, leave the remainder idle, end with racks or follow their work."""
+Sizing = Literal["equal", "racks", "loads"]
+"""Groups are equal and leave the remainder idle, end with racks, or follow their work."""
 
 
 class Shape(NamedTuple):

@@ -43,7 +43,7 @@ class Space:
         self._node_counts = sorted({*list_node_counts(node_count), *steps})
 
     def list_seeds(self) -> list[Shape]:
-        """Return ladders of group counts, for the widths from which all nodes have work."""
+        """Return ladders of group counts, for the least width and two that give all nodes work."""
         name = self._name
         node_count = self._node_count
         tokens = self._budgets[0]
@@ -69,13 +69,15 @@ class Space:
             changes.append({"width": widths[1], "tokens": tokens, "style": MAX_STYLE_COUNT - 1})
         divisors = [n for n in range(1, self._layer_count) if self._layer_count % n == 0]
         layer_counts = [self._layer_count + 2] * (name == "search")  # With the embedding and head.
-        for width in widths * (name in ("search", "3d")):
+        for width in {"search": [*widths, self._widths[0]], "3d": widths}.get(name, []):
             counts = list_node_counts(min(node_count // width, MAX_GROUP_COUNT))
             for count in sorted({*counts, *divisors, *layer_counts}):
                 grids = self._list_grids(count, [1, 3] if name == "search" else [1])
-                changes += [grid | {"width": width} for grid in grids]
-        if name == "search" and 1 < least_width < node_count:  # A deep pipeline uses all nodes too.
-            changes.append({"group_count": node_count, "stage_count": node_count})
+                is_even = node_count // width % count == 0
+                for grid in grids * (width in widths or count >= least_width):
+                    # With laps, the cuts can balance equal groups.
+                    sizing = "equal" if is_even and grid["stage_count"] > count else first.sizing
+                    changes.append(grid | {"width": width, "sizing": sizing})
         return self._select_valid(first._replace(is_deferred=name == "search"), changes)
 
     def list_neighbors(self, shape: Shape, saves_memory: bool) -> list[Shape]:
@@ -144,7 +146,7 @@ class Space:
         yield from ({"exchange": name} for name in list_exchange_names(self._problem.hardware))
         yield from ({"residency": r} for r in Residency if saves_memory or r > shape.residency)
         yield from ({"balance": shape.balance._replace(growth=n)} for n in (1.0, 1.5, 2.5))
-        yield from ({"balance": shape.balance._replace(link_weight=n)} for n in (0.0, 0.1, 1.0))
+        yield from ({"balance": shape.balance._replace(link_weight=n)} for n in (0.1, 1.0))
         if shape.width > 1:
             yield {"lane_count": 3 - shape.lane_count}
             yield from ({"style": index} for index in range(MAX_STYLE_COUNT))
