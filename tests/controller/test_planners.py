@@ -7,8 +7,10 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanFailure, PlanRequest
+from soapstone.controller.planning.planner_process import answer_request
 from soapstone.controller.planning.planners import COMMAND, PlannerPool, Planners
 from soapstone.models.build import build_graph
 from soapstone.protocol.api import Planning, Specification
@@ -17,6 +19,7 @@ from soapstone.protocol.encoding import (
     decompress_broadcast,
 )
 from soapstone.protocol.ranges import iterate_chunks
+from soapstone.protocol.speed import Speed
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.plan import Plan
 from soapstone.transport.frames import encode_frame
@@ -169,3 +172,15 @@ def test_slow_first_plans_leave_a_planner_to_a_repair(monkeypatch):
 
     monkeypatch.setattr(PlannerPool, "plan", answer_only_repairs)
     assert asyncio.run(request_repair()) == b"plan"
+
+
+def test_an_eviction_is_compared_with_the_running_plan_at_the_measured_speeds(job):
+    running = answer_request(build_request(job, "abc", Planning("data")))
+    request = build_request(job, "abc", Planning(), running.plan)
+    request = replace(request, running=running.plan, speeds={"a": Speed(cpu=0.01)})
+    without_slow, without_fast = (
+        answer_request(replace(request, omitted_nodes=(name,))) for name in "ab"
+    )
+    assert (without_slow.nodes, without_fast.nodes) == (("b", "c"), ("a", "c"))
+    assert without_slow.running_step_seconds == without_fast.running_step_seconds
+    assert 10 * without_slow.step_seconds < without_fast.step_seconds

@@ -9,6 +9,7 @@ from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.stragglers import adaptation
 from soapstone.protocol import messages
 from soapstone.spec.job import Resources
+from tests.support.simulation import training
 from tests.support.simulation.jobs import start_job
 from tests.support.simulation.schedules import Schedule
 from tests.support.simulation.world import World
@@ -140,7 +141,7 @@ def test_a_slow_cpu_that_delays_a_step_is_left_out_of_the_next_one_without_a_sea
 
 @pytest.mark.parametrize(
     ("busy_seconds", "slow_seconds", "min_nodes"),
-    [([1, 1, 10, 1], 25, 4), ([1, 1, 10, 1], 10, 1), ([1, 1, 2, 1], 25, 1), ([9] * 4, 25, 1)],
+    [([1, 1, 10, 1], 25, 4), ([1, 1, 10, 1], 3, 1), ([1, 1, 2, 1], 25, 1), ([9] * 4, 25, 1)],
     ids=["needed", "short delay", "half speed", "all slow"],
 )
 def test_other_slow_cpus_are_left_to_the_search(monkeypatch, busy_seconds, slow_seconds, min_nodes):
@@ -151,6 +152,30 @@ def test_other_slow_cpus_are_left_to_the_search(monkeypatch, busy_seconds, slow_
     slow_down_steps(world, busy_seconds, slow_seconds)
     world.wait_for_status(job_id, "running", world.get_status(job_id).step + 4, seconds=150)
     assert world.coordinator.jobs[job_id].run is run
+
+
+@pytest.mark.parametrize(("running_ratio", "expected_count"), [(0.9, 4), (1.03, 4), (1.2, 3)])
+def test_a_slow_worker_is_left_out_only_for_a_simulated_gain(
+    monkeypatch, running_ratio, expected_count
+):
+    requests = []
+    plan_job = training.plan_job
+
+    def simulate_eviction(request, generator):
+        outline = plan_job(request, generator)
+        requests.extend([request] * bool(request.omitted_nodes))
+        return replace(outline, running_step_seconds=running_ratio * outline.step_seconds)
+
+    monkeypatch.setattr(adaptation, "MIN_SEARCH_INTERVAL_SECONDS", 1000)
+    world = World(seed=1)
+    job_id = start_job(world, last_step=100_000)
+    monkeypatch.setattr(training, "plan_job", simulate_eviction)
+    slow_down_steps(world, [1, 1, 10, 1], 25)
+    world.wait_for_status(job_id, "running", world.get_status(job_id).step + 4, seconds=150)
+    assert len(world.coordinator.jobs[job_id].run.outline.nodes) == expected_count
+    (request,) = requests
+    assert request.omitted_nodes == ("node2",)
+    assert request.speeds["node2"].cpu == pytest.approx(0.1)
 
 
 def report_receive_rate(agent, rates):
@@ -188,5 +213,6 @@ def test_a_slow_link_is_left_out_after_two_steps(
     rates |= slow_rates
     slow_down_steps(world, busy_seconds, 16)
     world.wait_for_status(job_id, "running", world.get_status(job_id).step + 4, seconds=100)
+    world.run_until(lambda: world.coordinator.jobs[job_id].run is not None, 10)
     workers = world.coordinator.jobs[job_id].run.outline.nodes
     assert len(workers) == expected_count and ("node2" in workers) == (expected_count == 4)

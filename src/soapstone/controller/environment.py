@@ -50,6 +50,8 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     running: bytes | None = None
     # True if a repair must keep the stages, because workers keep their finished work.
     keeps_stages: bool = False
+    # The nodes of `cluster` that the repair of `running` must leave out.
+    omitted_nodes: tuple[str, ...] = ()
 
 
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):

@@ -76,6 +76,8 @@ def plan_job(request, generator):
         reason = f"the model does not fit on {len(request.cluster.nodes)} nodes"
         return PlanFailure(reason, is_input_error=True)
     fast = tuple(name for name in names if request.speeds.get(name, Speed()).cpu > 0.5)
+    if request.omitted_nodes:
+        fast = tuple(name for name in names if name not in request.omitted_nodes)
     is_eviction = request.running and job.model.config["min_plan_nodes"] <= len(fast) < len(names)
     names = fast if is_eviction else names
     owners = [generator.randrange(len(names)) for _ in range(CHUNK_COUNT)]

@@ -9,7 +9,6 @@ from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS
 from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.stragglers.slow_disks import SlowDiskDetector, keeps_redundancy
-from soapstone.controller.stragglers.slow_links import SlowLinkDetector
 
 # A defective memory module or link corrupts only some steps, so its faults outlast commits.
 CORRUPTION_WINDOW_SECONDS = 600.0
@@ -28,7 +27,6 @@ class Avoidance:
     def __init__(self, context: JobContext) -> None:
         self.probes = LinkProbes(context)
         self.slow_disks = SlowDiskDetector()
-        self.slow_links = SlowLinkDetector()
         self._context = context
         self._suspicions: Counter[str] = Counter()
         self._corruptions: deque[tuple[float, str]] = deque()

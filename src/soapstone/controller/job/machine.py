@@ -18,7 +18,11 @@ from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.recovery import BlockedReason, Source
 from soapstone.controller.job.run import Run, StoredStep
-from soapstone.controller.job.slow_nodes import avoid_slow_nodes
+from soapstone.controller.job.slow_nodes import (
+    avoid_slow_disks,
+    find_eviction,
+    request_slow_worker_comparison,
+)
 from soapstone.controller.job.sources import SourceSelector
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import (
@@ -535,13 +539,11 @@ class JobMachine:
         avoidance = self.policy.avoidance
         avoidance.exclude_defective_nodes(run.outline.nodes)
         self.policy.reset()
-        eviction = None
         if not step.metrics.is_skipped:
             self.plans.observe_step(run, step, self.queue_view.cluster, self.specification.planning)
-            granted_nodes = self.queue_view.grant.available
-            eviction = avoid_slow_nodes(
-                self.context, self.specification, avoidance, granted_nodes, run, step
-            )
+            inputs = (self.context, self.specification, avoidance, self.queue_view)
+            avoid_slow_disks(*inputs, run, step)
+            request_slow_worker_comparison(*inputs, self.plans, run, step)
         if self.recomputer.is_repeating(run):
             step_count = self.recomputer.current.last_step - step.metrics.step
             restart = self.recomputer.handle_step(self.job, self.job_hash, run, step)
@@ -551,7 +553,7 @@ class JobMachine:
         self._committer.commit_step(run, step)
         self.show_state("running", None)
         step_count = self.job.last_step - step.metrics.step
-        return find_end(self.record, self.job) or eviction or self._moves.find_move(run, step_count)
+        return find_end(self.record, self.job) or self._moves.find_move(run, step_count)
 
     def _supervise_run(self) -> None:
         run = self.run
@@ -565,6 +567,9 @@ class JobMachine:
             self._handle_fault(fault)
         elif (preemption := find_preemption(run, self.queue_view, membership)) is not None:
             self.apply_restart(None if can_reach_commit(run, membership) else preemption)
+        elif run.is_running and not self.record.is_recomputing:
+            step_count = self.settings.last_step - self.record.step - 1
+            self.apply_restart(find_eviction(self.policy.avoidance, self.plans, run, step_count))
 
     def _handle_fault(self, fault: Fault) -> None:
         if fault.kind != "disconnect":  # That has the event `node_lost`.

@@ -63,6 +63,7 @@ class PlanSelector:
     def __init__(self, context: JobContext) -> None:
         self._context = context
         self.candidate: StoredPlan | None = None
+        self._eviction: tuple[PlanRequest, PlanOutline] | None = None
         self._awaited: dict[bool, PlanRequest] = {}
         self._requested_at = 0.0
         self._failure: tuple[Offer, str, PlanFailure] | None = None
@@ -218,11 +219,33 @@ class PlanSelector:
         ):
             self._request_plan(cluster, None, True)
 
+    def request_eviction(self, cluster: Cluster, slow_speeds: Speeds) -> None:
+        """Ask for the step times on `cluster` with and without the workers in `slow_speeds`."""
+        if self.current is not None:
+            self._awaited.pop(True, None)  # A search outlasts several slow steps.
+            self._request_plan(cluster, self.current.outline.plan, True, slow_speeds)
+
+    def pop_eviction(self, step_count: int, cost_seconds: float) -> tuple[str, ...]:
+        """Return the slow workers whose removal saves over `cost_seconds` in `step_count` steps."""
+        if self._eviction is None:
+            return ()
+        request, outline = self._eviction
+        self._eviction = None
+        is_current = self.current is not None and request.running == self.current.outline.plan
+        running_seconds = outline.running_step_seconds or 0.0
+        is_better = _is_worth_restart(
+            outline, running_seconds, MIN_RELATIVE_GAIN, step_count, cost_seconds
+        )
+        return request.omitted_nodes if is_current and is_better else ()
+
     def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
         """Take the planner's `result`."""
         if self._awaited.get(request.is_background) is not request:
             return
         del self._awaited[request.is_background]
+        if request.omitted_nodes:
+            self._eviction = (request, result) if isinstance(result, PlanOutline) else None
+            return
         self._is_repair_due &= request.is_background
         specification_id = hash_bytes(request.specification)
         offer = build_offer(request.cluster)
@@ -278,11 +301,11 @@ class PlanSelector:
             self._resized_offer = None
             return False
         running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
-        gain_seconds = running_seconds - candidate.outline.step_seconds
-        gain_seconds += candidate.outline.saved_loss_seconds
         if is_searching:
-            min_gain_seconds = self._get_min_gain(candidate, current) * running_seconds
-            is_better = gain_seconds > min_gain_seconds and gain_seconds * step_count > cost_seconds
+            min_gain = self._get_min_gain(candidate, current)
+            is_better = _is_worth_restart(
+                candidate.outline, running_seconds, min_gain, step_count, cost_seconds
+            )
             speeds = self._context.membership.speeds.get_recent(candidate.speeds)
             if is_better and have_stragglers_recovered(candidate.speeds, speeds):
                 self._searched_speeds = current.speeds
@@ -412,12 +435,21 @@ class PlanSelector:
         if context.environment.get_time() - self._requested_at > context.timeouts.retry_seconds:
             del self._awaited[False]
 
-    def _request_plan(self, cluster: Cluster, previous: bytes | None, is_background: bool) -> None:
+    def _request_plan(
+        self,
+        cluster: Cluster,
+        previous: bytes | None,
+        is_background: bool,
+        slow_speeds: Speeds | None = None,
+    ) -> None:
         if is_background in self._awaited:
             return
         writer = self._context.writer
         specification_id = writer.desired.specification_id
-        is_search = is_background and previous is None
+        slow_speeds = slow_speeds or {}
+        is_compared = bool(slow_speeds) or (is_background and previous is None)
+        speeds = self._get_speeds([node.name for node in cluster.nodes])
+        speeds |= self._context.membership.speeds.apply_calibration(slow_speeds, slow_speeds)
         loss_rate = self._compute_loss_rate()
         if previous is None:
             self._searched_loss_rate = loss_rate
@@ -428,15 +460,28 @@ class PlanSelector:
             cluster=add_store_memory(self._context, cluster),
             previous=previous,
             is_background=is_background,
-            speeds=self._get_speeds([node.name for node in cluster.nodes]),
-            running=self.current.outline.plan if is_search and self.current else None,
+            speeds=speeds,
+            running=self.current.outline.plan if is_compared and self.current else None,
             keeps_stages=previous is not None and (is_background or self.has_kept_workers),
+            omitted_nodes=tuple(sorted(slow_speeds)),
         )
         self._awaited[is_background] = request
         self._link_version = self._context.membership.link_version
         if not is_background:
             self._requested_at = self._context.environment.get_time()
         self._context.environment.request_plan(request)
+
+
+def _is_worth_restart(
+    outline: PlanOutline,
+    running_seconds: float,
+    min_gain: float,
+    step_count: int,
+    cost_seconds: float,
+) -> bool:
+    """Return whether `outline` saves `min_gain` of a step, and `cost_seconds` in `step_count`."""
+    gain_seconds = running_seconds - outline.step_seconds + outline.saved_loss_seconds
+    return gain_seconds > min_gain * running_seconds and gain_seconds * step_count > cost_seconds
 
 
 def _can_run(plan: StoredPlan, offer: Offer) -> bool:

@@ -11,6 +11,7 @@ from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.throughput import ThroughputWindow
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication.placement import build_placement
+from soapstone.controller.stragglers.slow_workers import SlowWorkerDetector
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
 from soapstone.protocol.api import StepProfile
@@ -74,6 +75,7 @@ class Run:
         self.busy_seconds: dict[str, float] = {}
         self.profile: StepProfile | None = None
         self.throughput = ThroughputWindow()
+        self.slow_workers = SlowWorkerDetector()
         self._context = context
         self._holders = {
             name: (name, partners[name]) if name in partners else () for name in outline.nodes

@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import traceback
+from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 
@@ -141,6 +142,21 @@ def find_replacement(specification: Specification, cluster: Cluster, running: Pl
     )
 
 
+def simulate_eviction(
+    specification: Specification, cluster: Cluster, running: Plan, omitted_nodes: Collection[str]
+) -> PlanOutline:
+    """Return the repair of `running` without `omitted_nodes`, with both plans' simulated steps."""
+    job = specification.job
+    nodes = tuple(node for node in cluster.nodes if node.name not in omitted_nodes)
+    remaining = msgspec.structs.replace(cluster, nodes=nodes)
+    plan = choose_plan(specification, remaining, running, keeps_stages=True)
+    return msgspec.structs.replace(
+        outline_plan(job, plan),
+        step_seconds=predict_running_step(job, cluster, plan),
+        running_step_seconds=predict_running_step(job, cluster, running),
+    )
+
+
 def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
     """Return the plan or sizing for `request`, or why there is none."""
     specification = decompress_value(request.specification, Specification)
@@ -150,9 +166,10 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
         cluster = scale_cluster(request.cluster, request.speeds)
         planning = specification.planning
         if request.running and planning.is_searching:
-            return find_replacement(
-                specification, cluster, decompress_broadcast(request.running, Plan)
-            )
+            running = decompress_broadcast(request.running, Plan)
+            if request.omitted_nodes:
+                return simulate_eviction(specification, cluster, running, request.omitted_nodes)
+            return find_replacement(specification, cluster, running)
         previous = decompress_broadcast(request.previous, Plan) if request.previous else None
         plan = choose_plan(specification, cluster, previous, request.keeps_stages)
         may_improve = get_background_seconds(plan.predicted) > (planning.search_seconds or 0)

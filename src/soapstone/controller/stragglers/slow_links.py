@@ -1,52 +1,14 @@
-"""Finds the workers whose network links keep delaying a job's steps (journal/slow-links.md)."""
+"""Finds the workers whose network links delay a step (journal/slow-links.md)."""
 
 from collections.abc import Mapping
 from statistics import median_high
 
 from soapstone.controller.nodes.calibration import NodeWork
 from soapstone.controller.nodes.speeds import MIN_STORE_DELAY_FRACTION
-from soapstone.controller.stragglers.slow_disks import WINDOW_SECONDS
 from soapstone.protocol.messages import StepStored
 from soapstone.spec.cluster import Node
 
 MIN_SLOWDOWN_FACTOR = 3.0
-MIN_SLOW_STEP_COUNT = 2
-
-
-class SlowLinkDetector:
-    """Keeps the durations of the consecutive steps in which each worker's link was slow."""
-
-    def __init__(self) -> None:
-        self._slow_steps: dict[str, list[float]] = {}
-
-    def add_step(
-        self,
-        reports: Mapping[str, StepStored],
-        nodes: Mapping[str, Node],
-        step_seconds: float,
-        predicted_seconds: float,
-    ) -> dict[str, float]:
-        """Return each lastingly slow worker's delay, as a fraction of `step_seconds`.
-
-        Transfers overlap computation, so a delay is at most the excess over `predicted_seconds`.
-        """
-        delays = compute_link_delays(reports, nodes, step_seconds)
-        self._slow_steps = {
-            name: [*self._slow_steps.get(name, ()), step_seconds] for name in delays
-        }
-        lasting_names = [
-            name
-            for name, seconds in self._slow_steps.items()
-            if len(seconds) >= MIN_SLOW_STEP_COUNT and sum(seconds) >= WINDOW_SECONDS
-        ]
-        for name in lasting_names:
-            del self._slow_steps[name]
-        excess_seconds = step_seconds - predicted_seconds
-        return {
-            name: min(delays[name], excess_seconds) / step_seconds
-            for name in lasting_names
-            if excess_seconds > 0
-        }
 
 
 def compute_link_delays(
