@@ -6,8 +6,17 @@ from random import Random
 
 import pytest
 
-from soapstone.program.policy.messages import CloseStage, OpenSlot, PieceEnd, RunPiece, SlotRelease
+from soapstone.program.policy.messages import (
+    CloseStage,
+    LoadReport,
+    OpenSlot,
+    PieceEnd,
+    RouteRequest,
+    RunPiece,
+    SlotRelease,
+)
 from soapstone.program.policy.node_policy import NodePolicy
+from soapstone.program.policy.router import Router
 from soapstone.program.policy.shapes import PieceShape, StageShape
 from soapstone.program.policy.speeds import Speeds
 from soapstone.spec.plan import Phase, Schedule
@@ -230,3 +239,16 @@ def test_a_last_stage_on_all_nodes_does_not_stay_on_those_of_the_stage_before():
     cluster = PolicyCluster([[(0,)], [(0,), (1,), (2,)]], ((20,), (20, 20, 20)))
     cluster.run_step(20)
     assert count_transfers(cluster) >= 18
+
+
+@pytest.mark.parametrize(("urgent_seconds", "expected_node"), [(0.0, 1), (1.0, 2)])
+def test_a_micro_batch_avoids_a_replica_that_other_stages_wait_for(urgent_seconds, expected_node):
+    pieces = [PieceShape(phase, 1 / 3, 1) for phase in Phase]
+    shapes = [StageShape(replicas, pieces, {}, ()) for replicas in ([(0,)], [(1,), (2,)])]
+    assigned_nodes = []
+    router = Router(1, shapes, 100, [3.0, 3.0], 2 / 3, lambda node, _: assigned_nodes.append(node))
+    router.handle_message(LoadReport(1, 0, 0, 2, 5.0, urgent_seconds, 3.0), 0.0)
+    router.handle_message(LoadReport(1, 1, 0, 2, 5.5, 0.0, 3.0), 0.0)
+    router.handle_message(RouteRequest(1, 0, (0,)), 0.0)
+    router.dispatch(0.0)
+    assert assigned_nodes == [expected_node]

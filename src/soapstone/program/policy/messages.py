@@ -22,13 +22,14 @@ class LoadReport(_Message):
     """To the router: `replica` has received `assigned_count` micro-batches, and accepts `limit`.
 
     It needs `backlog_seconds` for its unfinished work, and `micro_batch_seconds` for each further
-    micro-batch.
+    micro-batch. Other stages wait for `urgent_seconds` of that backlog.
     """
 
     replica: int
     assigned_count: int
     limit: int
     backlog_seconds: float
+    urgent_seconds: float
     micro_batch_seconds: float
 
 

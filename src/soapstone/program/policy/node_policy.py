@@ -138,7 +138,9 @@ class _Group:
         if isinstance(message, PieceEnd):
             self._end_piece(replica, message, now)
         elif isinstance(message, InputArrival):
+            urgent_backlog = replica.urgent_backlog
             replica.add_input(message)
+            self._is_report_due |= replica.urgent_backlog != urgent_backlog
         elif isinstance(message, Assignment):
             replica.add_assignment(message)
         elif isinstance(message, SlotRelease):
@@ -162,9 +164,11 @@ class _Group:
             self._is_report_due = False
             slowdown = self._speed.slowdown
             seconds = [max(MIN_MICRO_BATCH_SECONDS, slowdown * r.planned_seconds) for r in replicas]
-            backlog_seconds = sum(r.backlog * s for r, s in zip(replicas, seconds, strict=True))
-            for replica, micro_batch_seconds in zip(replicas, seconds, strict=True):
-                replica.report_load(now, backlog_seconds, micro_batch_seconds)
+            pairs = list(zip(replicas, seconds, strict=True))
+            backlog_seconds = sum(r.backlog * s for r, s in pairs)
+            urgent_seconds = sum(r.urgent_backlog * s for r, s in pairs)
+            for replica, micro_batch_seconds in pairs:
+                replica.report_load(now, backlog_seconds, urgent_seconds, micro_batch_seconds)
 
     def _start_piece(self, replica: StageReplica, now: float) -> None:
         self._share_seconds(now)

@@ -16,7 +16,12 @@ from soapstone.program.policy.messages import (
     SlotRelease,
 )
 from soapstone.program.policy.router import MAX_UNSTARTED_COUNT
-from soapstone.program.policy.shapes import PieceShape, StageShape, prefers_same_nodes
+from soapstone.program.policy.shapes import (
+    PieceShape,
+    StageShape,
+    prefers_same_nodes,
+    sum_phase_fraction,
+)
 from soapstone.spec.plan import Phase, Schedule
 
 PHASE_PRIORITIES = {Phase.INPUT_GRADIENT: 0, Phase.FORWARD: 1, Phase.WEIGHT_GRADIENT: 2}
@@ -49,7 +54,11 @@ class Unit:
 
 
 class StageReplica:
-    """Replica `index` of `stage`. `backlog` is its unfinished work, in micro-batches."""
+    """Replica `index` of `stage`. `backlog` is its unfinished work, in micro-batches.
+
+    In a pipeline, `urgent_backlog` is the part that other stages wait for: all forward tasks, and
+    the input gradients whose first piece has been ready.
+    """
 
     def __init__(
         self,
@@ -64,6 +73,7 @@ class StageReplica:
         self.nodes = shapes[stage].replicas[index]
         self.planned_seconds = schedule.micro_batch_seconds[stage][index]
         self.backlog = 0.0
+        self.urgent_backlog = 0.0
         self.is_routing = True
         self.first_unit: Unit | None = None
         self._started_count = 0
@@ -87,6 +97,7 @@ class StageReplica:
         self._assigned_count = 0
         self._reported_state: tuple[int, int, bool] | None = None
         self._reported_end_time = 0.0
+        self._reported_urgent_end_time = 0.0
         self._is_closed = False
         self._is_suspended = False
         self._has_gradient = stage == len(shapes) - 1
@@ -96,6 +107,7 @@ class StageReplica:
         heapq.heappush(self._waiting, (assignment.micro_batch, assignment.route))
         self._assigned_count += 1
         self.backlog += 1
+        self._add_urgent_task(self._get_pieces(assignment.micro_batch), Phase.FORWARD)
 
     def add_input(self, arrival: InputArrival) -> None:
         """Record that some ranks have the inputs of a piece."""
@@ -190,13 +202,18 @@ class StageReplica:
         if not unit.piece and (stage := self.stage + 1) < len(self._shapes):
             request = RouteRequest(stage, unit.micro_batch, unit.route)
             self._send_message(self._shapes[stage].router_node, request)
-        self.backlog -= unit.pieces[unit.piece].fraction
-        self._has_gradient |= unit.pieces[unit.piece].phase == Phase.INPUT_GRADIENT
+        phase, fraction, _ = unit.pieces[unit.piece]
+        self.backlog -= fraction
+        if phase != Phase.WEIGHT_GRADIENT and len(self._shapes) > 1:
+            self.urgent_backlog -= fraction
+        self._has_gradient |= phase == Phase.INPUT_GRADIENT
         unit.piece += 1
         if unit.piece < len(unit.pieces):
             self._queue_if_ready(unit)
 
-    def report_load(self, now: float, backlog_seconds: float, micro_batch_seconds: float) -> None:
+    def report_load(
+        self, now: float, backlog_seconds: float, urgent_seconds: float, micro_batch_seconds: float
+    ) -> None:
         """Tell the router the nodes' backlog in all their stages, if that could change its choice.
 
         After its last choice, it needs only the final speed, for the next batch.
@@ -211,20 +228,32 @@ class StageReplica:
         unstarted_count = MAX_UNSTARTED_COUNT * (1 + (self._first_stage < self.stage))
         limit = min(self._started_count + unstarted_count, slot_limit)
         state = (self._assigned_count, limit, self._is_closed)
-        change_seconds = abs(now + backlog_seconds - self._reported_end_time)
+        change_seconds = max(
+            abs(now + backlog_seconds - self._reported_end_time),
+            abs(now + urgent_seconds - max(now, self._reported_urgent_end_time)),
+        )
         is_similar = self._is_closed or change_seconds < _REPORTED_CHANGE * micro_batch_seconds
         if state == self._reported_state and is_similar:
             return
         self._reported_state = state
         self._reported_end_time = now + backlog_seconds
-        seconds = (backlog_seconds, micro_batch_seconds)
+        self._reported_urgent_end_time = now + urgent_seconds
+        seconds = (backlog_seconds, urgent_seconds, micro_batch_seconds)
         report = LoadReport(self.stage, self._index, self._assigned_count, limit, *seconds)
         self._send_message(shape.router_node, report)
+
+    def _get_pieces(self, micro_batch: int) -> Sequence[PieceShape]:
+        shape = self._shapes[self.stage]
+        return shape.sliced_pieces.get(self._schedule.get_slicing(micro_batch), shape.pieces)
+
+    def _add_urgent_task(self, pieces: Sequence[PieceShape], phase: Phase) -> None:
+        if len(self._shapes) > 1:
+            self.urgent_backlog += sum_phase_fraction(pieces, phase)
 
     def _open_slot(self, opening: OpenSlot) -> None:
         shape = self._shapes[self.stage]
         micro_batch = opening.micro_batch
-        pieces = shape.sliced_pieces.get(self._schedule.get_slicing(micro_batch), shape.pieces)
+        pieces = self._get_pieces(micro_batch)
         self._units[micro_batch] = unit = Unit(opening, pieces, self._index, len(self.nodes))
         self._send_command(self.nodes, opening)
         for target in shape.gradient_targets:
@@ -234,7 +263,10 @@ class StageReplica:
 
     def _queue_if_ready(self, unit: Unit) -> None:
         if not unit.missing_counts[unit.piece] and self._may_run(unit):
-            heapq.heappush(self._ready[unit.pieces[unit.piece].phase], self._get_key(unit))
+            phase = unit.pieces[unit.piece].phase
+            heapq.heappush(self._ready[phase], self._get_key(unit))
+            if phase == Phase.INPUT_GRADIENT and unit.pieces[unit.piece - 1].phase != phase:
+                self._add_urgent_task(unit.pieces, phase)
 
     def _may_run(self, unit: Unit) -> bool:
         """Return whether the next piece of `unit` may be ordered.

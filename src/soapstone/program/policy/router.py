@@ -11,7 +11,8 @@ from soapstone.program.policy.messages import (
     RouteRequest,
     RoutingEnd,
 )
-from soapstone.program.policy.shapes import StageShape, prefers_same_nodes
+from soapstone.program.policy.shapes import StageShape, prefers_same_nodes, sum_phase_fraction
+from soapstone.spec.plan import Phase
 
 MAX_UNSTARTED_COUNT = 2
 """A replica has one micro-batch ready and one in transit. The others are routed later."""
@@ -28,7 +29,8 @@ class Router:
 
     It waits if the other replicas would finish all remaining micro-batches even sooner. In a
     pipeline, `latency_fraction` of a micro-batch's time counts twice, since other stages wait for
-    it. A transfer that another replica would avoid counts too.
+    it. The time until its forward task would end, after the replica's urgent backlog, counts too:
+    meanwhile it holds slots in all earlier stages. So does a transfer that another would avoid.
 
     `micro_batch_seconds` has each replica's last report, and outlives the router.
     """
@@ -60,6 +62,9 @@ class Router:
         self._limits: list[float] = [MAX_UNSTARTED_COUNT if leaders[1:] else inf] * len(leaders)
         self._accepting = set(range(len(leaders)))
         self._end_times = [-inf] * len(leaders)  # Of the work that each replica has been given.
+        self._urgent_end_times = [-inf] * len(leaders)
+        self._urgent_fraction = sum_phase_fraction(shapes[stage].pieces, Phase.FORWARD)
+        self._urgent_fraction *= len(shapes) > 1
         self._report_times = [inf] * len(leaders)
         self._min_seconds = min(micro_batch_seconds)
         self._has_ended = False
@@ -73,6 +78,8 @@ class Router:
         unreported_count = self._assigned_counts[replica] - message.assigned_count
         self._seconds[replica] = seconds = message.micro_batch_seconds
         self._end_times[replica] = now + message.backlog_seconds + unreported_count * seconds
+        unreported_seconds = unreported_count * self._urgent_fraction * seconds
+        self._urgent_end_times[replica] = now + message.urgent_seconds + unreported_seconds
         self._min_seconds = min(self._min_seconds, seconds)
         self._report_times[replica] = now
         self._limits[replica] = message.limit
@@ -86,6 +93,10 @@ class Router:
             self._send_message(self._leaders[replica], assignment)
             self._unrouted_count -= 1
             self._end_times[replica] = max(self._end_times[replica], now) + self._seconds[replica]
+            start_time = max(self._urgent_end_times[replica], now)
+            self._urgent_end_times[replica] = (
+                start_time + self._urgent_fraction * self._seconds[replica]
+            )
             self._assigned_counts[replica] += 1
             if self._assigned_counts[replica] >= self._limits[replica]:
                 self._accepting.remove(replica)
@@ -99,6 +110,7 @@ class Router:
         if not self._accepting:
             return None
         ends = self._end_times
+        urgent_ends = self._urgent_end_times
         seconds = self._seconds
         weight = self._weight
         counts = self._assigned_counts
@@ -108,7 +120,10 @@ class Router:
         hop_seconds = _HOP_MICRO_BATCHES * self._min_seconds
         *_, replica = min(
             (
-                max(ends[r], now) + weight * seconds[r] + hop_seconds * (hops[r] + (r != same)),
+                max(ends[r], now)
+                + max(urgent_ends[r], now)
+                + (weight + self._urgent_fraction) * seconds[r]
+                + hop_seconds * (hops[r] + (r != same)),
                 counts[r],
                 r,
             )

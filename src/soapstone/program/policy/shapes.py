@@ -41,6 +41,11 @@ class StageShape(NamedTuple):
         return self.replicas[0][0]
 
 
+def sum_phase_fraction(pieces: Sequence[PieceShape], phase: Phase) -> float:
+    """Return the part of a micro-batch's work that the `pieces` of `phase` have."""
+    return sum(piece.fraction for piece in pieces if piece.phase == phase)
+
+
 def prefers_same_nodes(shapes: Sequence[StageShape], stage: int) -> bool:
     """Return whether micro-batches should stay on their nodes when they enter `stage`.
 
