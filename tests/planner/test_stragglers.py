@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.nodes.speeds import scale_cluster
+from soapstone.planner.assembly import Assembler
 from soapstone.planner.planning import (
     build_plan,
     plan_job,
@@ -11,6 +12,7 @@ from soapstone.planner.planning import (
     search_nodes,
     simulate_plan,
 )
+from soapstone.planner.problem import Problem
 from soapstone.protocol.speed import Speed
 from soapstone.spec.job import Resources
 from soapstone.spec.plan import Strategy
@@ -73,3 +75,33 @@ def test_replicas_of_a_short_pipeline_hold_the_micro_batches_of_a_straggler():
     plan = build_plan(job, cluster, Strategy(stages, job.data.max_sample_tokens))
     slowed = scale_cluster(cluster, {"node2": Speed(1 / 3)})
     assert predict_running_step(job, slowed, plan) < 1.05 * plan.predicted.step_seconds
+
+
+def test_a_slow_cpu_owns_fewer_chunks():
+    job = describe_job()
+    cluster = describe_cluster(4, gflops_per_core=[100.0, 100.0, 80.0, 20.0])
+    plan = build_data_parallel_plan(job, cluster)
+    *usual_counts, slow_count = simulate_plan(job, cluster, plan).assembly.owned_elements
+    assert max(usual_counts) < 1.2 * min(usual_counts)
+    assert 0 < slow_count < 0.4 * min(usual_counts)
+
+
+def test_other_stages_own_the_first_stages_chunks_if_a_sliced_pipeline_lacks_slots():
+    job = describe_job(512, 16, sequence_length=512, batch_size=48)
+    pipeline = plan_job(job, describe_cluster(16), "pipeline").strategy
+    stages = tuple(
+        replace(
+            stage,
+            replicas=tuple((3 * index + offset,) for offset in range(3)),
+            defer_weight_gradients=True,
+        )
+        for index, stage in enumerate(pipeline.stages)
+    )
+    speeds = [100.0] * 3 + [30.0] + [100.0] * 44
+    owned_counts = []
+    for memory_bytes in (620 * 10**6, 10**9):
+        cluster = describe_cluster(48, gflops_per_core=speeds, memory_bytes=memory_bytes)
+        assembly = Assembler(Problem(job, cluster), Strategy(stages, 512)).assemble({})
+        assert max(assembly.memory_bytes) <= memory_bytes
+        owned_counts.append(assembly.owned_elements[3:6])
+    assert not any(owned_counts[0]) and all(owned_counts[1])

@@ -111,6 +111,7 @@ class Assembler:
         stages = self._strategy.stages
         least_slots = tuple((1,) * len(stage.replicas) for stage in stages)
         max_lane_count = max_lane_count or choose_lane_count(self._count, self._replica_count)
+        is_sliced = self._slices.backward_sliced_count > 0
         errors = []
         for lane_count in range(max(count_lanes(stages, max_lane_count).values()), 0, -1):
             least = replace(
@@ -120,12 +121,14 @@ class Assembler:
                 lane_count=lane_count,
             )
             counts = SlotCounts(self._demands, len(self._problem.hardware), lane_count)
-            spare = self._memory.measure_spare_bytes(
-                counts, self._measure_tasks(least), previous_owners
+            spare, first_owners = self._memory.measure_spare_bytes(
+                counts, self._measure_tasks(least), previous_owners, is_sliced
             )
+            kept_owners = dict(enumerate(first_owners)) if is_sliced else previous_owners
             for slots in dict.fromkeys(counts.list_counts(spare * f) for f in _SPARE_FRACTIONS):
                 task_bytes = self._measure_tasks(schedule := replace(least, slots=slots))
-                owners = self._memory.choose_owners(task_bytes, previous_owners)
+                # A slow replica has few slots, and would get all chunks that the others gave up.
+                owners = self._memory.choose_owners(task_bytes, kept_owners)
                 assembly = self._build_assembly(schedule, task_bytes, owners)
                 if not (error := self._find_excess(assembly)):
                     return assembly

@@ -47,6 +47,10 @@ _PROTECTED_FRACTIONS = (1 / 6, 0.0)
 """Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
 slots that is possible. With less than a sixth, nodes idle."""
 
+_FIRST_STAGE_FRACTION = 1 / 3
+"""The first stage's protected part in a sliced pipeline, whose slots there limit the micro-batches
+in flight. Later stages release their slots sooner, and own its chunks (journal/wait-causes.md)."""
+
 
 class MemoryBudget:
     """The memory of all nodes for one strategy. `lowerings` are for training, then validation."""
@@ -81,12 +85,21 @@ class MemoryBudget:
         self._free_bytes -= self._estimate_chunk_bytes(mean_chunk_count, mean_chunk_count)
 
     def measure_spare_bytes(
-        self, slots: SlotCounts, least_bytes: NDArray[np.int64], previous_owners: Mapping[int, int]
-    ) -> NDArray[np.int64]:
-        """Return the memory that owned chunks and one slot in each stage, `least_bytes`, leave."""
-        for fraction in _PROTECTED_FRACTIONS:
+        self,
+        slots: SlotCounts,
+        least_bytes: NDArray[np.int64],
+        previous_owners: Mapping[int, int],
+        has_sliced_gradients: bool,
+    ) -> tuple[NDArray[np.int64], list[int]]:
+        """Return the memory that one slot in each stage, `least_bytes`, leaves, and the owners."""
+        attempts = [fraction * slots.extra_bytes for fraction in _PROTECTED_FRACTIONS]
+        if has_sliced_gradients:
+            attempts.insert(
+                0, np.maximum(attempts[0], _FIRST_STAGE_FRACTION * slots.weighted_bytes)
+            )
+        for slot_bytes in attempts:
             spare_bytes = self._free_bytes - least_bytes
-            protected = np.clip(spare_bytes, 0, fraction * slots.extra_bytes).astype(int)
+            protected = np.clip(spare_bytes, 0, slot_bytes).astype(int)
             owners = self.choose_owners(least_bytes + protected, previous_owners)
             for size, users, node in zip(
                 self._problem.chunk_sizes, self._users, owners, strict=True
@@ -94,18 +107,20 @@ class MemoryBudget:
                 spare_bytes[node] -= size * users.element_bytes[node]
             if all(spare_bytes + 1 >= protected):
                 break
-        return spare_bytes
+        return spare_bytes, owners
 
     def choose_owners(
         self, task_bytes: NDArray[np.int64], previous_owners: Mapping[int, int]
     ) -> list[int]:
-        """Return owners for the memory that `task_bytes` leave. A slow link or disk owns less."""
+        """Return owners for the memory that `task_bytes` leave. A slow node owns less."""
         problem = self._problem
         hardware = self._problem.hardware
         disk_bytes = np.array([node.disk_bytes for node in hardware.nodes])
-        byte_seconds = np.array([hardware.nic_byte_seconds, hardware.disk_byte_seconds]).T
+        flop_seconds = [1 / node.gflops_per_core for node in hardware.nodes]
+        columns = [hardware.nic_byte_seconds, hardware.disk_byte_seconds, flop_seconds]
+        seconds = np.array(columns).T
         # Differences below a factor of 1.5 are within the noise of the nodes' measurements.
-        speeds = np.minimum(1.0, 1.5 * (np.median(byte_seconds, axis=0) / byte_seconds).min(axis=1))
+        speeds = np.minimum(1.0, 1.5 * (np.median(seconds, axis=0) / seconds).min(axis=1))
         disk_elements = disk_bytes // problem.disk_bytes_per_element
         limits = OwnerLimits(self._free_bytes - task_bytes, disk_elements, speeds)
         return assign_owners(problem.chunk_sizes, self._users, limits, previous_owners)

@@ -103,7 +103,10 @@ def list_slot_weights(stage_count: int) -> NDArray[np.float64]:
 
 
 class SlotCounts:
-    """Divides the nodes' memory. `extra_bytes` would give each node all slots that it can use."""
+    """Divides the nodes' memory. `extra_bytes` would give each node all slots that it can use.
+
+    `weighted_bytes` counts those of each stage's median replica by `list_slot_weights`.
+    """
 
     def __init__(self, demands: Sequence[SlotDemand], node_count: int, lane_count: int) -> None:
         self._demands = demands
@@ -120,6 +123,10 @@ class SlotCounts:
         ]
         self._weights = list_slot_weights(len(demands))
         self.extra_bytes = self._sum_bytes(np.ones(len(demands)))
+        items = zip(demands, self._extra_counts, self._weights, strict=True)
+        self.weighted_bytes = self._sum_by_node(
+            [weight * np.median(extra) * demand.slot_bytes for demand, extra, weight in items]
+        )
 
     def list_counts(self, spare_bytes: NDArray[np.number]) -> tuple[tuple[int, ...], ...]:
         """Return `counts[stage][replica]` whose slots beyond the first fit into `spare_bytes`."""
