@@ -28,6 +28,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [commit-phases](commit-phases.md) | Where a commit's time goes on nodes of 16 cores; the replay overlaps the writes |
 | [final-timings](final-timings.md) | The main job against earlier releases and PyTorch, with every run |
 | [many-threads](many-threads.md) | The roofline of 32 cores; concurrent commit streams, and one launch for many chunks |
+| [step-roofline](step-roofline.md) | int8 against PyTorch on 32 cores, every second of a step, and why the kernels miss their remaining targets |
 | [step-time](step-time.md) | Where a step on one machine spends its time, and the changes outside the kernels |
 
 ## Planning

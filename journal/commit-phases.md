@@ -22,7 +22,7 @@ sampled one step of some runs. The two rows at batch 16 have equal digests; no r
 
 - The commit bounds neither of the first two jobs. Their steps are compute. In the timeline of the sparse job's step 2, forward tasks take 8.5 s against a predicted 4.3,
   input gradients 6.4 to 9.0 against 4.0, and weight gradients 4.2 to 5.3 against 2.1. The dense job's first step, which overlaps no commit, takes 38.9 s like the later ones.
-  Why the planner overrates int8 on 16 threads was not found.
+  Why the planner overrates int8 on 16 threads was [found later](step-roofline.md#the-roofline-depends-on-the-number-of-busy-vcpus).
 - Uneven intervals between commits are no uneven steps. Steps 3 to 5 of the dense job took 38 to 40 s each, while its commits came 27 to 46 s apart. The pacer
   delays a commit only if the previous one was short, so the delay varies from 0 to 8 s.
 - Streams gain where the commit binds.

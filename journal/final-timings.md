@@ -27,5 +27,6 @@ python benchmarks/compare.py --torch-only --rounds 1 --setups tuned --torch-opti
 
 ## int8 on 32 cores
 
+[step-roofline](step-roofline.md#against-pytorch) has alternating runs on Zen 5.
 These are single runs of 095310ed on 32 Zen 4 vCPUs, with [their phases traced](commit-phases.md) and no comparison with a reference. The 1.1B model at batch 64 x 512 committed 830 tokens/s.
 PyTorch in bfloat16, with eight processes and shared weights, took 89.7 s for step 2, which is 365 tokens/s, or a ratio of 2.27. Its step 3 took 142.7 s, because other work had started on the machine.

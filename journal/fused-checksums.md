@@ -38,7 +38,7 @@ Offers and claims cost 20 to 45 us of Python for each instruction.
 | Choosing recomputed slices while the previous pass runs | The choice is 0.2 to 0.4% of the executor's time, and other threads no longer wait for it. Its effect on a step was not resolved. |
 
 We expected a sum from the cache to be almost free. But row-wise kernels that work in place take 1.4 to 1.9 times as long with theirs.
-For those few kernels, sums in the registers are the better design, and the next thing to try.
+For those few kernels, sums in the registers seemed the better design. [They were slower in most cases](step-roofline.md#the-cost-of-the-checks).
 
 ## Result: the goals were not shown
 
