@@ -190,11 +190,12 @@ class Explorer:
             )
         middle = stages[len(stages) // 2]
         sizes = (width**2, len(groups), round(len(stages) / len(groups)), layout.tokens)
-        flags = (residency, layout.lane_count, estimate.is_memory_bound)
         family = (
+            estimate.is_memory_bound,
             layout.shares_head,
             *map(log, sizes),
-            *flags,
+            residency,
+            layout.lane_count,
             middle.style.recomputation / 4,
             middle.is_deferred / 4,
             # The walk selects errors of the estimator, which the layout of its shape does not have.
@@ -230,7 +231,9 @@ class Explorer:
         distances = abs(errors[:, 1:] - family)
         weights = np.exp(-4 * distances.sum(axis=1))
         visit_count = weights.sum()
-        weights += _WIDTH_WEIGHT * ~distances[:, :2].any(axis=1)
+        weights += _WIDTH_WEIGHT * ~distances[:, 1:3].any(axis=1)
+        # The wait for scarce slots has errors of up to 40%, which all layouts of a width share.
+        weights += family[0] * ~distances[:, :3].any(axis=1)
         prior = np.median(errors[:, 0]).clip(None, _ESTIMATE_ERROR) - _ESTIMATE_ERROR
         mean = (weights @ errors[:, 0] + prior) / (weights.sum() + 1)
         return exp(mean + _ESTIMATE_ERROR * sqrt(visit_count))
