@@ -174,7 +174,7 @@ def test_a_sample_of_the_replicas_predicts_the_whole_step(monkeypatch):
 
 
 def test_a_sample_of_a_sliced_step_has_as_many_slots_for_each_micro_batch(monkeypatch):
-    job = describe_job(256, 2, batch_size=180)
+    job = describe_job(256, 2, batch_size=360)
     cluster = describe_cluster(22)
     strategy = plan_job(job, describe_cluster(3), "pipeline").strategy
     groups = (range(4), range(4, 13), range(13, 22))
@@ -184,10 +184,11 @@ def test_a_sample_of_a_sliced_step_has_as_many_slots_for_each_micro_batch(monkey
     )
     plan = build_plan(job, cluster, replace(strategy, stages=stages, micro_batch_tokens=256))
     slots = ((3,) * 4, (8,) * 9, (8,) * 9)
-    schedule = replace(plan.schedule, slots=slots, sliced_count=180, backward_sliced_count=180)
+    schedule = replace(plan.schedule, slots=slots, sliced_count=360, backward_sliced_count=360)
     _, problem, assembly, _ = simulate_plan(job, cluster, replace(plan, schedule=schedule))
-    # The 1,620 tasks would give a factor of 2, and their 1,080 further slices make it 3.
-    monkeypatch.setattr(folding, "_SAMPLED_TASK_COUNT", 400)
+    # The 3,240 tasks would give a factor of 2, and their 2,160 further slices make it 3.
+    monkeypatch.setattr(folding, "_SAMPLED_TASK_COUNT", 800)
     sample = folding.Folding(problem.hardware, assembly).sample.schedule
-    assert sample.micro_batch_count == 60
+    assert sample.micro_batch_count == 120
     assert sample.slots == ((4,), (8,) * 3, (8,) * 3)
+    assert folding.get_fold_factor(problem.hardware, [stages[1].replicas], 5400, 72, True) == 1

@@ -167,7 +167,11 @@ class Explorer:
         self._estimate_effort += 1e-3 + 2e-5 * len(stages)
         simulated_count = task_count + estimate.slice_count * len(stages)
         simulated_count //= get_fold_factor(
-            problem.hardware, [g.replicas for g in groups], simulated_count
+            problem.hardware,
+            [g.replicas for g in groups],
+            simulated_count,
+            count,
+            estimate.slice_count > 0,
         )
         if simulated_count > MAX_TASK_COUNT and len(stages) > len(groups) and not required_count:
             return None

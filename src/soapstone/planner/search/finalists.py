@@ -241,7 +241,9 @@ class _Search:
                 variants.insert(0, (slices, 2 * count * (slice_count - 1)))
             for schedule, added_count in variants:
                 task_count = (len(Phase) * count + added_count) * len(pipeline.stages)
-                task_count //= get_fold_factor(problem.hardware, groups, task_count)
+                task_count //= get_fold_factor(
+                    problem.hardware, groups, task_count, count, added_count > 0
+                )
                 resized = candidate._replace(task_count=task_count, penalty=penalty)
                 if (effort := get_effort(problem, resized)) > max_effort:
                     continue

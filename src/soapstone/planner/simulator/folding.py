@@ -25,6 +25,9 @@ MAX_TASK_COUNT = 120_000
 _SAMPLED_TASK_COUNT = 30_000
 _MIN_SAMPLED_REPLICAS = 6
 
+_MIN_SLICED_SHARE = 32
+"""With 8 micro-batches a replica, samples of sliced steps were up to 10% too fast."""
+
 
 def _list_runs(groups: Collection[Replicas]) -> list[list[Replicas]]:
     """Return each of `groups` in runs of replicas that are members of the same groups."""
@@ -35,14 +38,19 @@ def _list_runs(groups: Collection[Replicas]) -> list[list[Replicas]]:
     return [[tuple(run) for _, run in groupby(replicas, memberships.get)] for replicas in groups]
 
 
-def get_fold_factor(hardware: Hardware, groups: Collection[Replicas], task_count: int) -> int:
-    """Return how many replicas each simulated one stands for. Each slice counts as a task.
+def get_fold_factor(
+    hardware: Hardware, groups: Collection[Replicas], task_count: int, count: int, is_sliced: bool
+) -> int:
+    """Return how many replicas each simulated one stands for, in a step of `count` micro-batches.
 
-    That is 1 if nodes share a host, since a sample would miss their contention.
+    That is 1 if nodes share a host, since a sample would miss their contention. Each slice counts
+    in `task_count`.
     """
     runs = set(chain(*_list_runs(groups)))
     hosts = [hardware.host_numbers[n] for replicas in runs for nodes in replicas for n in nodes]
     size = median_low(map(len, runs)) * (len(set(hosts)) == len(hosts))
+    if is_sliced and count < _MIN_SLICED_SHARE * size:
+        return 1
     max_factor = size / _MIN_SAMPLED_REPLICAS
     factor = task_count / _SAMPLED_TASK_COUNT
     # The longest steps use half as many replicas.
@@ -66,7 +74,8 @@ class Folding:
         slice_count = max((len(templates[0].exact_rows) for templates in variants), default=1)
         sliced_count = schedule.sliced_count + schedule.backward_sliced_count
         task_count += sliced_count * (slice_count - 1) * len(stages)
-        self.factor = factor = get_fold_factor(hardware, set(groups), task_count)
+        factor = get_fold_factor(hardware, set(groups), task_count, count, slice_count > 1)
+        self.factor = factor
         self.classes = [
             [
                 range(
