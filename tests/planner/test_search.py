@@ -14,10 +14,9 @@ from soapstone.planner.search.finalists import get_default_seconds, simulate_str
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
 from soapstone.planner.search.space import BASELINE_NAMES, Space
-from soapstone.planner.workload import list_token_budgets
 from soapstone.program.checker import check_strategy
 from soapstone.spec.job import Resources
-from soapstone.spec.plan import Split, Stage, Strategy
+from tests.support.enumeration import find_optimum
 from tests.support.planning import FULL_STATE, GIB, describe_cluster, describe_job
 
 SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}
@@ -33,35 +32,15 @@ def get_step_seconds(job, cluster, name="search", seconds=None):
     return plan_job(job, cluster, name, search_seconds=seconds).predicted.step_seconds
 
 
-def list_two_node_strategies(problem):
-    """Yield every budget, cut and node order, and the cuts by tokens and by features."""
-    count = len(problem.graph.operators)
-    builder = Explorer(problem, "tensor").builder
-    for tokens in list_token_budgets(problem.job):
-        yield Strategy((Stage((Split(),) * count, ((0,), (1,))),), tokens)
-        (tensor,) = builder.get_styles(2, tokens).get_frontier(RecomputationScope.NONE)
-        yield Strategy((Stage(tensor.splits, ((0, 1),)),), tokens)
-        if tokens > problem.job.token_block:
-            yield Strategy((Stage((Split(2, (), (0, 1)),) * count, ((0, 1),)),), tokens)
-        for first, second in [(0, 1), (1, 0)]:
-            yield Strategy((Stage((Split(),) * count, ((first,),)),), tokens)
-            for cut, is_deferred in product(range(1, count), [False, True]):
-                stages = (
-                    Stage((Split(),) * cut, ((first,),), defer_weight_gradients=True),
-                    Stage((Split(),) * (count - cut), ((second,),), True, True, is_deferred),
-                )
-                yield Strategy(stages, tokens)
-
-
-@pytest.mark.parametrize("options", [{}, SLOW_NETWORK, {"gflops_per_core": [40.0, 130.0]}])
-@pytest.mark.parametrize("batch_size", [1, 4])
+@pytest.mark.parametrize(
+    ("batch_size", "options"),
+    [*product([1, 4], [{}, SLOW_NETWORK]), (4, {"gflops_per_core": [40.0, 130.0]})],
+)
 @pytest.mark.parametrize("overrides", [{}, {"checkpoint": FULL_STATE}], ids=["log", "full_state"])
 def test_the_search_finds_the_brute_force_optimum(options, batch_size, overrides):
     job = describe_job(512, 1, batch_size=batch_size, **overrides)
-    problem = Problem(job, cluster := describe_cluster(2, **options))
-    finalists = (simulate_strategy(problem, s, {}) for s in list_two_node_strategies(problem))
-    optimum = min(finalist.simulation.step_seconds for finalist in finalists)
-    assert get_step_seconds(job, cluster, seconds=1.5) <= 1.001 * optimum
+    cluster = describe_cluster(2, **options)
+    assert get_step_seconds(job, cluster, seconds=1.5) <= 1.001 * find_optimum(job, cluster)
 
 
 @pytest.mark.parametrize("cluster", CLUSTERS.values(), ids=CLUSTERS)

@@ -25,7 +25,7 @@ MAX_TASK_COUNT = 120_000
 _SAMPLED_TASK_COUNT = 30_000
 _MIN_SAMPLED_REPLICAS = 6
 
-_MIN_SLICED_SHARE = 32
+_MIN_SLICED_SHARE = 30
 """With 8 micro-batches a replica, samples of sliced steps were up to 10% too fast."""
 
 
