@@ -94,6 +94,11 @@ class LoopbackCluster:
         for name in list(self.processes):
             self.kill_member(name)
 
+    @property
+    def credentials(self) -> tuple[str, str]:
+        """The controller's address, and the operator's token."""
+        return self._environment["SOAPSTONE_ADDRESS"], self._environment["SOAPSTONE_TOKEN"]
+
     def start_member(self, name: str) -> None:
         """Run the command of `name`, and append its output to `name`.log."""
         with (self.directory / f"{name}.log").open("ab") as log:

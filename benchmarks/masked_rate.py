@@ -1,39 +1,47 @@
-"""Compare the input tokens/s of the main job with and without a loss mask, in alternating runs.
+"""Compare the input tokens/s of the main job with and without a loss mask.
 
-    python -m benchmarks.masked_rate --nodes 2 --cores 2
+    python -m benchmarks.masked_rate --nodes 2 --cores 2 --steps 16
 
 It takes the options of `benchmarks.main_job`. Runs of 64 tokens are masked with probability 1/2.
+Both jobs share the same cores at the same time, so that a change of the cores' speed affects both.
 """
 
 import shutil
-import statistics
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks.main_job import measure_job, parse_arguments
+from benchmarks.main_job import measure_job, parse_arguments, read_steps
 
-ROUND_COUNT = 6
+ROUND_COUNT = 3
 RUN_TOKENS = 64
+
+
+def compute_rate_ratio(plain: Path, masked: Path) -> float:
+    """Return the ratio of the steps that `masked` and `plain` have trained while both ran."""
+    times = [[s["committed_at"] for s in read_steps(path / "train")] for path in (plain, masked)]
+    span = max(item[1] for item in times), min(item[-2] for item in times)
+    plain_count, masked_count = (np.ptp(np.interp(span, item, range(len(item)))) for item in times)
+    return masked_count / plain_count
 
 
 def main() -> None:
     options = parse_arguments()
     token_count = options.steps * options.global_batch * options.sequence_length + 1
     flags = np.random.default_rng(0).integers(2, size=token_count // RUN_TOKENS + 1, dtype=np.uint8)
-    rates: dict[str, list[float]] = {"plain": [], "masked": []}
-    with tempfile.TemporaryDirectory() as root:
-        for name in rates:
-            Path(root, name).mkdir()
-        flags.repeat(RUN_TOKENS)[:token_count].tofile(Path(root, "masked/tokens.bin.loss"))
-        for index in range(ROUND_COUNT):
-            for name in sorted(rates, reverse=index % 2 == 1):
-                rates[name].append(measure_job(options, Path(root, name))["tokens_per_second"])
-                shutil.rmtree(Path(root, name, "train"))
-                print(f"{name}: {rates[name][-1]} tokens/s", flush=True)
-    ratio = statistics.median(rates["masked"]) / statistics.median(rates["plain"])
-    print(f"the masked job's median is {ratio:.1%} of the plain job's")
+    with tempfile.TemporaryDirectory() as root, ThreadPoolExecutor() as executor:
+        directories = plain, masked = Path(root, "plain"), Path(root, "masked")
+        for directory in directories:
+            directory.mkdir()
+        flags.repeat(RUN_TOKENS)[:token_count].tofile(masked / "tokens.bin.loss")
+        for _ in range(ROUND_COUNT):
+            list(executor.map(partial(measure_job, options), directories))
+            print(f"masked: {compute_rate_ratio(plain, masked):.1%} of the plain rate", flush=True)
+            for directory in directories:
+                shutil.rmtree(directory / "train")
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ the second on small noisy batches, and both on a loss near zero. The mean stands
 taken for the new normal. Exceedances within 20 steps are one spike, and after 200 steps the level is accepted.
 
 Synthetic curves of 2,500 steps with log-normal noise of 0 to 15% have no spike (`tests/controller/test_loss_spikes.py`). The thresholds are
-reasoned, and not fitted to real runs.
+reasoned, and were not fitted to the [real runs](#healthy-runs-on-real-text).
 
 | Option | Verdict |
 |---|---|
@@ -28,3 +28,16 @@ is none. A first version took any older stored step, and so kept the step from b
 Recent steps are pinned by training time, every 25 minutes, and two stay. The older is then at most 50 minutes and a step behind. An interval
 in steps would have to come from the plan, and would change with it. The price is that the workers do not know these steps in advance, so with
 a redo log a recent step keeps its chain of gradients instead of getting a snapshot.
+
+## Healthy runs on real text
+
+`train` ran the demo's Llama with a vocabulary of 4,096 (1.3M parameters) for 2,500 steps, at 0da197d6 on one Zen 5 core, with default retention. The text was 13.9M tokens of
+Debian's manuals, a dictionary and fortunes, in samples of 128 tokens. The learning rate was 2e-3, with 100 steps of warm-up.
+
+| Samples a step | Loss | Spikes reported | The three largest rises, as parts of the threshold |
+|---|---|---|---|
+| 16 | 8.33 to 4.05 | None | 0.51, 0.49, 0.47 |
+| 4 | 8.37 to 5.01 | One, at step 151 | 1.06, 0.98, 0.98 |
+
+With 2,048 tokens a step, the threshold is twice the largest rise. With 512 it is not enough: step 151 had 8.07 against a mean of 6.91, and the run went on normally.
+The thresholds stay. A false report costs a line and one kept step, and a job with four samples a step is a test. Requiring two steps in a row would hide a spike of one step.

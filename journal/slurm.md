@@ -75,6 +75,7 @@ group that has used it is suspended as a whole, and every thread of a kernel wai
 3.6 renamed `--experimental-corrupt-check-time`, and 3.7 refuses the old name (etcd pull requests 19156 and 19959). The name now comes
 from `etcd --help`, on the server itself, so one unit serves all versions. The tests of the metadata store pass with 3.4.23, and with
 3.5.16 from Debian 13. No 3.6 or 3.7 was available: those rest on the pull requests, and on a wrapper that models their flags.
+The newest build that conda-forge offered was 3.4.16. With it, the 40 tests of `test_etcd_store.py`, `test_size_limits.py`, `test_etcd_gate.py` and `local/test_etcd.py` pass too.
 
 With client certificates, etcd logged "ignoring common name in gRPC-gateway proxy request" for every request. It does so if the request has
 an `Accept` header, which `requests` adds by default. The client now sends none. Our certificates have no common name, so nothing else changes.
