@@ -65,6 +65,18 @@ Steps before that update are as unverified as they were. `gradient_version` 1 ma
 A cached file costs 91 microseconds of CPU time, half of it for finding that it has no index and no mask. The first submission of tiny
 files reads three times their size, because both passes probe each file.
 
+The 2.5% is the process's count of all reads, and most of it is not storage. At 5ddffd71, on two busy Zen 5 cores, later submissions of the 100,000 files took 18.6, 17.1 and 14.3 s, and read 84 MB:
+
+| Read | MB | Of the corpus |
+|---|---|---|
+| Token files | 0 | 0% |
+| Cache entries, by their sizes | 27.6 | 0.84% |
+| Python's modules, as for a corpus of 40 files | 16 | 0.5% |
+| The remainder, which is the pipes to the command's own child processes | 40 | 1.2% |
+
+So the command reads under 1% from the corpus's directory, and nothing was changed. An entry has 276 bytes whatever the size of a file under 256 KiB, so 1% needs files of 28 KB. A cold disk
+reads a whole block for each entry. One entry for each directory would avoid that, but concurrent submissions would have to merge it. It was not built.
+
 ## Details at 095310ed
 
 ### Submission times and bytes read

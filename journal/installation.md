@@ -33,6 +33,22 @@ under systemd. `tests/operations/test_site.py` repeats the installation and a wi
 The run showed that `doctor` reports no problem while a new node has not joined yet, because it cannot
 know of that node. The guide now says to compare `nodes` with the list of servers.
 
+## The later procedures
+
+The rewritten guide's blocks were extracted and run again at 5ddffd71, on eight minimal Debian 12 systems from `debootstrap`, in namespaces on one bridge. This time `ssh`, `apt-get`
+and `supervisor` were real. Packages and wheels came from local copies, each node's disk was a `tmpfs` of 800 MB, and `node.env` got the `--host` that containers need and a memory limit.
+
+| Procedure | Result |
+|---|---|
+| Installation without systemd, and a first job | Every check of `doctor` was ok, and the job finished. A node on one core compiled for about two minutes. |
+| Adding a node | It joined, and became a witness. A first attempt had filled the test's own file system, and was undone. |
+| A full disk | After a file had filled one node's disk, the job committed again in 0.7 s. `doctor` named the disk, and the other four commands took the stored bytes from 132 to 38 MiB. |
+| A slow job | With six busy loops on one node's core, `status` named that node at the next step: "computes at 11% of its planned speed". The job left it after 13 steps, and `drain` worked. |
+
+One job ran through the last two, and its 580 digests equal the reference's. No command of the guide had to change. The units have still not run under systemd.
+
+The six reproduction scripts for the recipes' and the operations' bugs pass too. Two needed a correction: a corpus of zeros is now refused, and retired nodes need `remove-node`.
+
 ## Details at 095310ed
 
 ### The checks of `doctor`

@@ -66,6 +66,37 @@ A second cluster ran at the same time on other cores, with `--nodes 8 --global-b
 Two nodes miss the 5% in both runs, so load does not explain the earlier miss. They lose as much time as before, spread over more steps.
 Eight nodes meet it in one run of two. Their normal step took 1.93 s in one run and 1.66 s in the other, so these samples cannot resolve 5%.
 
+## Counting the CPU time
+
+The benchmark now requests each backup, with `--gap-steps` around it, instead of `--backup-every`, and samples the processes' CPU time. One backup of the 28M model on two Zen 5 nodes takes
+2.5 to 4 s in the writers and their check, and 0.4 to 1 s in the stores. Each of the three interpreters needs about 0.5 s for its imports, and the check is little else. All that ran at normal priority,
+one process after another, and each stopped the whole job. So the imports, and not the stores, were most of the lost time.
+
+| Option | Verdict |
+|---|---|
+| Fork writers from the zygote | It would remove the imports. Nodes that only store have no zygote, and a hung writer must be killed by its agent, so there would be two paths. Not built. |
+| Pace the writers | It bounds the stores' part, which is the smaller one. Not built. |
+| The lowest priority from the process's start, also for the check | Chosen. The agent sets it, and reads the child's CPU time as progress. |
+
+A state under 256 MiB keeps the normal priority, because its backup is little more than the imports. That replaces the rule that lowered the priority for several parts.
+
+Other work ran on the machine's other cores, and changed the time of equal steps by half. The second column therefore divides each step's time by its workers' CPU time.
+Each row is one backup, and the versions alternated.
+
+| | Steps are slower by | At equal CPU time of the workers | The backup's time |
+|---|---|---|---|
+| 0da197d6, in `/dev/shm` | 17.8, 0.2, 24.1% | 8.4, 6.9, 10.8% | 23, 20, 17 s |
+| 0da197d6, on a disk | -2.9, 11.8, 3.6% | 7.8, 9.0, 2.7% | 24, 23, 44 s |
+| Now, in `/dev/shm` | 17.0% | 16.5% | 76 s |
+| Now, on a disk | 2.3, -13.1, 11.4, 0.9% | 0.2, -22.4, 4.0, 1.2% | 55, 44, 48, 75 s |
+
+On a disk, all four backups meet the 5% by the second column, and three by the first. The -22% only shows that something else stalled that run's other steps. In the run at 16.5%, the agents
+used 19 s more CPU time than usual, while another process wrote 6 GB. I suspect page faults of the memory file system, but did not confirm it. Left out are a first pair without the second
+column (73% against 11%), two runs of the new version whose jobs ended before their backups, and one run of each version that ended with status 503 while the machine's disk stalled.
+
+The limit is the scheduler's: niceness 19 still gets 1.5% of a busy core, and the stores' 0.4 to 1 s are 1 to 2% of a minute. The price is a backup that takes two to three times as long while every core
+trains. Idle nodes are as fast as before: 1.6 to 3.5 s against 1.9 to 3.3 s.
+
 ## Node count
 
 `--config benchmarks/models/llama_400m.json --sequence-length 16 --backup-every 0 --rounds 2 --strategy fsdp --directory /dev/shm`, on an idle AMD EPYC with AVX2

@@ -72,7 +72,10 @@ The tests run 60 generated workloads. Seeds 0 to 599 passed before the rule on l
 ## Sweeps, and start estimates
 
 The first job of a sweep took every node that gained 1.25 times for a doubling, and the others waited. A job's default `max_nodes` is now
-its equal part of the cluster within its sweep, but not less than the count up to which a doubling gains 1.8 times. This was not timed on real nodes.
+its equal part of the cluster within its sweep, but not less than the count up to which a doubling gains 1.8 times.
+
+`python -m benchmarks.sweep --nodes 4 --pin --steps 60` timed four jobs of the demo's model on four one-core nodes, at 5ddffd71 on a Zen 5 whose other cores were busy. In alternating runs, the sweep took
+19.1, 18.1, 19.5 s by default, and 40.1, 40.1, 36.6 s with `max_nodes = 4`, which runs one job after another. All digests equal the reference's. This model scales badly, so the gain is near its maximum.
 
 A start estimate treated the nodes that a job avoids after a crash as avoided for ever. In the test, it was 41,224 s for a start after 10 s.
 

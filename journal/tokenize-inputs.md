@@ -57,6 +57,47 @@ These runs use the functions of `benchmarks.tokenize_formats` and SmolLM2-135M's
 Memory is flat. Two formats reach 90%, and four miss it. The two sizes fit a fixed cost of 1 to 3 s, which explains most of the gap on small inputs, but not
 xz's: its 25 ms for each MB are close to the parent's CPU time, so decompression in one process probably limits it. Arrow's miss was not investigated.
 
+## Reading ahead
+
+The parent process read and decompressed a batch only after a worker had become idle. On Zen 5, a worker takes about 420 ms for each MB, so 32 need a batch every 13 ms. The parent took
+5 to 10 ms, and 24 ms with xz. One xz stream cannot be divided, so two must be decompressed at once.
+
+| Option | Verdict |
+|---|---|
+| One thread that reads ahead | xz would still supply about half of 32 cores. |
+| Read later files into memory | It helps only while a file is not much larger than the buffer. |
+| Decode the blocks of one file in parallel | Only files of a multi-threaded `xz` have several blocks. |
+| Threads read four inputs, and results that come early wait in temporary files | Chosen. The first input has priority, so fast formats leave little to wait, and no format is a special case. |
+
+The price: the tokens of up to three inputs are on the disk twice for a while, and a kill loses that work. Inputs with a pipe among them are still read in order.
+
+To time the serial part on four cores, 32 workers slept 420 ms for each MB instead of encoding. The inputs, the parsing and the output were real: 2 GB in eight files, on a busy Zen 5, one run each.
+The figures are parts of the rate of 32 such workers, without the interpreter's start. They are an emulation, in which the readers do not compete with the workers for cores.
+
+| Format | 0da197d6 | Reading ahead |
+|---|---|---|
+| xz | 49% | 90% |
+| gzip | 90% | 91% |
+| Zstandard | 92% | 92% |
+| Parquet | 92% | 92% |
+
+So the change removes xz's limit, and gains nothing measurable for the other formats. I had expected their reading to matter too. What remains of a run of 28.5 s, whose limit is 26.3 s:
+
+| Part | Seconds |
+|---|---|
+| Hashing the output, which spares the first submission a read | 0.4 |
+| The fsyncs of two checkpoints, and of the end | 0.55 |
+| Forking 32 workers | 0.13 |
+| The last batches, the workers' parsing, and their waits for the next batch | 1.1 |
+
+A real run adds 0.8 s for imports and the tokenizer, 3% for converting the library's lists of ids, and the CPU time of reading: 2% of all, or 6% with xz. The library's own rate includes
+none of these. Against a library that scales perfectly, that allows about 85% at 2 GB, and 81% with xz. The fixed 1.5 s vanish in a larger corpus. One xz or bzip2 file alone stays at one core's
+decompression, about 40 MB/s for xz.
+
+### Reading ahead, on 32 cores
+
+Not measured yet.
+
 ## Details at 095310ed
 
 ### Inputs

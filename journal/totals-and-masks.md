@@ -39,7 +39,16 @@ their sum. With 5% of the targets unmasked, it would have been 4.5 times too sma
 
 The aim was 98% of a plain job's input tokens/s. `measure_rate` of `benchmarks.mixed_sources`, with that benchmark's model, gave 2,225 tokens per CPU second without a mask
 and 2,212 with half of the targets masked, or 99.4%. That is one pair of 8-step runs on one core of an AMD EPYC (Zen 3), both equal to the reference.
-The variance is unknown, and one node does not pay the extra round trip, so the aim is not established for a cluster.
+The variance is unknown, and one node does not pay the extra round trip, so that pair does not establish the aim for a cluster.
+
+`benchmarks.masked_rate` runs `train` on two one-core nodes, which do pay it. These runs had the 28M model and 8 samples of 128 tokens, at 5ddffd71 on a busy Zen 5. All equal the reference.
+
+| Method | Masked against plain |
+|---|---|
+| Six alternating pairs: 599 to 820 tokens/s against 540 to 725 | 104% by their medians |
+| Both jobs on the same cores at once, three times | 100.0, 103.1 and 114.9% |
+
+No cost is visible. A mask saves no work, so the figures above 100% show the noise, which is larger than the 2% in question.
 
 ## A step without targets
 
