@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.stragglers import adaptation
 from soapstone.protocol import messages
+from soapstone.protocol.speed import Speed
 from soapstone.spec.job import Resources
 from tests.support.simulation import training
 from tests.support.simulation.jobs import start_job
@@ -154,9 +155,13 @@ def test_other_slow_cpus_are_left_to_the_search(monkeypatch, busy_seconds, slow_
     assert world.coordinator.jobs[job_id].run is run
 
 
-@pytest.mark.parametrize(("running_ratio", "expected_count"), [(0.9, 4), (1.03, 4), (1.2, 3)])
+@pytest.mark.parametrize(
+    ("running_seconds", "repaired_seconds", "expected_count"),
+    [(18, 20, 4), (20.6, 20, 4), (24, 20, 3), (40, 30, 4)],
+    ids=["loss", "small gain", "gain", "slower than the measured step"],
+)
 def test_a_slow_worker_is_left_out_only_for_a_simulated_gain(
-    monkeypatch, running_ratio, expected_count
+    monkeypatch, running_seconds, repaired_seconds, expected_count
 ):
     requests = []
     plan_job = training.plan_job
@@ -164,7 +169,7 @@ def test_a_slow_worker_is_left_out_only_for_a_simulated_gain(
     def simulate_eviction(request, generator):
         outline = plan_job(request, generator)
         requests.extend([request] * bool(request.omitted_nodes))
-        return replace(outline, running_step_seconds=running_ratio * outline.step_seconds)
+        return replace(outline, step_seconds=repaired_seconds, running_step_seconds=running_seconds)
 
     monkeypatch.setattr(adaptation, "MIN_SEARCH_INTERVAL_SECONDS", 1000)
     world = World(seed=1)
@@ -176,6 +181,18 @@ def test_a_slow_worker_is_left_out_only_for_a_simulated_gain(
     (request,) = requests
     assert request.omitted_nodes == ("node2",)
     assert request.speeds["node2"].cpu == pytest.approx(0.1)
+
+
+def test_a_pending_candidate_does_not_displace_an_eviction():
+    world = World(seed=1)
+    slow_down_steps(world, [1, 1, 1, 1], 0)
+    job = world.coordinator.jobs[start_job(world, last_step=100_000)]
+    plans = job.plans
+    outline = replace(plans.current.outline, running_step_seconds=100.0)
+    plans.candidate = replace(plans.current, outline=outline)
+    plans.request_eviction(job.queue_view.cluster, {"node2": Speed(cpu=0.1)})
+    assert not plans.switch_to_candidate(job.queue_view.cluster, 1000, 1.0, True)
+    assert plans.candidate is not None
 
 
 def report_receive_rate(agent, rates):

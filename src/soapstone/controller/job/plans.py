@@ -156,6 +156,8 @@ class PlanSelector:
 
         New nodes first get the running stages, because that plan is ready within the step.
         """
+        if self._is_eviction_awaited():
+            return
         cluster = self._select_lasting_nodes(run)
         offer = build_offer(cluster)
         current = self.current
@@ -226,13 +228,17 @@ class PlanSelector:
             self._request_plan(cluster, self.current.outline.plan, True, slow_speeds)
 
     def pop_eviction(self, step_count: int, cost_seconds: float) -> tuple[str, ...]:
-        """Return the slow workers whose removal saves over `cost_seconds` in `step_count` steps."""
+        """Return the slow workers whose removal saves over `cost_seconds` in `step_count` steps.
+
+        The running plan counts as no slower than its last step, since the simulator can overrate
+        a slow link (journal/slow-links.md).
+        """
         if self._eviction is None:
             return ()
         request, outline = self._eviction
         self._eviction = None
         is_current = self.current is not None and request.running == self.current.outline.plan
-        running_seconds = outline.running_step_seconds or 0.0
+        running_seconds = min(outline.running_step_seconds or 0.0, self._step_seconds[-1])
         is_better = _is_worth_restart(
             outline, running_seconds, MIN_RELATIVE_GAIN, step_count, cost_seconds
         )
@@ -289,6 +295,8 @@ class PlanSelector:
 
         A strategy that the user has fixed always takes more nodes.
         """
+        if self._is_eviction_awaited():
+            return False
         candidate = self.candidate
         current = self.current
         self.candidate = None
@@ -349,6 +357,10 @@ class PlanSelector:
         self._failure = None
         self._planner_failure_count = 0
         self._unfit_sets = ("", UnfitSets())
+
+    def _is_eviction_awaited(self) -> bool:
+        """Return whether slow workers are being compared. Another plan would void the answer."""
+        return True in self._awaited and bool(self._awaited[True].omitted_nodes)
 
     def _find_failure(self, cluster: Cluster) -> PlanFailure | None:
         if self.unfit_sets.is_unfit(cluster.nodes):
