@@ -90,7 +90,10 @@ So the change removes xz's limit, and gains nothing measurable for the other for
 | Forking 32 workers | 0.13 |
 | The last batches, the workers' parsing, and their waits for the next batch | 1.1 |
 
-A real run adds 0.8 s for imports and the tokenizer, 3% for converting the library's lists of ids, and the CPU time of reading: 2% of all, or 6% with xz. The library's own rate includes
+Encoding 8 documents at a time instead of 250, for the caches' sake, gained nothing: 4.3 and 4.6 s against 4.3 s for 10 MB. Nor did `np.fromiter` for the ids.
+With the real tokenizer on four busy cores, 100 MB reached 73 to 82% of the library's rate, in runs of 11 to 12 s that include the fixed costs.
+
+A real run adds 0.8 s for imports and the tokenizer, up to 3% for converting the library's lists of ids, and the CPU time of reading: 2% of all, or 6% with xz. The library's own rate includes
 none of these. Against a library that scales perfectly, that allows about 85% at 2 GB, and 81% with xz. The fixed 1.5 s vanish in a larger corpus. One xz or bzip2 file alone stays at one core's
 decompression, about 40 MB/s for xz.
 
