@@ -152,6 +152,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [cluster-runs](cluster-runs.md) | The quality of int8, and the task executor on 32 machines |
 | [large-clusters](large-clusters.md) | Efficiency on 16 to 480 nodes, slow nodes, and PyTorch on the same machines |
 | [where-time-goes](where-time-goes.md) | The 30B job on 480 machines: its phases, waits and distance from the limit |
+| [wait-causes](wait-causes.md) | Why its machines wait between tasks, three remedies, and what limits each efficiency target |
 | [targets](targets.md) | Every speed and scale target of the fourth release, with its latest value |
 | [fault-results](fault-results.md) | What the fault campaigns injected; recovery times and goodput |
 | [scale-results](scale-results.md) | Runs on up to 1,000 nodes, projections for 30B, and what would break at 10,000 |

@@ -193,7 +193,7 @@ The machines mostly waited, so the remedy is in how they coordinate. Disk, netwo
 
 1. **The depth of the pipeline.** A machine has the memory for one layer, so there are over 50 stages, and a stage of nine replicas has only 57 micro-batches for each. Fill and drain cost 45 s, whatever the batch. The lab's servers can hold many layers, and its batch is eight times as large.
 2. **Slow machines on every path.** Each micro-batch crosses all stages twice, and each exchange needs all owners of its stage. A tenth of the machines ran below 0.77 of the usual speed, and 1% below 0.42. Routing gives them fewer micro-batches, but they own as many chunks as before.
-3. **Slots.** A replica holds about 20 micro-batches. I expected that to explain the waits between tasks, but with twice the memory the search's plan is only 6% faster: 131 s against 139 s, both simulated. Their cause is therefore not established.
+3. **Slots.** A replica holds about 20 micro-batches. I expected that to explain the waits between tasks, but with twice the memory the search's plan is only 6% faster: 131 s against 139 s, both simulated. That comparison changed the plan too. On one plan, [slots cause two thirds of those waits](wait-causes.md).
 
 6b6efac8 prepares a stage's weights while it waits for its first input, which should shorten the fill. It has not run at this size: all runs together took 972 of the 1,000 core-hours, and the 480 machines 916.
 
