@@ -44,23 +44,72 @@ That reduced 15 commits to 150 kB, of which 99 kB are the controller's restructu
 | Simulated commands are skipped while a job's list of files is unread | As the routes, which wait. Only schedules with long lists are affected. |
 | Two expected failures became passing tests; the other changes | Moves and renames |
 
+## Later changes
+
+Each was read when it landed.
+
+| Change | Aimed at it |
+|---|---|
+| A pipeline becomes one stage under frequent losses | Forced at random repairs of a campaign: 5 times |
+| Leaving out a slow worker in mid-step | Forced for random workers of a campaign: 29 times |
+| Faster lowering; joint weight gradients; routing by urgent work | Random plans on threads, with losses |
+| Branch-free kernels; checksums by tile | The reference shares the kernels, so its digests were compared with the earlier code's. Flipped bits. |
+| Epochs above every promise | Simulated restores |
+| Backups at the lowest priority; `tokenize` reading ahead | Forced for every backup of a campaign; a comparison of outputs |
+
+One test of policy changed its input: a slow CPU's "short delay" is 3 s instead of 10 s, since slow steps now add up. No test of a promise became weaker.
+
 ## Runs
 
 All used eight cores of a Zen 5 virtual machine whose other cores were busy, with default timeouts and seeds that no one had used.
 
+### Campaigns
+
+`python -m benchmarks.fault_campaign`. Flips include read errors, and count only if they took place.
+
+| Commit | Options | Seeds | Faults | Flips | Steps | Requests | Violations |
+|---|---|---|---|---|---|---|---|
+| 57944700 | `--mixed` | 71000-71005 | 177 | 93 | 531 | 13,192 | 0 |
+| 57944700 | `--corruption`, int8, two sparse families and Llama | 72000-72002 | 27 | 81 | 536 | 2,670 | 0 |
+| 5ddffd71 | None | 73000-73003 | 128 | | 397 | 5,145 | 0 |
+| 5ddffd71 | `--mixed` | 71010-71012 | 75 | 66 | 239 | 5,496 | 0 |
+| 5ddffd71 | `--shared` | 74000 | 28 | | 491 | 2,571 | 0 |
+| a0d0ce6c, patched | `--mixed` | 71020-71023 | 101 | 68 | 300 | 6,595 | 0 |
+| 8a623773 | `--phases` | 76000-76003 | 64 | | 309 | 5,397 | 0 |
+| 8a623773 | `--corruption` | 72010-72012 | 29 | 74 | 509 | 4,188 | 0 |
+| 8a623773 | `--slow`, int8, OLMoE | 77000 | 21 | | 60 | 605 | 0 |
+| 8a623773, patched | Only searched plans | 78000-78002 | 52 | | 194 | 1,203 | 0 |
+
+Tiny jobs never reach several new paths. So the patched runs read every list of files on demand, committed in pieces of 8 KiB, ran every backup at the lowest priority,
+and changed to one stage at random. The second also left out random workers.
+
 ### Large jobs
 
-`python -m benchmarks.node_loss` kills nodes of `train` after step 2, deletes their directories, and compares each row with the reference's.
+`python -m benchmarks.node_loss` kills nodes of `train` after step 2, deletes their directories, and compares each row with the reference's. The ten nodes die one after another, within one recovery.
 
 | Commit | Job | Lost | Result |
 |---|---|---|---|
-| 95254ed6 | 1,000 nodes, a Llama of 0.3M parameters, batch 1,000 | 10, one after another within one recovery | All 7 steps equal the reference's; the last 5 ran on 987 nodes. None of 288 replies went back. |
-| 7e256882 | 1.1B in int8 on 4 nodes | 1 | The job paused with its reason: three nodes' shares of the disk were 0.7 GiB too small. |
-| 8c78468d | The same on 8 nodes | 1 | Steps 1 to 4 equal the reference's, 3 and 4 on 7 nodes. The run was stopped in step 5 of 5, because it had filled its 50 GB of disk. |
+| 95254ed6 | 1,000 nodes, a tiny Llama in float32, batch 1,000 | 10 | All 7 steps equal the reference's; the last 5 ran on 987 nodes. None of 288 replies went back. |
+| 70521de4 | The same in int8 | 10 | All 5 steps equal; the last 3 ran on 984 nodes. None of 285 replies went back. |
+| 7e256882 | 1.1B in int8 on 4 nodes | 1 | The job paused with its reason: three nodes' shares of the disk were 0.7 GiB too small. Nothing was compared. |
+| 8c78468d | The same on 8 nodes | 1 | Steps 1 to 4 equal, of which 3 and 4 ran on the survivors. Stopped in step 5 of 5, at 52 GB of disk. |
+| 3617d2c2 | The same with 4 steps | 1 | Stopped before step 3 was committed, at 51 GB. Resumed on 8 nodes, the lost one with an empty directory: all 4 steps equal. |
+
+The last two runs had a limit of 50 GB, for a state of 26 GB in two copies. While they wrote, their controller left some requests unanswered. At one such time, a fault test on
+the same disk saw an export take 23.5 s. A stalled disk is the likely cause, but that is not proved.
 
 ### Directed checks
 
 | Commit | Check | Result |
 |---|---|---|
 | 57944700 | Jobs of 1,000 token files on real processes. After each of 20 failovers, another command or a lost disk was the first to need the unread list. | Equal digests, exports and backups; no traceback |
-| 5ddffd71 | `tokenize` reading ahead: 10 inputs in four formats, against the previous code, and with five kills | Equal bytes |
+| 57944700 to 8a623773 | 199 random plans on threads, each with up to four losses: 111 sliced, and at least 82 sparse, 57 masked and 50 in int8 | Equal digests; 123 built on kept work |
+| The same | A flip in weights or their quantized form, just after an early preparation | All 193 detected |
+| 5ddffd71 | 500 simulated schedules from seed 7,500,000, with 1,063 restores | No violation |
+| 5ddffd71 | `tokenize` on 10 inputs in four formats, against the previous code, and with five kills | Equal bytes |
+| a0d0ce6c | The reference for five families in three precisions, against 57944700 | Equal digests |
+
+## Not covered
+
+Separate machines, so power losses and partitions were emulated in the processes. Nodes of several cores under random faults, faulty cores, clock jumps, upgrades, and TLS under faults.
+The client was only read. No link was really slow enough to be left out.
