@@ -42,7 +42,7 @@ The measured fill is longer because that run [prepared its weights inside the fi
 That is 10% with known speeds and 7% without. The step is still 2.05 to 2.13 times the limit, and **none of this has run on 480 machines**.
 
 - The total backlog is mostly gradients that will arrive much later, so it does not say which replica can start now. The new term doubles the load reports.
-- The first stages give up chunks only in a fully sliced pipeline with under a third of the useful slots. In 13 other cases with 48 to 480 nodes and scarce memory, that changed the step by -15% to +2%.
+- The first stages give up chunks only in a fully sliced pipeline with under a third of the useful slots. In 14 other cases of 48 to 480 nodes, most with scarce memory, that changed the step by -15% to +2%.
 - On the other shapes, the new routing changes the mean of four draws little: 0% on 32 machines, -2% there in int8, 0% on 128, and -2% and 0% on 480 one-core nodes.
 
 `python -m benchmarks.wait_causes` repeats the main rows on the present code, with a new search. It is the worse result: with a later search's plan, one draw and no drift, the changes took 145.2 s only to 143.7 s,
