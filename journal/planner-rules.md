@@ -1,6 +1,7 @@
 # The planner's rules, case by case
 
 [The manual](../docs/planner.md) explains the design. This entry records the individual rules, thresholds and prediction errors at 095310ed.
+[search-time.md](search-time.md) has the later changes and figures.
 
 ## Search
 

@@ -53,4 +53,4 @@ Task times are scaled so that each stage's makespan stays. All nodes still excha
 | Qwen3-30B-A3B in int8, 24 stages | 25.8 s | 26.0 s | 5 s against 30 s |
 | The same in 49 stages, with 4 of the smallest group's 9 replicas | 22.1 s | 22.3 s | 23 s against 67 s |
 
-So a sampled prediction can be 1.5% too fast. Nodes that share a host, or that are in two groups, are never sampled.
+So a sampled prediction can be 1.5% too fast. Sliced steps [erred more](search-time.md#sampling-replicas). Nodes that share a host, or that are in two groups, are never sampled.
