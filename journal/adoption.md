@@ -103,6 +103,7 @@ The largest remaining loss is the short jobs' own planning. A job of 8 s holds t
 2 s in the third release. That lengthens its wait, and raises the peak that the large job must leave free. Two remedies are untried: searching
 while the job waits for its nodes, and a search budget that shrinks with the job's length. The second would also shorten the searches of
 benchmarks with few steps. Releasing a node in mid-step would end the wait for a commit, but discards that node's work.
+[The profile](churn-profile.md#a-stream-of-short-jobs) has later runs, with a shorter search.
 
 ## Details at 095310ed
 

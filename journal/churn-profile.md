@@ -56,3 +56,50 @@ Detection and the plan take 0.2 to 0.3 s, in which the workers still compute. Th
 | Switching at once | 0.79 | 0.73 | 0.55 |
 | With half the set-up | 0.81 | 0.75 | 0.59 |
 | With a further switch whenever returned nodes save a round | 0.79 to 0.80 | 0.73 | 0.55 |
+
+## Result
+
+`python -m benchmarks.churn --pin --trace --gaps 0.5 1 2 --duration 12 --baseline-steps 3`, seeds 1 to 3, at 8c78468d and alternating with 5d4d714.
+Each seed ran its periods in that order on one cluster. So only the first includes the change to one stage, and the others show the lasting state.
+
+| Gap, in steps | Goodput | Mean | Target | Simulated for this design | Slowest step |
+|---|---|---|---|---|---|
+| 2 | 0.83, 0.86, 0.74 | 0.81 | 0.85: missed | 0.79 | 9.4 s |
+| 1 | 0.76, 0.67, 0.72 | 0.72 | 0.75: missed | 0.72 | 9.9 s |
+| 0.5 | 0.50, 0.40, 0.48 | 0.46 | Twice the next row: 1.99 times | 0.56 | 26.7 s, and once a pause of 6 s |
+| 0.5, on 5d4d714 | 0.32, 0.08, 0.30 | 0.23 | | | 78 s |
+
+The ratio rests on one bad run of the old release. Seed by seed it is 1.6, 5.2 and 1.6. The fault-free step, of 5.3 to 5.8 s, is each run's own, and a slow one raises its goodput.
+
+What stands in the way:
+
+- **Gap 2.** Whole samples bound data parallelism at 0.86 even if a switch took no time. A pipeline divides work more finely, but repeats 16% of it. The target needs a plan that does neither, such as activations kept at stage boundaries.
+- **Gap 1.** The set-up takes 5 to 7% of the time, and half of it would reach 0.75. Its profile is flat: loading 0.11 s, and about 0.2 s for touching pages, moving weights and checksums. Keeping the owned chunks would remove the loading, but changes what a commit builds on, and was not tried.
+- **Gap 0.5.** At least the first three losses strike the pipeline, and the change discards a step's work. Those periods repeated 29 to 58% of the task time, and the later ones at most about 15%.
+
+**Loading a returned node in the background** was again not built. A switch that added a new worker and had nothing to drain took 0.3 to 0.5 s, like those without one.
+Nodes that are connected but not in the plan cost 2 to 3%, and in the simulation further switches to take them cost about what they gain.
+
+## A stream of short jobs
+
+`python -m benchmarks.short_jobs --pin --job-count 16 --baseline-steps 3`, the same commits and seeds, alternating. Only the large job's digests are compared.
+
+| | 5d4d714 | Before the shorter search; one run of 18 jobs | Now |
+|---|---|---|---|
+| Node time in committed steps; target 0.90 | 0.85, 0.86, 0.94 | 0.85 | 0.85, 0.85, 0.87: **missed** |
+| Mean wait, s | 1.8, 2.2, 2.5 | 3.0 | 2.3, 2.0, 1.4 |
+| Median wait, s | 1.5, 1.4, 2.2 | 2.5 | 1.1, 1.1, 1.1 |
+| A short job's search, s | | 1.8 | 0.5 to 0.6 |
+| The large job's nodes at the end | 17, 17, 20 | 18 | 18, 18, 18 |
+
+The waits are no longer than the third release's. I had expected the shorter search to lower the peak of the short jobs' demand too. It did not: they still last 10 to 11 s from their submission,
+so three overlap, and need up to six nodes. They compute on only 2.8 to 3.5. The large job leaves the peak free, which bounds the figure at (18 + 3.1) / 24 = 0.88.
+A node is free for about 4 s at a time, which is less than a step of the large job, and returns only at that job's commit. So using it would add about 3 s to the next job's wait.
+Both targets together need a node that leaves in mid-step and hands over its sums, which is not built.
+
+## Checks
+
+The fault simulator's schedules, the process tests of kept work and the campaign tests passed after the changes. So did `fault_campaign --phases` with seeds 4 and 5: 24 faults, and 5 steps on kept work.
+Their steps are too short for a change to one stage, which ran in engines on threads and in the benchmark.
+
+`benchmarks/planned_events.py` on three Zen 5 cores of a busy machine: two each of an update, a controller's SIGKILL and its SIGTERM restarted no worker, and a rolling reboot discarded no step. Digests were equal.

@@ -80,6 +80,7 @@ The search chose 6 or 7 stages, with 4 or 6 replicas, where a loss is dearest, a
 three periods on one cluster, the old release only the last. Empty disks ran only on 8 nodes that shared 4 cores, with equal digests.
 
 The first loss of a job finds no retained gradients. The likely next gains are fewer stages once losses are frequent, and the blocked slots.
+[The profile](churn-profile.md) has later figures, the first of those changes, and a refitted cost of a loss.
 
 ## Weighing the rate of losses
 
