@@ -80,6 +80,25 @@ What stands in the way:
 **Loading a returned node in the background** was again not built. A switch that added a new worker and had nothing to drain took 0.3 to 0.5 s, like those without one.
 Nodes that are connected but not in the plan cost 2 to 3%, and in the simulation further switches to take them cost about what they gain.
 
+## Switching at once by itself, with empty disks
+
+`--strategy data --empty-disks --gaps 1 --duration 10`, alternating between b60d2e04 and 95254ed6, which differ here only in that switch. The host was busy during the first two seeds, and digests were equal.
+
+| Seed | 1 | 2 | 3 |
+|---|---|---|---|
+| Goodput, computing on in the old mesh | 0.85 | 0.76 | 0.78 |
+| Goodput, switching at once | 0.60 | 0.73 | 0.78 |
+| Steps a second, in the same order | 0.130; 0.097 | 0.106; 0.119 | 0.127; 0.131 |
+| Fault-free step, s | 6.6; 6.1 | 7.2; 6.1 | 6.1; 5.9 |
+| Seconds that the virtual CPUs waited for the host | 12; 60 | 52; 22 | 1; 2 |
+
+**These runs do not confirm the simulated gain of 0.08.** Draining fell from 11 to 21% of the time to 7 to 12%, but the only quiet pair differs by 3% in steps a second, and not in goodput.
+The worst run had the busiest host, and apparently 60 micro-batches instead of 120, with which a switch waits twice as long. The change stays on the simulation's evidence alone.
+It needs longer runs on a quiet machine, also with large micro-batches. To undo it, remove `len(stages) > 1` from `Engine.can_continue`.
+
+With empty disks the mean is 0.70, against 0.72 above with kept disks, and no run paused. The slowest step took 14.7 s. Gaps of 2 and 0.5 were not measured with empty disks.
+The change to one stage has no alternating runs by itself: only the first table's 0.60 and 0.66 against 0.71.
+
 ## A stream of short jobs
 
 `python -m benchmarks.short_jobs --pin --job-count 16 --baseline-steps 3`, the same commits and seeds, alternating. Only the large job's digests are compared.
