@@ -2,6 +2,9 @@
 
 A reviewer who wrote none of the code listed the promises, read every change since 095310ed, and recorded what clients sent and received while real processes failed.
 
+The check found no loss and no wrong answer: 47 clusters had 1,014 faults and 583 flips, in 5,085 steps and 71,840 requests. Fifteen of them ran the final code, which 3617d2c2, 4c2a7943 and e4946dc0 share.
+Two weakened tests were tightened, and two more are [listed below](#later-changes).
+
 ## Promises
 
 | Promise | Source | Checked by |
@@ -54,10 +57,19 @@ Each was read when it landed.
 | Leaving out a slow worker in mid-step | Forced for random workers of a campaign: 29 times |
 | Faster lowering; joint weight gradients; routing by urgent work | Random plans on threads, with losses |
 | Branch-free kernels; checksums by tile | The reference shares the kernels, so its digests were compared with the earlier code's. Flipped bits. |
+| Unequal shares of chunks | The campaigns from 8a623773 on, which count the copies in the nodes' files |
 | Epochs above every promise | Simulated restores |
 | Backups at the lowest priority; `tokenize` reading ahead | Forced for every backup of a campaign; a comparison of outputs |
 
-One test of policy changed its input: a slow CPU's "short delay" is 3 s instead of 10 s, since slow steps now add up. No test of a promise became weaker.
+No test of a promise became weaker. Three tests of speed changed:
+
+| Change | Judgement |
+|---|---|
+| The test of a slow link waits up to 10 s for the restart | Needed, since a node is now left out in mid-step. It still fails with a threshold of 0 or 80 s instead of 20. |
+| A slow CPU's "short delay" is 3 s instead of 10 s | **Weaker, and not needed:** the final code passes with 10 s. With either value the case passes without the threshold, which only two other cases then notice. `SlowWorkerDetector` needs a test of its own. |
+| Two brute-force cases of the search became one expected failure | **Weaker:** a regression of 2.1%, which the manual lists. The case with the full state has no test left. |
+
+From reading: a declined comparison of a slow worker is not repeated in that run unless the worker slows further. One short step at that moment declines it. That costs only time.
 
 ## Runs
 
@@ -79,6 +91,14 @@ All used eight cores of a Zen 5 virtual machine whose other cores were busy, wit
 | 8a623773 | `--corruption` | 72010-72012 | 29 | 74 | 509 | 4,188 | 0 |
 | 8a623773 | `--slow`, int8, OLMoE | 77000 | 21 | | 60 | 605 | 0 |
 | 8a623773, patched | Only searched plans | 78000-78002 | 52 | | 194 | 1,203 | 0 |
+| 4c2a7943 | `--mixed` | 71030-71032 | 96 | 61 | 324 | 5,003 | 0 |
+| e4946dc0 | `--mixed` | 71040-71044 | 113 | 88 | 467 | 11,265 | 0 |
+| e4946dc0 | None | 73010-73011 | 43 | | 159 | 1,458 | 0 |
+| e4946dc0 | `--corruption`, int8, Mixtral and Qwen2 | 72020-72021 | 13 | 52 | 258 | 3,825 | 0 |
+| e4946dc0 | `--shared` | 74010 | 19 | | 195 | 1,430 | 0 |
+| e4946dc0 | `--phases` | 76010-76011 | 28 | | 116 | 1,797 | 0 |
+
+The runs on e4946dc0 shared their cores with the whole test suite. The longest stall of any run was 8 s.
 
 Tiny jobs never reach several new paths. So the patched runs read every list of files on demand, committed in pieces of 8 KiB, ran every backup at the lowest priority,
 and changed to one stage at random. The second also left out random workers.
@@ -93,7 +113,7 @@ and changed to one stage at random. The second also left out random workers.
 | 70521de4 | The same in int8 | 10 | All 5 steps equal; the last 3 ran on 984 nodes. None of 285 replies went back. |
 | 7e256882 | 1.1B in int8 on 4 nodes | 1 | The job paused with its reason: three nodes' shares of the disk were 0.7 GiB too small. Nothing was compared. |
 | 8c78468d | The same on 8 nodes | 1 | Steps 1 to 4 equal, of which 3 and 4 ran on the survivors. Stopped in step 5 of 5, at 52 GB of disk. |
-| 3617d2c2 | The same with 4 steps | 1 | Stopped before step 3 was committed, at 51 GB. Resumed on 8 nodes, the lost one with an empty directory: all 4 steps equal. |
+| 3617d2c2 | The same with 4 steps | 1 | Stopped before step 3 was committed, at 51 GB. Resumed on 8 nodes, the lost one with an empty directory and two with theirs on tmpfs: all 4 steps equal. |
 
 The last two runs had a limit of 50 GB, for a state of 26 GB in two copies. While they wrote, their controller left some requests unanswered. At one such time, a fault test on
 the same disk saw an export take 23.5 s. A stalled disk is the likely cause, but that is not proved.
@@ -103,13 +123,13 @@ the same disk saw an export take 23.5 s. A stalled disk is the likely cause, but
 | Commit | Check | Result |
 |---|---|---|
 | 57944700 | Jobs of 1,000 token files on real processes. After each of 20 failovers, another command or a lost disk was the first to need the unread list. | Equal digests, exports and backups; no traceback |
-| 57944700 to 8a623773 | 199 random plans on threads, each with up to four losses: 111 sliced, and at least 82 sparse, 57 masked and 50 in int8 | Equal digests; 123 built on kept work |
-| The same | A flip in weights or their quantized form, just after an early preparation | All 193 detected |
+| 57944700 to e4946dc0 | 224 random plans on threads, 25 on the last commit, each with up to four losses: 123 sliced, and at least 91 sparse, 59 masked and 56 in int8 | Equal digests; 139 built on kept work |
+| The same | A flip in weights or their quantized form, just after an early preparation | All 216 detected |
 | 5ddffd71 | 500 simulated schedules from seed 7,500,000, with 1,063 restores | No violation |
 | 5ddffd71 | `tokenize` on 10 inputs in four formats, against the previous code, and with five kills | Equal bytes |
-| a0d0ce6c | The reference for five families in three precisions, against 57944700 | Equal digests |
+| a0d0ce6c, e4946dc0 | The reference for five families in three precisions, against 57944700 | Equal digests |
 
 ## Not covered
 
 Separate machines, so power losses and partitions were emulated in the processes. Nodes of several cores under random faults, faulty cores, clock jumps, upgrades, and TLS under faults.
-The client was only read. No link was really slow enough to be left out.
+The client's retries ran in every campaign, but its TLS and redirects were only read. No link was really slow enough to be left out.
