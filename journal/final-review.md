@@ -1,6 +1,6 @@
 # The final independent check of the fourth release
 
-A reviewer who wrote none of the code listed the promises, read every change since 095310ed, and recorded what clients sent and received while real processes failed.
+A reviewer who wrote none of the code listed the promises, read the changes since 095310ed, except most of the planner's, and recorded what clients sent and received while real processes failed.
 
 The check found no loss and no wrong answer: 47 clusters had 1,014 faults and 583 flips, in 5,085 steps and 71,840 requests. Fifteen of them ran the final code, which 3617d2c2, 4c2a7943 and e4946dc0 share.
 Two weakened tests were tightened, and two more are [listed below](#later-changes).
@@ -49,7 +49,7 @@ That reduced 15 commits to 150 kB, of which 99 kB are the controller's restructu
 
 ## Later changes
 
-Each was read when it landed.
+Each was read when it landed, again without most of the planner's search and simulator.
 
 | Change | Aimed at it |
 |---|---|
