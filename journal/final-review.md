@@ -69,6 +69,8 @@ No test of a promise became weaker. Three tests of speed changed:
 | A slow CPU's "short delay" is 3 s instead of 10 s | **Weaker, and not needed:** the final code passes with 10 s. With either value the case passes without the threshold, which only two other cases then notice. `SlowWorkerDetector` needs a test of its own. |
 | Two brute-force cases of the search became one expected failure | **Weaker:** a regression of 2.1%, which the manual lists. The case with the full state has no test left. |
 
+After the review, the case got its 10 s back, the detector got its own tests, and the expected failure got its case with the full state.
+
 From reading: a declined comparison of a slow worker is not repeated in that run unless the worker slows further. One short step at that moment declines it. That costs only time.
 
 ## Runs

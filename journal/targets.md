@@ -7,7 +7,7 @@ Each value is the latest measured. A dagger (†) marks one from 095310ed or ear
 | [Full size](where-time-goes.md) | The 30B job within twice its limit | 150 and 160 s against 66 s, on 480 four-core machines; 47% of core time waits. [Later changes](wait-causes.md) gain 1 to 10% in simulation, and have not run at that size. | No |
 | [Safety](metadata-log.md) | No known loss or wrong answer, apart from the stated limits | None is known | Yes |
 | | 5,000 [restore schedules](log-simulation.md), which fail without any one rule | 5,000 new seeds: no loss, and two hangs under a clock that was set back, which 69feb539 fixes. 500 more after that: no violation. Scripted histories catch all 15 removed rules, and 500 random ones 12 †. | Yes |
-| | An independent check on real processes | [No loss or wrong answer](final-review.md). 1,000 nodes lost ten, and a 1.1B model one with its disk, with equal digests. | Yes |
+| | An independent check on real processes | [No loss or wrong answer](final-review.md) in 1,014 faults and 583 flipped bits. 1,000 nodes lost ten, and a 1.1B model one with its disk, with equal digests. | Yes |
 | | Jobs of three releases upgrade, and keep their digests | All 11 checks of `benchmarks.upgrade` pass for each release, on 8f4b3a72 | Yes |
 | | Commits of 40 jobs, and a takeover with 50,000, no slower | 384 to 454 commits a second against 152 to 175; 5.0 to 5.6 s against 5.1 to 5.7 † | Yes |
 | | 2,500 fewer lines | 1,770: the log took 2,500 lines instead of an estimated 1,500 † | No |
@@ -43,8 +43,8 @@ Each value is the latest measured. A dagger (†) marks one from 095310ed or ear
 | | int8's quality | 0.22% † | Yes |
 | | 70% on 128 nodes, through losses | 72.3%, but as low as 65% by another stand-alone rate; digests equal † | Uncertain |
 | | 500B tokens in 16 and 21 days | 20.1 and 23.5, simulated. The kernels alone take 16.4 days. | No |
-| [Churn](kept-work.md) | Goodput of 0.85, 0.75 and twice the previous release's | [0.81, 0.72, and 0.46 against 0.23](churn-profile.md#result). One bad run lowers the last figure; the other two seeds give 1.6 times. Not measured with empty disks. | No |
-| | A [failover or a rolling reboot](adoption.md) discards no work | None, on 5 nodes | Yes |
+| [Churn](kept-work.md) | Goodput of 0.85, 0.75 and twice the previous release's | [0.81, 0.72, and 0.46 against 0.23](churn-profile.md#result). One bad run lowers the last figure; the other two seeds give 1.6 times. With empty disks and a kill every step, 0.70. | No |
+| | A [failover or a rolling reboot](adoption.md) discards no work | None, on 3 and 5 nodes | Yes |
 | | 90% of node time under short jobs, and no longer waits | [85 to 87%](churn-profile.md#a-stream-of-short-jobs), and the previous release 85 to 94%; mean waits of 1.4 to 2.3 s against 1.8 to 2.5 | No; yes |
 | | At most 1% without faults | 0.07% of a worker's CPU time † | Yes |
 | | An [independent check](kept-work-review.md) | No wrong digest; one bug, fixed † | Yes |

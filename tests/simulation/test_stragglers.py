@@ -142,7 +142,7 @@ def test_a_slow_cpu_that_delays_a_step_is_left_out_of_the_next_one_without_a_sea
 
 @pytest.mark.parametrize(
     ("busy_seconds", "slow_seconds", "min_nodes"),
-    [([1, 1, 10, 1], 25, 4), ([1, 1, 10, 1], 3, 1), ([1, 1, 2, 1], 25, 1), ([9] * 4, 25, 1)],
+    [([1, 1, 10, 1], 25, 4), ([1, 1, 10, 1], 10, 1), ([1, 1, 2, 1], 25, 1), ([9] * 4, 25, 1)],
     ids=["needed", "short delay", "half speed", "all slow"],
 )
 def test_other_slow_cpus_are_left_to_the_search(monkeypatch, busy_seconds, slow_seconds, min_nodes):
