@@ -27,6 +27,14 @@ python benchmarks/torch_baseline.py --config benchmarks/models/llama_1b.json --g
 
 Both miss the target of 2.2, which needs 18.8 s and 10.3 s a step. A `perf` profile at 99 Hz ran during parts of the first two dense runs and the first sparse one.
 
+After [the changes below](#what-each-change-gained), a92df6c0 ran again on the idle machine, with the reference's digests. **They gained nothing that these runs can show.**
+
+| Model | Soapstone, tokens/s | Seconds between commits | PyTorch | Ratio |
+|---|---|---|---|---|
+| 1.1B | 1,462 | 19.9, 18.2, 16.5, 16.4, 41.1 | 809 (8 x 8), between the two runs | 1.81 |
+| | 1,628 | 20.4, 11.9, 17.6, 26.3, 24.5 | | 2.01 |
+| Sparse 1B | 4,065 | 16.2, 11.8, 10.2, 15.7, 26.8 | 2,900, from above | 1.40 |
+
 ## The roofline depends on the number of busy vCPUs
 
 These are rates of one thread, in GFLOP/s or GOP/s. The vCPUs evidently share physical cores or a power limit, which the guest cannot tell apart.
@@ -130,7 +138,7 @@ That lengthens the experts' passes by 19 to 24%, and the 480 servers have memory
 ## The sparse 30B model
 
 A token needs 18.3 GOP of int8 products and about 2.8 GFLOP of attention. At the peaks of 32 busy vCPUs that is 40 core-ms. [The simulation](scale-results.md#a-sparse-30b-model-on-480-servers-simulated) uses the measured 93, and 16 days would need about 74.
-One more run of the same command gave about 80, by the same extrapolation. That is within the host's variation, so the cluster file keeps its rate.
+Two more runs of the same command gave about 80 at 0da197d6 and 70 at a92df6c0. Each extrapolates from differences of four short timings on a host whose speed varies, so the cluster file keeps its rate until repeated runs agree.
 
 | Part | Core-ms a token |
 |---|---|

@@ -26,7 +26,7 @@ Each value is the latest measured. A dagger (†) marks one from 095310ed or ear
 | | The int8 equality matrix | All 40 cases equal: 27 over 600 steps, the others over 60 † | Yes, shortened |
 | | Checks cost at most 2% in float32 and 4% in int8 | [By profile samples](step-roofline.md#the-cost-of-the-checks), 1.7 to 2.1% and 2.2 to 5.2%. By the clock, 3.3 and 2.3%, with a wide spread. | Uncertain; probably |
 | | Within 2% of the first release | 0.99 to 1.01 times its CPU time †, but 1.07 for 135M in bfloat16, where the checksums alone add 4.8% | Three of four |
-| | int8: 1.6 times the previous release, and 2.2 times PyTorch | 1.67 times the release on 4 Zen 5 cores †. [1.95, 2.16 and 1.98 times PyTorch](step-roofline.md#against-pytorch) on 32, with products at 90% of the peak. | Yes on 4 cores; no |
+| | int8: 1.6 times the previous release, and 2.2 times PyTorch | 1.67 times the release on 4 Zen 5 cores †. [1.81 and 2.01 times PyTorch](step-roofline.md#against-pytorch) on 32, and 1.95 to 2.16 before the last changes, with products at 90% of the peak. | Yes on 4 cores; no |
 | | int8 with AVX2: 1.3 times float32 | 1.25, 1.38 and 1.35 | Yes |
 | | A 30B layer: 1.8 times the previous release, and 25 MB a token | 1.74 to 2.18; 14 to 18 MB † | Yes |
 | | int8 sends 60% of bfloat16's bytes, and a resident parameter takes 7 bytes | 42 to 98%, by plan; 6.9 bytes, and 8 for experts † | No |
@@ -39,10 +39,10 @@ Each value is the latest measured. A dagger (†) marks one from 095310ed or ear
 | | Useful core time of 90, 85 and 85% | [87.0, 75.7 and 81.6%](search-time.md#useful-core-time), simulated | No |
 | | At most 5,915 lines and 50 constants | 7,812 and 111, of which 75 and 9 are for int8 and experts | No |
 | [Experts](experts.md) | Within 1e-5 of Transformers | Tested for each family | Yes |
-| | 1.4 and 2.2 times PyTorch on one machine | 1.31 on a fifth of the model, without commits †. In int8, [1.44 and 1.55](step-roofline.md#against-pytorch) on 32 cores, where both copies wait for one disk. | No |
+| | 1.4 and 2.2 times PyTorch on one machine | 1.31 on a fifth of the model, without commits †. In int8, [1.40 to 1.55](step-roofline.md#against-pytorch) on 32 cores, where both copies wait for one disk. | No |
 | | int8's quality | 0.22% † | Yes |
 | | 70% on 128 nodes, through losses | 72.3%, but as low as 65% by another stand-alone rate; digests equal † | Uncertain |
-| | 500B tokens in 16 and 21 days | 20.1 and 23.5, simulated. The kernels alone take 16.4 days. | No |
+| | 500B tokens in 16 and 21 days | 20.1 and 23.5, simulated. The kernels alone take 16.4 days, at 93 core-ms a token. [Two later timings](step-roofline.md#the-sparse-30b-model) gave 80 and 70. | No |
 | [Churn](kept-work.md) | Goodput of 0.85, 0.75 and twice the previous release's | [0.81, 0.72, and 0.46 against 0.23](churn-profile.md#result). One bad run lowers the last figure; the other two seeds give 1.6 times. With empty disks and a kill every step, 0.70. | No |
 | | A [failover or a rolling reboot](adoption.md) discards no work | None, on 3 and 5 nodes | Yes |
 | | 90% of node time under short jobs, and no longer waits | [85 to 87%](churn-profile.md#a-stream-of-short-jobs), and the previous release 85 to 94%; mean waits of 1.4 to 2.3 s against 1.8 to 2.5 | No; yes |
@@ -51,7 +51,7 @@ Each value is the latest measured. A dagger (†) marks one from 095310ed or ear
 | Recipes | A whole recipe through a node loss; a spike reported and rolled back | Tested. [2,500 real steps](loss-spikes.md#healthy-runs-on-real-text) report no spike at 16 samples a step, and a false one at 4. | Mostly |
 | | [Chat fine-tuning](chat-masks.md) within 1e-5 of Transformers | 4.7e-6 † | Yes |
 | | A second submission reads under 1%, within 20 s | 0.2% †. For 100,000 tiny files, [0.84% from their directory](hash-cache.md), in 14 to 19 s. | Yes |
-| | `tokenize` at 90% of its library | [67 to 94%](tokenize-inputs.md#speed) at 2 GB, with flat memory † | In two of six formats |
+| | `tokenize` at 90% of its library | [100 to 119%](tokenize-inputs.md#reading-ahead-on-32-cores) at 2 GB in six formats, in single runs; flat memory † | Yes |
 | | Masked jobs keep 98% of the rate | 99.4% in one pair of runs †; 104% in later ones, whose noise exceeds 2% | Probably |
 | Operations | One `sbatch` through a killed task and a requeue; events in the web page | Tested against Slurm 22.05, and in Chromium. The guide's four procedures ran as written. etcd 3.6 and 3.7 are only mocked. | Yes |
 | | A backup gets faster with more nodes, and slows training by at most 5% | 5.1 s on 4 nodes and 3.1 s on 16 †. On 2 nodes with disks, [three of four backups](parallel-backups.md#counting-the-cpu-time) cost under 5%, and one 11%, on a busy machine. | Probably |

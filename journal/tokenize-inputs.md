@@ -99,7 +99,16 @@ decompression, about 40 MB/s for xz.
 
 ### Reading ahead, on 32 cores
 
-Not measured yet.
+These are single runs of `benchmarks.tokenize_formats` at a92df6c0, on 2 GB and an idle Zen 5. The library encoded 600 MB at 65.4 MB/s, with its own threads and batches of 4,096 documents.
+
+| Format | JSON Lines | gzip | Zstandard | xz | Parquet | Arrow |
+|---|---|---|---|---|---|---|
+| MB/s | 65.7 | 74.5 | 73.1 | 68.2 | 74.1 | 78.0 |
+| Of the library's rate | 100% | 114% | 112% | 104% | 113% | 119% |
+| Peak MiB | 1,467 | 1,458 | 1,482 | 1,474 | 1,820 | 1,737 |
+
+All formats meet the 90%, against an expected 85%. The likely reason is that the library does not scale perfectly: 32 workers at 420 ms for each MB would reach 76 MB/s, of which these rates are 86 to 102%.
+The earlier code was not timed on this machine, so only the emulation shows the change's own gain.
 
 ## Details at 095310ed
 
