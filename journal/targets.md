@@ -8,7 +8,7 @@ Each value is the latest measured. A dagger (†) marks one from 095310ed or ear
 | [Safety](metadata-log.md) | No known loss or wrong answer, apart from the stated limits | None is known | Yes |
 | | 5,000 [restore schedules](log-simulation.md), which fail without any one rule | 5,000 new seeds: no loss, and two hangs under a clock that was set back, which 69feb539 fixes. 500 more after that: no violation. Scripted histories catch all 15 removed rules, and 500 random ones 12 †. | Yes |
 | | An independent check on real processes | [No loss or wrong answer](final-review.md) in 1,014 faults and 583 flipped bits. 1,000 nodes lost ten, and a 1.1B model one with its disk, with equal digests. | Yes |
-| | Jobs of three releases upgrade, and keep their digests | All 11 checks of `benchmarks.upgrade` pass for each release, on 8f4b3a72 | Yes |
+| | Jobs of three releases upgrade, and keep their digests | All 11 checks of `benchmarks.upgrade` pass for each release, on bfc81c62 | Yes |
 | | Commits of 40 jobs, and a takeover with 50,000, no slower | 384 to 454 commits a second against 152 to 175; 5.0 to 5.6 s against 5.1 to 5.7 † | Yes |
 | | 2,500 fewer lines | 1,770: the log took 2,500 lines instead of an estimated 1,500 † | No |
 | [Clusters](large-clusters.md) | 1.1B on 16 nodes of one machine: 85% | [82.4%](wait-causes.md#16-nodes-on-one-machine) on Zen 3, in one run | No |
