@@ -13,11 +13,11 @@ from tests.support.fixture_job import get_current_versions
 
 SCHEMAS_PATH = Path(__file__).parent / "recorded_schemas"
 RELEASED_VERSIONS = {
-    "Messages": 3,
-    "Chunk store": 3,
-    "Metadata": 3,
-    "Full-state export": 3,
-    "Plan file": 1,
+    "Messages": 4,
+    "Chunk store": 4,
+    "Metadata": 4,
+    "Full-state export": 4,
+    "Plan file": 2,
 }
 
 # Each entry is a struct, or a module all of whose structs belong to the format.

@@ -59,7 +59,7 @@ class Manifest(msgspec.Struct, frozen=True):
     digest: str
     job: Job
     gradient_exponent: GradientExponent = 0
-    version: Literal[1, 2, 3, 4] = 4
+    version: Literal[1, 2, 3, 4, 5] = 5
     user: str | None = None
     ancestors: tuple[Ancestor, ...] = ()
     account_id: int | None = None

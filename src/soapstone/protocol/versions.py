@@ -4,9 +4,9 @@ import msgspec
 
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 
-PROTOCOL_VERSION = 4
-STORAGE_VERSION = 4
-METADATA_VERSION = 4
+PROTOCOL_VERSION = 5
+STORAGE_VERSION = 5
+METADATA_VERSION = 5
 
 
 class Versions(msgspec.Struct, frozen=True):

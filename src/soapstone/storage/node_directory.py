@@ -7,17 +7,19 @@ from collections.abc import Callable, Hashable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from soapstone.protocol.versions import STORAGE_VERSION
 from soapstone.spec.errors import InputError
 from soapstone.storage.errors import DiskError
 from soapstone.storage.identity import choose_identity, lock_directory, read_identity, save_identity
+
+FIRST_REPLICA_VERSION = 4
+"""Directories of earlier storage versions have `legacy_files` instead of a witness's replica."""
 
 
 class NodeDirectory:
     """Locks `path`. `identity` gets a new `disk_id` whenever the directory is created again.
 
     If it `may_be_foreign`, none of its files may change until `claim_ownership`. The same holds
-    if it `is_legacy`, that is of an earlier storage version, whose release may still need it.
+    if it `is_legacy`, that is older than `FIRST_REPLICA_VERSION`: its release may still need it.
     """
 
     def __init__(self, path: Path, name: str | None, may_be_foreign: bool = False) -> None:
@@ -95,7 +97,7 @@ class NodeDirectory:
             lock_file = stack.enter_context(lock_directory(self.path))
             stored = read_identity(self.path)
             identity = choose_identity(stored, name)
-            self.is_legacy = stored is not None and stored.storage_version < STORAGE_VERSION
+            self.is_legacy = stored is not None and stored.storage_version < FIRST_REPLICA_VERSION
             self.may_be_foreign |= self.is_legacy
             is_deferred = self.may_be_foreign
             if identity != stored and not is_deferred:

@@ -89,10 +89,10 @@ def test_a_corrupt_version_in_an_sqlite_file_is_repaired(tmp_path):
     path = tmp_path / "metadata.sqlite"
     with contextlib.closing(SqliteStore(path)) as store:
         upgrade_store(store)
-    assert flip_file_byte(path, append_checksum(b"version", b"4"), mask=3) == 1
+    assert flip_file_byte(path, append_checksum(b"version", b"5"), mask=3) == 1
     with contextlib.closing(SqliteStore(path)) as store:
         upgrade_store(store)
-        assert store.read_value("version") == b"4"
+        assert store.read_value("version") == b"5"
 
 
 def test_an_unreadable_sqlite_file_is_left_as_it_is_with_advice(tmp_path):
@@ -130,7 +130,7 @@ def version_1_values(store):
     values |= {"term": encode(Term(1, "old")), "empty": b""}
     for key, value in (values | {"version": b"1"}).items():
         store.apply_stored(Transaction(puts={key: value}))
-    return values | {"version": b"4", "term": encode(Term(1, "old", metadata_version=4))}
+    return values | {"version": b"5", "term": encode(Term(1, "old", metadata_version=5))}
 
 
 def read_all_values(store):
@@ -145,7 +145,7 @@ def test_a_migration_that_crashes_after_every_batch_completes(open_store, versio
     crash_count = 0
     set_failpoint("metadata.batch_migrated", crash_process)
     try:
-        while open_store().read_value("version") != b"4":
+        while open_store().read_value("version") != b"5":
             try:
                 upgrade_store(open_store())
             except SystemExit:
@@ -177,7 +177,7 @@ def test_a_migration_that_another_controller_overtakes_changes_nothing(
 def test_version_2_becomes_the_current_version_with_its_values(store):
     store.apply(Transaction(puts={"version": b"2", "blobs/1": b"blob"}))
     upgrade_store(store)
-    assert read_all_values(store).items() >= {"version": b"4", "blobs/1": b"blob"}.items()
+    assert read_all_values(store).items() >= {"version": b"5", "blobs/1": b"blob"}.items()
 
 
 def test_no_running_controller_of_version_2_writes_after_the_migration(store):
@@ -197,6 +197,6 @@ def test_no_running_controller_of_version_2_writes_after_the_migration(store):
 @pytest.mark.parametrize("stored", [b"99", append_checksum(b"version", b"99")])
 def test_another_metadata_version_is_refused(store, stored):
     store.apply_stored(Transaction(puts={"version": stored}))
-    with pytest.raises(InputError, match="has version 99, expected version 4"):
+    with pytest.raises(InputError, match="has version 99, expected version 5"):
         upgrade_store(store)
     assert store.read_stored([ALL_KEYS])[0] == [("version", stored)]

@@ -1,4 +1,4 @@
-"""Metadata of versions 1 to 3 is checked against the nodes, and then converted to version 4."""
+"""Metadata of versions 1 to 3 is checked against the nodes, and then converted."""
 
 import pytest
 from msgspec.msgpack import decode, encode
@@ -195,6 +195,16 @@ def test_a_directory_of_another_cluster_prevents_no_upgrade(store):
     assert explain_upgrade_wait(store, build_hellos() | foreign) is None
 
 
+def test_version_4_keeps_its_values_and_bars_its_controllers(store):
+    values = {"jobs/job": b"record", "position": b"head", "registry": b"registry"}
+    term = Term(7, "old", "token", metadata_version=4)
+    store.apply(Transaction(puts={"version": b"4", "term": encode(term), **values}))
+    assert explain_upgrade_wait(store, {}) is None
+    upgrade_store(store)
+    expected = {"version": b"5", "term": encode(replace(term, metadata_version=5)), **values}
+    assert dict(store.read_range("", "", 10)) == expected
+
+
 def test_an_unfinished_restore_prevents_the_upgrade(store):
     legacy = LegacyMetadata(store)
     legacy.put_values({"restored": b"ROLLBACK\0node1", "epoch": b"5"})
@@ -229,7 +239,7 @@ def test_an_interrupted_migration_continues_to_the_same_values(store, monkeypatc
     assert [item.generation for item in records] == [1000] * 6
     assert [item.missing_backups.count for item in records] == [4] * 3 + [3] * 3
     assert all(b"lineage" not in value for _, value in read_entries(store))
-    assert Metadata(store).read_term().metadata_version == 4
+    assert Metadata(store).read_term().metadata_version == 5
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """The metadata version, and the migration from earlier ones, after `upgrade_check` has passed.
 
 Version 1 gains checksums first. Versions 2 and 3 differ from version 4 as `legacy_values` says.
+Version 5 only adds fields with defaults, so the values of version 4 stay as they are.
 
 The first write replaces the version by a marker, which earlier releases refuse and which tells
 every controller to continue the migration. Each batch is conditional on that marker and on the
@@ -68,6 +69,7 @@ _CURRENT = str(METADATA_VERSION).encode()
 _ADDING_CHECKSUMS = b"1-to-2"
 _CONVERTING = b"3-to-4"
 _CHECKSUMMED_VERSIONS = (b"2", b"3")
+_COMPATIBLE_VERSION = b"4"
 
 
 def upgrade_store(store: ChecksummedStore) -> None:
@@ -81,20 +83,23 @@ def upgrade_store(store: ChecksummedStore) -> None:
     version = outcome.values.get(_KEY) or _CURRENT
     if version == _CURRENT:
         return
-    if version not in (_ADDING_CHECKSUMS, _CONVERTING, *_CHECKSUMMED_VERSIONS):
+    if version not in (_ADDING_CHECKSUMS, _CONVERTING, _COMPATIBLE_VERSION, *_CHECKSUMMED_VERSIONS):
         raise _build_refusal(version)
     logger.info("migrating the metadata to version %d", METADATA_VERSION)
+    if version == _COMPATIBLE_VERSION:
+        _end_term(store, version, _CURRENT)
+        return
     if version == _ADDING_CHECKSUMS:
         _add_checksums(store)
-    _convert_values(store, _end_term(store, version))
+    _convert_values(store, _end_term(store, version, _CONVERTING))
 
 
-def _end_term(store: ChecksummedStore, version: bytes) -> Term:
-    """Return a term that deposes a running controller of `version`, and bars its standbys."""
+def _end_term(store: ChecksummedStore, version: bytes, next_version: bytes) -> Term:
+    """Store `next_version`, and return a term that deposes and bars controllers of `version`."""
     stored = store.read_value("term")
     term = Term(0, "") if stored is None else decode(stored, type=Term)
     term = replace(term, metadata_version=METADATA_VERSION)
-    puts = {_KEY: _CONVERTING, "term": encode(term)}
+    puts = {_KEY: next_version, "term": encode(term)}
     _apply(store, Transaction({_KEY: version, "term": stored}, puts))
     return term
 
