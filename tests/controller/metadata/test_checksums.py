@@ -191,7 +191,7 @@ def test_no_running_controller_of_version_2_writes_after_the_migration(store):
         assert encode(decode(stored, type=old_type)) != stored
         assert metadata.begin_term(metadata.read_leadership(), "new") is not None
     with pytest.raises(DeposedError, match="a later release"):
-        metadata.begin_term(Leadership(Term(10, "later", "token", 5), None), "new")
+        metadata.begin_term(Leadership(Term(10, "later", "token", 6), None), "new")
 
 
 @pytest.mark.parametrize("stored", [b"99", append_checksum(b"version", b"99")])
