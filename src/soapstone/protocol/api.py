@@ -121,6 +121,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `missing_backup_count` steps were due and have no backup; `missing_backup_steps` has the newest
     1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
+    Unless `are_copies_counted`, a step that it omits may have any number of copies.
     `is_held` is true while a user has paused the job. A running job needs `remaining_seconds`
     more, within its time limit. That and `tokens_per_second` are averages over recent steps.
     An ended job's rate is that of all its steps. `profile` is of a running job's last step.
@@ -181,6 +182,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     overrides: tuple[str, ...] = ()
     shared_with: tuple[str, ...] = ()
     ended_at: float | None = None
+    are_copies_counted: bool = True
 
     @property
     def is_final(self) -> bool:
@@ -198,6 +200,7 @@ class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
 
     `lost_count` jobs have a stored step without a reachable copy, and `recent_failure_count` have
     failed in the last 24 hours. Unless `is_counted`, the controller is still reading the archive.
+    The copies of `uncounted_count` other jobs are not counted yet.
     """
 
     job_counts: dict[JobState, int]
@@ -206,6 +209,7 @@ class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
     is_counted: bool
     lost_count: int = 0
     recent_failure_count: int = 0
+    uncounted_count: int = 0
 
 
 class QueueEntry(JobStatus, frozen=True, kw_only=True):

@@ -8,7 +8,8 @@ and joins again. A worker that is training continues, and the `Join` describes i
 repeats that worker's last `StepStored`; no other message is carried over to another session. A new
 controller may adopt the worker, and sends `StepCommitted`. Otherwise it sends `StopWorker`.
 
-An agent that has got SIGTERM sends heartbeats with `is_leaving`, and exits at `MayLeave`.
+An agent that has got SIGTERM sets `is_leaving` in all later heartbeats and joins, whichever
+controller they go to, and exits at `MayLeave`.
 
 Recovery, which is also how a job starts::
 
@@ -34,9 +35,9 @@ Stores. A store keeps one fsynced generation per job. It refuses to write, ackno
 for any other generation than that one, and accepts reads from every generation. Messages name
 states (`StateKey`), never files, so a store is free to choose how it represents a state.
 
-An agent applies `Fence`, `Retain`, `DiscardChunks` and `DeleteJob` in order of arrival, and a slow
-disk must not delay its heartbeats or the messages of its worker. It passes `ToWorker` messages to
-its worker if job and generation match, and otherwise drops them. Every message is idempotent.
+An agent applies `Fence`, `Retain` and `DeleteJob` in order of arrival, and a slow disk must not
+delay its heartbeats or the messages of its worker. It passes `ToWorker` messages to its worker if
+job and generation match, and otherwise drops them. Every message is idempotent.
 """
 
 import math
@@ -123,6 +124,8 @@ class Join(Message, frozen=True, kw_only=True):
     is_foreign: bool = False
     # The worker that has outlived the previous session.
     worker: RunningWorker | None = None
+    # True once the node has got SIGTERM.
+    is_leaving: bool = False
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -467,9 +470,14 @@ class ChunksFound(Message, frozen=True, kw_only=True):
 
 
 class DiscardChunks(JobMessage, frozen=True, kw_only=True):
-    """Delete the chunks of `holding`, except those that a later state builds on, and answer."""
+    """Delete the chunks of `holding`, except those that a later state builds on, and answer.
+
+    `keepers` names the stores whose copies stay. Each deletion requires that all of them confirm
+    their chunks at that time. It is None if no record refers to the state.
+    """
 
     holding: Holding
+    keepers: StateLocation | None = None
 
 
 class ChunksDiscarded(JobMessage, frozen=True, kw_only=True):

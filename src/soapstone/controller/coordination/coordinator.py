@@ -24,6 +24,7 @@ from soapstone.controller.nodes.node_identity import (
 )
 from soapstone.controller.resident.changes import (
     record_job_change,
+    record_log_pause,
     record_node_loss,
 )
 from soapstone.controller.resident.job_queue import JobQueue
@@ -81,6 +82,7 @@ class Coordinator:
         self._data_roots = data_roots
         self._network = network
         self._running_jobs: list[JobMachine] = []
+        self._was_log_blocked = False
         self._departure_requests: set[str] = set()  # Each heartbeat causes one evaluation.
         if timeline not in (0, *registry.timelines):
             self.queue.update_registry(timelines=(*registry.timelines, timeline))
@@ -268,6 +270,9 @@ class Coordinator:
         for name in self.membership.find_silent_members():
             self.environment.disconnect(name)
             self.handle_disconnect(name, f"it was silent for {self.timeouts.silence_seconds:g} s")
+        if not self._was_log_blocked:
+            record_log_pause(self.membership, self.jobs.values())
+        self._was_log_blocked = self.membership.log_problem is not None
         self.membership.end_exclusions()
         self.table.missing_workers.advance()
         request_link_measurements(self.environment, self.membership)

@@ -63,6 +63,8 @@ class ClusterCollector(Collector):
         yield _build_gauge("jobs", "Jobs by state.", ["state"], states)
         copies: Samples = [([], self.summary.underreplicated_count)]
         yield _build_gauge("underreplicated_jobs", "Jobs with fewer than two copies.", [], copies)
+        uncounted: Samples = [([], self.summary.uncounted_count)]
+        yield _build_gauge("uncounted_jobs", "Jobs whose copies are not counted.", [], uncounted)
         for name, (description, get_job_value) in JOB_GAUGES.items():
             samples = [([job.job_id, job.name], get_job_value(job)) for job in self.jobs]
             yield _build_gauge(f"job_{name}", description, ["job_id", "name"], samples)

@@ -9,7 +9,7 @@ from soapstone.controller.records.specification import decode_blob
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
-from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState, StoredCheckpoint
 from soapstone.protocol.registry import Quarantine
 from soapstone.spec.job import Job
 
@@ -36,7 +36,6 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     """
     row = record.latest.checkpoint.row if record.latest else None
     run = machine.run
-    survey = machine.replicas.survey
     latest = machine.record.latest
     recent = (
         ThroughputSums(1, row.step_seconds, row.metrics.target_tokens) if row else ThroughputSums()
@@ -53,8 +52,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     state = record.visible_state
     reason = record.reason
     log_problem = machine.context.membership.log_problem
-    if log_problem is not None and state in ("starting", "running") and record.plan_id is not None:
-        state = "paused"  # No write can record this.
+    if get_shown_state(record, log_problem) != state:
+        state = "paused"
         reason = log_problem
     priority = 0
     overrides: tuple[str, ...] = ()
@@ -116,10 +115,32 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
-        copy_count=survey.count_copies(latest.checkpoint)
-        if latest and survey.are_copies_counted
-        else None,
+        copy_count=_count_copies(machine, latest) if latest else None,
+        are_copies_counted=latest is None or machine.replicas.survey.has_all_answers,
     )
+
+
+def get_shown_state(record: JobRecord, log_problem: str | None) -> JobState:
+    """Return the job's state. A `log_problem` pauses it, which no write can record."""
+    is_blocked = log_problem is not None and record.plan_id is not None
+    is_active = record.visible_state in ("starting", "running")
+    return "paused" if is_blocked and is_active else record.visible_state
+
+
+def _count_copies(machine: JobMachine, stored: StoredCheckpoint) -> int | None:
+    """Return the number of copies of `stored`, or None if they are not counted yet.
+
+    No store is asked while the log is blocked. The recorded holders can then show a lack of copies.
+    """
+    survey = machine.replicas.survey
+    if survey.are_copies_counted:
+        return survey.count_copies(stored.checkpoint)
+    if machine.context.membership.log_problem is None:
+        return None
+    count = None
+    with machine.isolate_errors():
+        count = survey.count_recorded_copies(stored)
+    return count if count in range(COPY_COUNT) else None
 
 
 def _list_overrides(job: Job) -> tuple[str, ...]:
@@ -145,12 +166,11 @@ def select_quarantines(
 
 def count_kept_copies(machine: JobMachine) -> dict[int, int]:
     """Return the copy count of each earlier stored step that is known to have too few copies."""
-    survey = machine.replicas.survey
-    if not (survey.are_copies_counted and machine.context.membership.has_started()):
+    if not machine.context.membership.has_started():
         return {}
     earlier = reversed(machine.record.list_checkpoints()[1:])
-    counts = {stored.step: survey.count_copies(stored.checkpoint) for stored in earlier}
-    return {step: count for step, count in counts.items() if count < COPY_COUNT}
+    counts = {stored.step: _count_copies(machine, stored) for stored in earlier}
+    return {step: n for step, n in counts.items() if n is not None and n < COPY_COUNT}
 
 
 def list_checkpoints(

@@ -1,7 +1,12 @@
-"""Fences the stores for one generation of a job, and tracks which chunks they hold."""
+"""Fences the stores for one generation of a job, and tracks which chunks they hold.
+
+A copy that no store has reported is not thereby lost. Code that deletes a step or gives one up must
+use `get_availability`, and treat `NOT_COUNTED` as neither available nor missing.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from enum import Enum, auto
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import abbreviate_list
@@ -19,11 +24,19 @@ from soapstone.protocol.checkpoint import (
     StateLocation,
 )
 from soapstone.protocol.encoding import decompress_value
-from soapstone.protocol.messages import Fence, Holding, Inventory
+from soapstone.protocol.messages import DiscardChunks, Fence, Holding, Inventory
 from soapstone.protocol.ranges import ChunkRanges, format_ranges, merge_ranges, subtract_ranges
 from soapstone.protocol.record import StoredCheckpoint
 
 UNFENCED_REASON = "its store has not recorded the job's generation"
+
+
+class Availability(Enum):
+    """Whether a checkpoint can be read from the connected nodes."""
+
+    AVAILABLE = auto()  # A connected store has reported each chunk.
+    MISSING = auto()  # Every connected store has answered, and some chunk is on none.
+    NOT_COUNTED = auto()  # A store that has not joined or answered yet may have the other chunks.
 
 
 class Survey:
@@ -33,12 +46,14 @@ class Survey:
     an inventory or a loss changes what is known. A copy of each state in `failed_replays` has
     failed replay. `confirmed` has the checkpoints that the stores know to be committed.
     `unanswered` are the nodes that were asked and have sent no inventory, also after the timeout.
+    `discards` are the deletions, by node and state, whose outcome is not known yet.
     """
 
     def __init__(self, context: JobContext, generation: int) -> None:
         self.generation = generation
         self.fenced: set[str] = set()
         self.unanswered: set[str] = set()
+        self.discards: dict[tuple[str, StateKey], DiscardChunks] = {}
         self.version = 0
         self.failed_replays: set[StateKey] = set()
         self.confirmed: dict[StateKey, CheckpointMetadata] = {}
@@ -59,6 +74,12 @@ class Survey:
     def are_copies_counted(self) -> bool:
         """Like `is_complete`, but without waiting for stores that have never had the job."""
         return self.is_current and self._awaited <= self._new_stores
+
+    @property
+    def has_all_answers(self) -> bool:
+        """Whether the nodes have joined, and each store with the job has said what it holds."""
+        is_answered = self.is_current and self.unanswered <= self._new_stores
+        return is_answered and not self.discards and self._context.membership.has_started()
 
     @property
     def is_current(self) -> bool:
@@ -122,6 +143,7 @@ class Survey:
         self._awaited.discard(name)
         self._new_stores.discard(name)
         self._fence_sent_at.pop(name, None)
+        self.discards = {key: item for key, item in self.discards.items() if key[0] != name}
         self._remove_holdings(name)
 
     def add_holding(self, name: str, holding: Holding) -> None:
@@ -168,8 +190,14 @@ class Survey:
         return self._placements[key]
 
     def is_available(self, checkpoint: CheckpointMetadata) -> bool:
-        """Return whether every chunk of `checkpoint` has a connected holder."""
+        """Return whether every chunk of `checkpoint` is known to have a connected holder."""
         return not get_missing_chunks(self.get_placement(checkpoint))
+
+    def get_availability(self, checkpoint: CheckpointMetadata) -> Availability:
+        """Like `is_available`, with a reason. No timeout makes a silent store count as empty."""
+        if self.is_available(checkpoint):
+            return Availability.AVAILABLE
+        return Availability.MISSING if self.has_all_answers else Availability.NOT_COUNTED
 
     def count_copies(self, checkpoint: CheckpointMetadata) -> int:
         """Return the least number of connected hosts that hold a chunk of `checkpoint`."""
@@ -177,6 +205,17 @@ class Survey:
         return min(
             count_hosts(known[name] for name in shard.holders)
             for shard in self.get_placement(checkpoint)
+        )
+
+    def count_recorded_copies(self, stored: StoredCheckpoint) -> int | None:
+        """Like `count_copies`, from the recorded holders. Return None if a chunk has none."""
+        members = self._context.membership.members
+        recorded = self._read_recorded_placement(stored)
+        if get_missing_chunks(recorded):
+            return None
+        return min(
+            count_hosts(members[name].node for name in shard.holders if name in members)
+            for shard in recorded
         )
 
     def build_location(
@@ -197,8 +236,7 @@ class Survey:
     def list_missing_shards(self, stored: StoredCheckpoint) -> list[ChunkShard]:
         """Return the recorded shards of the chunks of `stored` that have no connected holder."""
         missing = get_missing_chunks(self.get_placement(stored.checkpoint))
-        recorded = decompress_value(self._context.writer.blobs[stored.placement_id], Placement)
-        (shards,) = split_placement(recorded, [missing])
+        (shards,) = split_placement(self._read_recorded_placement(stored), [missing])
         return list(shards)
 
     def list_missing_holders(self, stored: StoredCheckpoint) -> list[str]:
@@ -225,6 +263,9 @@ class Survey:
             f"chunks {format_ranges(missing)} of step {stored.step} have no reachable valid copy; "
             f"they were stored on {abbreviate_list(holders) or 'unknown nodes'}"
         )
+
+    def _read_recorded_placement(self, stored: StoredCheckpoint) -> Placement:
+        return decompress_value(self._context.writer.blobs[stored.placement_id], Placement)
 
     def _describe_holder(self, name: str) -> str:
         if name not in self._context.membership.members:

@@ -127,7 +127,6 @@ class Trimming:
         self._survey = survey
         self._trims: dict[StateKey, Trim] = {}
         self._verifications: dict[int, Copy] = {}
-        self._discards: dict[tuple[str, StateKey], DiscardChunks] = {}
         self._repeat_at = 0.0
         self._inputs: tuple[int, list[StateKey]] | None = None
         self._survey_version: int | None = None
@@ -143,12 +142,12 @@ class Trimming:
     @property
     def is_idle(self) -> bool:
         """Whether no round is running or due, as of the last `advance`."""
-        return self._due_at is None and not (self._verifications or self._discards)
+        return self._due_at is None and not (self._verifications or self._survey.discards)
 
     @property
     def discarding_nodes(self) -> set[str]:
         """The nodes that may delete a chunk at any time, and so must not be given a copy."""
-        return {name for name, _ in self._discards}
+        return {name for name, _ in self._survey.discards}
 
     def advance(self) -> None:
         """Start a round once there have been surplus copies for a while."""
@@ -156,9 +155,9 @@ class Trimming:
             self._abandon_round()
         context = self._context
         now = context.environment.get_time()
-        if self._discards and now >= self._repeat_at:
+        if self._survey.discards and now >= self._repeat_at:
             self._send_discards()
-        if self._verifications or self._discards or not self._survey.is_complete:
+        if self._verifications or self._survey.discards or not self._survey.is_complete:
             return
         inputs = (context.membership.version, [item.key for item in self._list_checkpoints()])
         if inputs != self._inputs:
@@ -180,7 +179,8 @@ class Trimming:
         state as fits, and up to `MAX_PASS_COUNT` passes over all states follow each other.
         """
         step = self._context.writer.desired.step
-        discarding = {name for name, key in self._discards if self._has_moved or key.step == step}
+        discards = self._survey.discards
+        discarding = {name for name, key in discards if self._has_moved or key.step == step}
         if self._is_moving or discarding & step_bytes.keys():
             return False
         members = self._context.membership.members
@@ -232,7 +232,7 @@ class Trimming:
         """Count the chunks that node `name` has kept."""
         if message.generation == self._survey.generation:
             self._survey.restrict_holding(name, message.remaining)
-            if request := self._discards.pop((name, message.remaining.key), None):
+            if request := self._survey.discards.pop((name, message.remaining.key), None):
                 self._survey.add_holding(name, message.remaining)
                 deleted = subtract_ranges(request.holding.chunks, message.remaining.chunks)
                 if deleted and self._has_moved:
@@ -241,7 +241,6 @@ class Trimming:
 
     def forget_node(self, name: str) -> None:
         """Stop waiting for node `name`, whose session has ended."""
-        self._discards = {key: item for key, item in self._discards.items() if key[0] != name}
         if any(copy.transfer.target == name for copy in self._verifications.values()):
             self._abandon_round()
 
@@ -337,7 +336,7 @@ class Trimming:
             for name, chunks in trim.surplus.items():
                 holding = Holding(key, chunks)
                 survey.remove_holding(name, holding)
-                self._discards[name, key] = DiscardChunks(
+                self._survey.discards[name, key] = DiscardChunks(
                     job_id=self._context.job_id, generation=survey.generation, holding=holding
                 )
         self._is_moving = False
@@ -346,7 +345,7 @@ class Trimming:
     def _send_discards(self) -> None:
         environment = self._context.environment
         self._repeat_at = environment.get_time() + self._context.timeouts.stall_seconds
-        for (name, _), message in self._discards.items():
+        for (name, _), message in self._survey.discards.items():
             environment.send([name], message)
 
     def _abandon_round(self) -> None:

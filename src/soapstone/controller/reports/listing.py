@@ -137,7 +137,11 @@ class JobListing:
             self._coordinator.membership.quarantines, job.job_id
         )
         return replace(
-            stored, copy_count=copy_count, kept_copy_counts=kept_counts, quarantines=quarantines
+            stored,
+            copy_count=copy_count,
+            kept_copy_counts=kept_counts,
+            are_copies_counted=self._coordinator.membership.has_started(),
+            quarantines=quarantines,
         )
 
     def build_summary(self) -> api.JobSummary:
@@ -145,9 +149,9 @@ class JobListing:
         archive = self._archive
         machines = {machine.record.job_id: machine for machine in self._list_machines()}
         records = list(filter(None, [machine.writer.confirmed for machine in machines.values()]))
-        job_counts = Counter([record.visible_state for record in records]) + Counter(
-            archive.totals.job_counts
-        )
+        log_problem = self._coordinator.membership.log_problem
+        job_counts = Counter(status.get_shown_state(record, log_problem) for record in records)
+        job_counts += Counter(archive.totals.job_counts)
         statuses = [
             self.build_status(machines[record.job_id]) for record in records if record.latest
         ]
@@ -168,6 +172,7 @@ class JobListing:
             is_counted=archive.is_surveyed,
             lost_count=len(lost_ids) + sum(map(_has_lost_step, statuses)),
             recent_failure_count=self._count_recent_failures(),
+            uncounted_count=sum(not item.are_copies_counted for item in statuses),
         )
 
     def _list_machines(self) -> list[JobMachine]:

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from soapstone.controller.backups.backup_schedule import list_missing_steps
 from soapstone.controller.events.recorder import FAULT_KINDS, EventRecorder
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.status import get_shown_state
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Membership, abbreviate_list
 from soapstone.protocol.events import Event, EventKind
@@ -25,6 +26,14 @@ def record_node_loss(
         return
     for record, role in affected or [(None, "ran no job")]:
         events.record_event("node_lost", f"{cause}; it {role}", [name], record)
+
+
+def record_log_pause(membership: Membership, machines: Iterable[JobMachine]) -> None:
+    """Record the jobs that the new `log_problem` pauses. Their records cannot change meanwhile."""
+    if (problem := membership.log_problem) is not None:
+        for record in filter(None, (machine.writer.confirmed for machine in machines)):
+            if get_shown_state(record, problem) != record.visible_state:
+                membership.events.record_event("paused", problem, record=record)
 
 
 def _find_role(machine: JobMachine, name: str) -> str | None:

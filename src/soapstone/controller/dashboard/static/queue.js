@@ -78,7 +78,9 @@ function createTotals(summary, queue, nodes) {
       createLink(`${formatInteger(countJobs("failed"))} failed in all`, "ended", { state: "failed" }),
       summary.recent_failure_count > 0],
     ["Jobs without a copy", formatInteger(summary.lost_count),
-      `${formatInteger(summary.underreplicated_count)} with fewer than two`, summary.lost_count > 0],
+      `${formatInteger(summary.underreplicated_count)} with fewer than two` +
+        (summary.uncounted_count ? `, ${formatInteger(summary.uncounted_count)} not counted yet` : ""),
+      summary.lost_count > 0],
   ]);
 }
 
