@@ -11,10 +11,11 @@ import typer
 
 from soapstone.cli import options
 from soapstone.cli.connection import connect_job, create_client
-from soapstone.cli.reports import escape_cell, format_time
+from soapstone.cli.reports import format_time
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.protocol.events import MAX_LISTED_EVENTS, Event
 from soapstone.spec.errors import InputError, warn_user
+from soapstone.spec.terminal_text import escape_cell
 
 POLL_SECONDS = 1.0
 HEADER = ("TIME", "EVENT", "NODE", "JOB", "NAME", "STEP", "MESSAGE")

@@ -32,6 +32,7 @@ from soapstone.cli import (
 )
 from soapstone.cli.paths import refuse_urls
 from soapstone.spec.errors import InputError, InputWarning, SoapstoneError, refuse_invalid_unicode
+from soapstone.spec.terminal_text import escape_controls
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -119,10 +120,10 @@ def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     warnings.simplefilter("default", InputWarning)
-    warnings.formatwarning = lambda message, *_, **__: f"warning: {message}\n"
+    warnings.formatwarning = lambda message, *_, **__: escape_controls(f"warning: {message}\n")
     try:
         with refuse_invalid_unicode():
             app(prog_name="soapstone")
     except (SoapstoneError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        print(escape_controls(f"error: {error}"), file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)

@@ -11,6 +11,7 @@ from soapstone.cli.connection import create_client
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.site import Site
 from soapstone.spec.errors import InputError
+from soapstone.spec.terminal_text import escape_cell
 
 
 def _build_etcd_file_option(variable: str, description: str) -> object:
@@ -139,5 +140,5 @@ def run_doctor(
         options.print_json(findings)
     else:
         for finding in findings:
-            print(f"{finding.level:<8} {finding.check:<12} {finding.message}")
+            print(f"{finding.level:<8} {finding.check:<12} {escape_cell(finding.message)}")
     raise typer.Exit(int(any(finding.level == "error" for finding in findings)))

@@ -15,6 +15,7 @@ from soapstone.client import Client
 from soapstone.protocol.api import DrainBlocker, LimitsChange
 from soapstone.protocol.registry import Limits, Reservation
 from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.terminal_text import escape_cell
 from soapstone.spec.units import format_bytes, parse_bytes, parse_seconds
 
 POLL_SECONDS = 0.25
@@ -213,12 +214,12 @@ def _wait_until_drained(client: Client, names: list[str]) -> None:
     while blockers := _list_blockers(client, names):
         name, blocker = min(blockers.items(), key=lambda item: item[1].is_permanent)
         if blocker.is_permanent:
-            raise SoapstoneError(f"node {name} cannot be drained: {blocker.reason}")
+            raise SoapstoneError(f"node {name} cannot be drained: {escape_cell(blocker.reason)}")
         if not has_warned and len({node.host for node in client.get_cluster().nodes}) < 2:
             print("waiting: fewer than two other hosts can take the copies", file=sys.stderr)
             has_warned = True
         if time.monotonic() >= report_at:
-            print(f"waiting for node {name}: {blocker.reason}", file=sys.stderr)
+            print(f"waiting for node {name}: {escape_cell(blocker.reason)}", file=sys.stderr)
             report_at = time.monotonic() + REPORT_INTERVAL_SECONDS
         time.sleep(POLL_SECONDS)
 

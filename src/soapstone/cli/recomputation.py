@@ -19,6 +19,7 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.record import Recomputation
 from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.terminal_text import escape_controls
 
 POLL_SECONDS = 0.1
 REPORT_SECONDS = 10.0
@@ -198,4 +199,4 @@ def _get_result(status: JobStatus, start_hint: str = "") -> Recomputation:
 
 
 def _report(message: str) -> None:
-    print(message, file=sys.stderr, flush=True)
+    print(escape_controls(message), file=sys.stderr, flush=True)

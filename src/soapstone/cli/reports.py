@@ -22,6 +22,7 @@ from soapstone.protocol.storage_notes import (
 )
 from soapstone.spec.cluster_file import format_cluster
 from soapstone.spec.errors import SoapstoneError, warn_user
+from soapstone.spec.terminal_text import escape_cell
 from soapstone.spec.units import format_bytes, format_seconds
 
 
@@ -237,11 +238,6 @@ def _format_speed(speed: Speed) -> str:
 def format_time(unix_time: float) -> str:
     """Return `unix_time` in the local time zone, to a second."""
     return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
-
-
-def escape_cell(text: str) -> str:
-    """Return `text` in printable characters, so that no job's name can control the terminal."""
-    return text if text.isprintable() else repr(text)[1:-1]
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:

@@ -153,7 +153,7 @@ def _claim_directory(directory: Path, host: str) -> Iterator[str]:
     A restart keeps the name. A copy of the directory has another one, because no tool can copy a
     file's change time.
     """
-    create_directory(directory)
+    create_directory(directory, 0o700)
     with (directory / "name").open("a+") as file:
         if not try_lock(file.fileno(), directory):
             raise InputError(f"another controller is using the directory {directory}")

@@ -14,6 +14,7 @@ from soapstone.data.sources import (
 from soapstone.jobs.compare import Change, format_changes, list_layout_changes, list_resume_changes
 from soapstone.jobs.continuation import advance_mixture
 from soapstone.spec.job import Job, Mixture
+from soapstone.spec.terminal_text import escape_controls
 
 
 def describe_resume(job: Job, origin: Job) -> str:
@@ -24,7 +25,7 @@ def describe_resume(job: Job, origin: Job) -> str:
     lines = [summary]
     lines += [f"kept: {override}" for override in job.invocation.kept_overrides]
     lines += [f"changed: {format_changes([item])}" for item in list_resume_changes(origin, job)]
-    return "\n".join([*lines, *_describe_changes(job, origin)])
+    return escape_controls("\n".join([*lines, *_describe_changes(job, origin)]))
 
 
 def describe_remaining_steps(job: Job, step: int) -> str:

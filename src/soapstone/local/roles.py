@@ -20,6 +20,8 @@ from soapstone.controller.options import ControllerOptions
 from soapstone.node.options import NodeOptions
 from soapstone.outputs.directory import is_directory_moved
 from soapstone.spec.errors import SoapstoneError
+from soapstone.spec.redaction import redact_text
+from soapstone.spec.terminal_text import escape_controls
 
 LOCATION_POLL_SECONDS = 0.05
 
@@ -80,9 +82,18 @@ class ChildOptions(msgspec.Struct, frozen=True):
     lock_descriptor: int
 
 
+class LogFormatter(logging.Formatter):
+    """Omits the credentials in users' URLs, and escapes the control characters in their text."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        return escape_controls(redact_text(super().format(record)))
+
+
 def configure_logging() -> None:
     """Send the log of a controller or node to standard error."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(name)s: %(message)s")
+    handler = logging.StreamHandler()
+    handler.setFormatter(LogFormatter("%(asctime)s %(name)s: %(message)s"))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
 
 
 def run_local_nodes(nodes: Sequence[LocalNode], report: Callable[[NodeEvent], object]) -> None:

@@ -16,6 +16,7 @@ from soapstone.outputs.summary import RunTotals
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
 from soapstone.spec.step_sizes import estimate_tokens
+from soapstone.spec.terminal_text import escape_controls
 from soapstone.spec.units import format_seconds
 
 RECENT_STEP_COUNT = 20
@@ -56,7 +57,7 @@ class ProgressDisplay:
 
     def show_message(self, message: str) -> None:
         """Print `message` above the bar."""
-        self._console.out(message)
+        self._console.out(escape_controls(message))
         self._printed_at = time.monotonic()
 
     def show_rows(self, rows: Sequence[HistoryRow]) -> None:

@@ -26,11 +26,15 @@ class StoredCheckpoint(msgspec.Struct, frozen=True):
 
 
 class Pin(msgspec.Struct, frozen=True):
-    """Keeps a checkpoint stored until it is removed, or unrenewed for `lifetime_seconds`."""
+    """Keeps a checkpoint stored until it is removed, or unrenewed for `lifetime_seconds`.
+
+    A pin of a user with whom the job is shared names that `reader`.
+    """
 
     name: str
     stored: StoredCheckpoint
     lifetime_seconds: float | None = None
+    reader: str | None = None
 
 
 class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -1,5 +1,6 @@
 """Removes the credentials in URLs: their user information and their query strings."""
 
+import json
 import re
 
 import msgspec
@@ -29,6 +30,12 @@ def redact_job(job: Job) -> Job:
 def redact_urls(body: bytes) -> bytes:
     """Return the JSON `body` without the user information and query strings of its URLs."""
     return _STRING_FROM_URL.sub(_redact_string, body)
+
+
+def redact_text(text: str) -> str:
+    """Return `text` without the user information and query strings of its URLs."""
+    redacted: str = json.loads(redact_urls(json.dumps(text).encode()))
+    return redacted
 
 
 def _redact_string(match: re.Match[bytes]) -> bytes:

@@ -228,7 +228,7 @@ class ChunkStore(Catalog):
 
     def _open_jobs(self) -> dict[str, JobFiles]:
         if not self._jobs_directory.exists():
-            create_directory(self._jobs_directory)
+            create_directory(self._jobs_directory, 0o700)
         with os.scandir(self._jobs_directory) as entries:
             names = [
                 item.name for item in entries if _JOB_ID.fullmatch(item.name) and item.is_dir()

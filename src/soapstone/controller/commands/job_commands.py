@@ -274,8 +274,10 @@ def _check_backups(machine: JobMachine) -> None:
     )
 
 
-def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
-    """Keep a stored step under the pin `name`."""
+def pin_step(
+    machine: JobMachine, name: str, request: api.PinRequest, reader: str | None = None
+) -> None:
+    """Keep a stored step under the pin `name`, for the job's owner or for `reader`."""
     _check_pin_name(name)
     _check_prefixes(name, retention.KEPT_PREFIX, retention.LISTED_PREFIX, retention.BACKUP_PREFIX)
     _check_prefixes(name, VERIFIED_PREFIX, PROGRESS_PIN)
@@ -286,7 +288,7 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     is_latest = request.step is None and all(pin.name != name for pin in record.pins)
     if is_latest and (reason := describe_doubt(record, record.step)) is not None:
         raise InputError(f"job {record.job_id} needs an explicit --step, since {reason}")
-    pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
+    pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds, reader=reader)
     machine.writer.update(pins=pins)
     machine.pin_timers.renew_pin(name, machine.context.environment.get_time())
 

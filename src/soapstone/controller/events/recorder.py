@@ -1,6 +1,5 @@
 """Collects the events of the state machines, without I/O."""
 
-import json
 from collections import deque
 from collections.abc import Iterable
 from itertools import islice
@@ -10,7 +9,7 @@ from soapstone.controller.records.record_size import shorten_text
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.protocol.events import SEVERITIES, Event, EventKind
 from soapstone.protocol.record import JobRecord
-from soapstone.spec.redaction import redact_urls
+from soapstone.spec.redaction import redact_text
 
 MAX_EVENT_COUNT = 100_000
 MAX_MESSAGE_LENGTH = 500
@@ -82,7 +81,7 @@ class EventRecorder:
     ) -> Event:
         if record is not None and kind in FAULT_KINDS:
             self.interrupted_at.setdefault(record.job_id, self._environment.get_time())
-        redacted = json.loads(redact_urls(json.dumps(message).encode()))
+        redacted = redact_text(message)
         return Event(
             time=self._environment.get_unix_time(),
             kind=kind,

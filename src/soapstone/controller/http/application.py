@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 import msgspec
@@ -78,7 +78,9 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         )
 
     application = web.Application(
-        client_max_size=api.MAX_REQUEST_BYTES, middlewares=[_translate_errors]
+        client_max_size=api.MAX_REQUEST_BYTES,
+        middlewares=[_end_unread_body, _translate_errors],
+        handler_args={"auto_decompress": False},  # It would expand even the body of a refusal.
     )
     application[_CONTROLLER_KEY] = controller
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
@@ -157,12 +159,31 @@ def _get_active(controller: Controller) -> ActiveController:
 
 
 @web.middleware
+async def _end_unread_body(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
+    """Close the connection after the response, if a body of unknown length is still arriving.
+
+    aiohttp would discard that body on the event loop, at a cost for each of its chunks.
+    """
+    response = await handler(request)
+    if request.content_length is None and not request.content.is_eof():
+        response.force_close()
+        with suppress(OSError):
+            await response.prepare(request)
+            await response.write_eof()
+        request.protocol.force_close()
+    return response
+
+
+@web.middleware
 async def _translate_errors(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
     def respond_with_error(status: int, message: str) -> web.Response:
         message = redact_error(request.app[_CONTROLLER_KEY].active, request, message)
         return _respond(api.ErrorResponse(message), status)
 
     try:
+        if (encoding := request.headers.get("Content-Encoding", "identity")) != "identity":
+            text = f"Content-Encoding is {encoding!r}; send the body uncompressed"
+            raise web.HTTPUnsupportedMediaType(text=text)
         return await handler(request)
     except web.HTTPException as error:
         return respond_with_error(error.status, error.text or error.reason)

@@ -1,7 +1,6 @@
 """Keeps the credentials in a job's URLs from users other than its owner and operators."""
 
 import asyncio
-import json
 
 from aiohttp import web
 
@@ -9,7 +8,7 @@ from soapstone.controller.commands import accounts
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.term.active import ActiveController
 from soapstone.protocol import api
-from soapstone.spec.redaction import redact_urls
+from soapstone.spec.redaction import redact_text, redact_urls
 
 
 async def redact_response(
@@ -34,8 +33,7 @@ def redact_error(active: ActiveController | None, request: web.Request, message:
     """Return `message` without credentials, unless `request` is known to be an operator's."""
     if active is not None and _is_operator(active, request):
         return message
-    redacted: str = json.loads(redact_urls(json.dumps(message).encode()))
-    return redacted
+    return redact_text(message)
 
 
 async def _may_read_credentials(active: ActiveController, request: web.Request, path: str) -> bool:

@@ -331,11 +331,12 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
     pin_request = await read_body(request, api.PinRequest)
     machine = await find_served_job(active, request)
     name = _get_pin_name(active, request)
-    if name != request.match_info["name"]:
+    reader = None if name == request.match_info["name"] else authenticate_user(active, request)
+    if reader is not None:
         lifetime_seconds = min(pin_request.lifetime_seconds or math.inf, CREDENTIAL_SECONDS)
         pin_request = replace(pin_request, lifetime_seconds=lifetime_seconds)
     await active.wait_until(lambda: active.coordinator.verdicts.update_with_ancestors(machine))
-    command = partial(job_commands.pin_step, machine, name, pin_request)
+    command = partial(job_commands.pin_step, machine, name, pin_request, reader)
     apply_job_command(active, request, machine, command)
     await confirm_and_report(active, machine)
     await active.wait_until(lambda: machine.replicas.survey.is_complete)

@@ -4,7 +4,7 @@ import logging
 import sqlite3
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore, Entry, KeyRange
@@ -31,6 +31,9 @@ class SqliteStore(ChecksummedStore):
         self._lock = threading.Lock()
         with self._translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+            for suffix in ("", "-wal", "-shm"):  # Jobs have URLs with credentials.
+                with suppress(OSError):  # SQLite creates the last two with the mode of the first.
+                    path.with_name(path.name + suffix).chmod(0o600)
             self._connection.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
                 f"PRAGMA cache_size = -{CACHE_KIBIBYTES}; BEGIN;"

@@ -25,6 +25,7 @@ ORIGIN_PIN_PREFIX = "origin-"
 # A job keeps this many origin pins that only a `rebuild` or `verify` of their jobs would read.
 MAX_SPARE_ORIGIN_COUNT = 8
 MAX_PIN_COUNT = 100
+MAX_READER_PIN_COUNT = 16
 # Free disk that a default checkpoint needs, in steps: itself, the next step, and one of slack.
 REQUIRED_FREE_STEPS = 3
 # A node's share of the next step over the present mean: owners differ, and nodes get lost.
@@ -163,17 +164,31 @@ def find_backup_pin(pins: tuple[Pin, ...]) -> Pin | None:
     return next(iter(list_backup_pins(pins)), None)
 
 
-def has_pin_capacity(pins: Sequence[Pin], name: str) -> bool:
-    """Return whether the pin `name` may be added to `pins`.
+def check_pin_capacity(record: JobRecord, name: str, reader: str | None) -> None:
+    """Raise InputError unless the pin `name` of `reader` may be added to `record`.
 
-    Origin pins are counted apart from the others. Kept steps and backups have their own limits.
+    Origin pins, readers' pins and the owner's are counted apart, so that none displace another
+    kind. Kept steps and backups have their own limits.
     """
-    count = sum(
-        pin.name.startswith(ORIGIN_PIN_PREFIX) == name.startswith(ORIGIN_PIN_PREFIX)
-        for pin in pins
+
+    def get_kind(name: str, reader: str | None) -> str:
+        if name.startswith(ORIGIN_PIN_PREFIX):
+            return "pins for resumed jobs"
+        return "pins" if reader is None else "pins of other users"
+
+    kind = get_kind(name, reader)
+    others = [
+        pin
+        for pin in record.pins
+        if pin.name != name and get_kind(pin.name, pin.reader) == kind
         if not pin.name.startswith((KEPT_PREFIX, LISTED_PREFIX, BACKUP_PREFIX))
-    )
-    return count < MAX_PIN_COUNT
+    ]
+    if reader is not None and sum(pin.reader == reader for pin in others) >= MAX_READER_PIN_COUNT:
+        raise InputError(
+            f"user {reader} has the maximum of {MAX_READER_PIN_COUNT} pins on job {record.job_id}"
+        )
+    if len(others) >= MAX_PIN_COUNT:
+        raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} {kind}")
 
 
 def add_pin(
@@ -182,15 +197,14 @@ def add_pin(
     step: int | None,
     lifetime_seconds: float | None,
     digest: str | None = None,
+    reader: str | None = None,
 ) -> tuple[Pin, ...]:
     """Return the record's pins with `name` on `step`, which must have `digest` if given.
 
     Without a `step`, an existing pin keeps its step and a new one takes the latest.
     """
     others = tuple(pin for pin in record.pins if pin.name != name)
-    if not has_pin_capacity(others, name):
-        kind = "pins for resumed jobs" if name.startswith(ORIGIN_PIN_PREFIX) else "pins"
-        raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} {kind}")
+    check_pin_capacity(record, name, reader)
     if step is None:
         step = next((pin.stored.step for pin in record.pins if pin.name == name), record.step)
     checkpoints = record.list_checkpoints()
@@ -202,7 +216,7 @@ def add_pin(
     if stored is None:
         steps = sorted({item.step for item in checkpoints})
         raise InputError(f"step {step} of job {record.job_id} is not stored; stored steps: {steps}")
-    return (*others, Pin(name, stored, lifetime_seconds))
+    return (*others, Pin(name, stored, lifetime_seconds, reader))
 
 
 def describe_other_digest(job_id: str, step: int, origin_digest: str | None) -> str:

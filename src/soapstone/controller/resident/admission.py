@@ -39,10 +39,11 @@ def count_stored_bytes(machine: JobMachine) -> int:
     """Return the disk space of both copies of the job's committed and pinned steps.
 
     A redo log counts at its longest. Lasting steps are full snapshots, and have none. A step that
-    only the controller has pinned does not count: no admission has, and no user can release it.
+    only the controller or a reader has pinned does not count: no admission has, and the owner
+    cannot release it.
     """
     record = machine.record
-    pins = [pin for pin in record.pins if not _is_uncharged(pin.name)]
+    pins = [pin for pin in record.pins if not (pin.reader or _is_uncharged(pin.name))]
     snapshot_steps = {pin.stored.step for pin in pins if pin.name.startswith(_SNAPSHOT_PREFIXES)}
     checkpoints = replace(record, pins=tuple(pins)).list_checkpoints()
     byte_count = 0
