@@ -129,7 +129,7 @@ def test_join_describes_the_node_and_sigterm_ends_it(controller):
     assert process.wait(TIMEOUT_SECONDS) == 0 and has_ended(zygote)
 
 
-@pytest.mark.parametrize("ending", ["second signal", "lost session"])
+@pytest.mark.parametrize("ending", ["second signal", "next controller"])
 def test_workers_go_on_after_sigterm_to_all_processes_of_their_node(controller, job, ending):
     processes, sessions = start_pair(controller)
     generation = Generation(sessions, job, 1)
@@ -143,6 +143,9 @@ def test_workers_go_on_after_sigterm_to_all_processes_of_their_node(controller, 
         processes[0].terminate()
     else:
         sessions[0].connection.close()
+        session = controller.accept_session()
+        assert session.join.is_leaving and session.join.worker is not None
+        session.send(messages.MayLeave())
     assert processes[0].wait(TIMEOUT_SECONDS / 2) == 0
 
 

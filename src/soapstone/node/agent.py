@@ -7,13 +7,13 @@ import logging
 import os
 import random
 import resource
-from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from soapstone.node.backup_service import BackupService
 from soapstone.node.capacity import DiskCapacity
 from soapstone.node.discovery import MAX_RETRY_SECONDS, MIN_RETRY_SECONDS, connect_to_controller
+from soapstone.node.handover import Handover
 from soapstone.node.host import Host, identify_host
 from soapstone.node.memory import MemoryMeter, release_large_blocks_on_free
 from soapstone.node.miscomputation import MiscomputationFile
@@ -21,7 +21,7 @@ from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
 from soapstone.node.speed_probe import ComputeSpeed
-from soapstone.node.stop_signals import start_exit_timer, watch_stop_signals
+from soapstone.node.stop_signals import exit_at_stop_signals, start_exit_timer, watch_stop_signals
 from soapstone.node.supervisor import Supervisor
 from soapstone.node.topology import add_siblings
 from soapstone.node.witness import WitnessService
@@ -51,6 +51,7 @@ all the others, but waits until that one yields its core (journal/preemption.md)
 
 def run_node(options: NodeOptions) -> None:
     """Run a node until SIGINT, or SIGTERM and a handover. Call this on the main thread."""
+    exit_at_stop_signals()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     if isinstance(options.cores, tuple):
@@ -112,9 +113,11 @@ class _Agent:
             start_exit_timer()
             task.cancel()
 
+        self._handover = Handover(self._options, exit_node)
+
         def forward_signal(is_final: bool) -> None:
             try:
-                loop.call_soon_threadsafe(self._handle_signal, is_final, exit_node)
+                loop.call_soon_threadsafe(exit_node if is_final else self._begin_handover)
             except RuntimeError:  # The event loop is closed.
                 start_exit_timer()
 
@@ -139,14 +142,10 @@ class _Agent:
                 self._meter.measure_memory(supervisor.worker_id)
                 supervisor.enforce_memory_limit(self._session.join.node.memory_bytes)
 
-    def _handle_signal(self, is_final: bool, exit_node: Callable[[], object]) -> None:
-        """Call `exit_node` after a handover, or at once if `is_final` or without a controller."""
-        grace_seconds = 0 if is_final else self._options.grace_seconds
-        if grace_seconds and self._session and self._session.begin_handover(exit_node):
-            logger.info("handing over work and copies for up to %g s", grace_seconds)
-            asyncio.get_running_loop().call_later(grace_seconds, exit_node)
-        else:
-            exit_node()
+    def _begin_handover(self) -> None:
+        self._handover.begin()
+        if self._session is not None:
+            self._session.announce_handover()
 
     async def _run_sessions(self, supervisor: Supervisor, speed: ComputeSpeed) -> None:
         options = self._options
@@ -197,6 +196,7 @@ class _Agent:
                 boot_id=host.boot_id,
                 is_container=host.is_container,
                 draining=options.store_only,
+                is_leaving=self._handover.is_leaving,
                 needs_link_measurement=not (
                     node.loopback or node.round_trip_ms or options.network_gbit_s
                 ),
@@ -213,6 +213,7 @@ class _Agent:
                 self._miscomputations,
                 capacity,
                 self._legacy_files,
+                self._handover,
             )
             try:
                 with closing(channel):

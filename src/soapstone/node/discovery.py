@@ -9,6 +9,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import soapstone.client.adapter  # noqa: F401  Nodes that are forked later share this import.
@@ -24,6 +25,7 @@ logger = logging.getLogger(__name__)
 MIN_RETRY_SECONDS = 0.02
 MAX_RETRY_SECONDS = 0.5
 CONNECT_TIMEOUT_SECONDS = 8.0
+PROBE_TIMEOUT_SECONDS = 2.0
 
 
 async def connect_to_controller(options: NodeOptions) -> Channel:
@@ -35,6 +37,15 @@ async def connect_to_controller(options: NodeOptions) -> Channel:
 async def connect_as_witness(options: NodeOptions, url: str) -> Channel:
     """Return a channel to the controller at `url`, active or not, however long that takes."""
     return await _connect(options, [url], is_witness=True)
+
+
+async def has_running_controller(options: NodeOptions) -> bool:
+    """Return whether any controller answers, active or not."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            await _find_controller(options, options.controllers, accepts_standby=True)
+        return True
+    return False
 
 
 def generate_delays() -> Iterator[float]:

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import threading
 from collections import Counter
-from collections.abc import Callable
 from concurrent.futures import CancelledError
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,6 +14,7 @@ from msgspec.structs import replace
 from soapstone.data.roots import restrict_process
 from soapstone.node.backup_service import BackupService
 from soapstone.node.capacity import DiskCapacity
+from soapstone.node.handover import Handover
 from soapstone.node.link_meter import measure_links, probe_store
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.miscomputation import MiscomputationFile
@@ -62,12 +62,12 @@ class Session:
     miscomputations: MiscomputationFile
     capacity: DiskCapacity
     legacy_files: LegacyFiles
+    handover: Handover
 
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._has_stored_step = False
         self.is_joined = False
-        self._exit_node: Callable[[], object] | None = None
         self._entry_counts: Counter[str] = Counter()
         self.node = self.join.node
 
@@ -108,13 +108,13 @@ class Session:
         )
         heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
         self.is_joined = True
+        self.handover.set_joined(True)
         try:
             while True:
                 self._dispatch_message(await self._receive_message(welcome.timeout_seconds))
         finally:
             self.is_joined = False
-            if self._exit_node is not None:
-                self._exit_node()
+            self.handover.set_joined(False)
             has_ended.set()
             heartbeats.cancel()
             self.service.set_grants(())  # No revocation would reach this node.
@@ -122,16 +122,10 @@ class Session:
             self.service.cancel_copies()
             self.backups.cancel_backups()
 
-    def begin_handover(self, exit_node: Callable[[], object]) -> bool:
-        """Ask to leave, and call `exit_node` at `MayLeave` or at the end of the session.
-
-        Return False, and do nothing, unless the session is joined.
-        """
-        if not self.is_joined:
-            return False
-        self._exit_node = exit_node
-        self._send_heartbeat()
-        return True
+    def announce_handover(self) -> None:
+        """Tell the controller that the node is leaving, without waiting for the next heartbeat."""
+        if self.is_joined and self.handover.is_leaving:
+            self._send_heartbeat()
 
     def send_from_thread(self, message: messages.ToController) -> None:
         """Send `message` from any thread."""
@@ -152,9 +146,9 @@ class Session:
             case messages.SetGrants():
                 self.service.set_grants(message.grant_ids)
                 self.channel.send(messages.GrantsSet(version=message.version))
-            case messages.MayLeave() if self._exit_node is not None:
+            case messages.MayLeave() if self.handover.is_leaving:
                 logger.info("node %s has handed over", self.join.node.name)
-                self._exit_node()
+                self.handover.exit_node()
             case messages.MeasureLinks():
                 start_daemon("links", lambda: self._measure_links(message))
             case _ if self.cluster_file.refusal is not None:
@@ -259,7 +253,7 @@ class Session:
                 initial_entry_count=self.service.store.initial_entry_count,
                 set_aside_paths=self.service.store.set_aside_paths,
                 store_error=self.cluster_file.refusal or disk.get_error(),
-                is_leaving=self._exit_node is not None,
+                is_leaving=self.handover.is_leaving,
             )
         )
         self.supervisor.enforce_memory_limit(self.join.node.memory_bytes)

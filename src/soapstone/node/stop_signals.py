@@ -7,10 +7,22 @@ from collections.abc import Callable
 
 from soapstone.storage.service import start_daemon
 
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+HANDOVER_SIGNAL = signal.SIGUSR2
+"""How a group forwards SIGTERM. It may reach the node besides that SIGTERM, and is never final."""
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, HANDOVER_SIGNAL)
 
 EXIT_TIMEOUT_SECONDS = 3.0
 """The limit of an orderly exit. A node tolerates being killed at any point, so none is needed."""
+
+
+def exit_at_stop_signals() -> None:
+    """Exit with 0 at a stop signal, for a node that is starting and has nothing to hand over.
+
+    A handler that raises would not do: Python ignores exceptions in the hooks of a fork.
+    """
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, lambda *_: os._exit(0))
 
 
 def start_exit_timer() -> None:
@@ -32,13 +44,13 @@ def watch_stop_signals(handle_signal: Callable[[bool], object]) -> None:
         signal.signal(signal_number, lambda *_: None)
 
     def receive_signals() -> None:
-        signal_count = 0
+        sigterm_count = 0
         while True:
             (signal_number,) = os.read(read_descriptor, 1)
             if signal_number not in STOP_SIGNALS:
                 continue
-            signal_count += 1
-            is_final = signal_number == signal.SIGINT or signal_count > 1
+            sigterm_count += signal_number == signal.SIGTERM
+            is_final = signal_number == signal.SIGINT or sigterm_count > 1
             if is_final:
                 start_exit_timer()
             handle_signal(is_final)

@@ -1,5 +1,6 @@
 """Simulated agents and workers, which follow the protocol of `soapstone.protocol.messages`."""
 
+from soapstone.node.handover import CONTROLLER_TIMEOUT_SECONDS
 from soapstone.node.supervisor import STANDBY_SECONDS
 from soapstone.node.worker_history import WorkerHistory
 from soapstone.protocol import messages
@@ -31,7 +32,7 @@ class Agent(Process):
         self.witness = WitnessService(self)
         self.session = self.worker = None
         self.standby = None
-        self.is_leaving = False
+        self.is_leaving = self._has_joined = False
         self._heard_at = 0.0
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
 
@@ -43,7 +44,7 @@ class Agent(Process):
         self.is_alive = False
 
     def terminate(self, grace_seconds=600.0):
-        if self.session is None or self.is_leaving:
+        if not self._has_joined or self.is_leaving:
             self.kill()
             return
         self.is_leaving = True
@@ -57,8 +58,6 @@ class Agent(Process):
         if session is not None and not is_silent:
             controller = session.controller
             self.world.network.transmit(self, controller, controller.handle_close, session)
-        if session is not None and self.is_leaving:
-            self.kill()
 
     def kill_worker(self):
         if self.worker is not None:
@@ -105,6 +104,7 @@ class Agent(Process):
         is_same_job = worker is not None and worker.job_id == getattr(message, "job_id", None)
         match message:
             case messages.Welcome():
+                self._has_joined = True
                 self.store.disk.record_join(message)
             case messages.MayLeave():
                 self.world.checker.check_departure(self)
@@ -178,6 +178,7 @@ class Agent(Process):
             store_address=(self.name, 1),
             job_ids=tuple(self.store.disk.records),
             draining=self.draining,
+            is_leaving=self.is_leaving,
             cluster_id=self.store.disk.cluster_id,
             has_cluster_file=self.store.disk.has_cluster_file,
             miscomputation=self.store.disk.miscomputation,
@@ -241,7 +242,10 @@ class Agent(Process):
         self.witness.connect_controllers()
         if self.queue.now - self._heard_at > timeouts.silence_seconds:
             self.close_session()
-        if self.session is None and self.is_alive:
+        is_outage = self.queue.now - self._heard_at > CONTROLLER_TIMEOUT_SECONDS
+        if self.is_leaving and is_outage and not self.world.controllers:
+            self.kill()
+        elif self.session is None:
             self.join_controller()
         else:
             self.send(self.build_heartbeat())

@@ -148,7 +148,7 @@ class RedundancyMonitor:
             state = None
             if member is not None:
                 is_writable = self._membership.get_problem(name) is None
-                location = (member.node.host, has_racks)
+                location = (member.node.host, has_racks, member.is_leaving)
                 state = (member.joined_at, member.is_reliable_holder, is_writable, location)
             if name in self._node_states and self._node_states[name] == state:
                 continue

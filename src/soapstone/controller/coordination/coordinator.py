@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.coordination import draining
-from soapstone.controller.coordination.departures import may_leave
+from soapstone.controller.coordination.departures import release_leaving_nodes
 from soapstone.controller.coordination.origins import load_parent, release_origins
 from soapstone.controller.coordination.succession import Succession
 from soapstone.controller.environment import (
@@ -304,11 +304,10 @@ class Coordinator:
         self._answer_departure_requests()
 
     def _answer_departure_requests(self) -> None:
-        names = sorted(self._departure_requests & self.membership.leaving)
+        requests = self._departure_requests & self.membership.leaving
         self._departure_requests = set()
-        if released := [
-            name for name in names if may_leave(self.membership, self.table, self.archive, name)
-        ]:
+        if requests:
+            released = release_leaving_nodes(self.membership, self.table, self.archive, requests)
             self.environment.send(released, messages.MayLeave())
 
     def _is_adoptable(self, name: str, worker: messages.RunningWorker | None) -> bool:

@@ -1,26 +1,29 @@
-"""Decides when a node that has got SIGTERM has handed over its work and its copies."""
+"""Tells the nodes that have got SIGTERM when they may exit. `find_drain_blocker` decides that."""
+
+from collections.abc import Set
 
 from soapstone.controller.archive.archiver import Archiver
-from soapstone.controller.coordination.draining import find_drain_blocker
-from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.coordination.draining import find_drain_blocker, find_staying_hosts
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.controller.resident.table import JobTable
 
 
-def may_leave(membership: Membership, table: JobTable, archive: Archiver, name: str) -> bool:
-    """Return whether the leaving node `name` has handed over all that other nodes can take.
+def release_leaving_nodes(
+    membership: Membership, table: JobTable, archive: Archiver, requests: Set[str]
+) -> list[str]:
+    """Return the leaving nodes that may exit, after the heartbeats of the nodes `requests`.
 
-    Without two other hosts, it only waits for the commits of the steps in flight.
+    If fewer than two hosts stay, the first exit may block the log. All then exit together.
     """
-    if count_hosts(member.node for member in membership.list_writable()) < COPY_COUNT:
-        return membership.log_problem is not None or not any(
-            _has_step_in_flight(machine) for machine in table.jobs.values()
-        )
-    blocker = find_drain_blocker(membership, table, archive, name)
-    return blocker is None or blocker.is_permanent
+    staying = find_staying_hosts(membership)
 
+    def is_needed(name: str) -> bool:
+        blocker = find_drain_blocker(membership, table, archive, name, staying)
+        return blocker is not None and not blocker.is_permanent
 
-def _has_step_in_flight(machine: JobMachine) -> bool:
-    has_workers = machine.run is not None or machine.adoption is not None
-    return has_workers or not machine.writer.is_idle
+    if count_hosts(membership.list_usable()) < COPY_COUNT:
+        membership.end_exclusions(is_urgent=True)  # A suspected target is better than none.
+    if staying.can_commit:
+        return [name for name in sorted(requests) if not is_needed(name)]
+    return [] if any(map(is_needed, membership.leaving)) else sorted(membership.leaving)

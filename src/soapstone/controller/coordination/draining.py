@@ -1,6 +1,11 @@
-"""Decides whether a drained node can be switched off without leaving a chunk short of copies."""
+"""Decides whether a node is still needed, for `drain` and for a handover after SIGTERM.
+
+A node is needed until the log and every stored step have two copies on other hosts. A leaving node
+cannot wait for new hosts, so it is needed only for the copies that the staying hosts can hold.
+"""
 
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.job.machine import JobMachine
@@ -12,12 +17,46 @@ from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 
 
+class StayingHosts(NamedTuple):
+    """The hosts that can take a leaving node's copies, now or after a short interruption.
+
+    Those that are not `in_service` take only what no other host can. Unless they `can_commit`, the
+    log stops once the leaving nodes have exited.
+    """
+
+    hosts: frozenset[str]
+    in_service: frozenset[str]
+    can_commit: bool
+
+
+def find_staying_hosts(membership: Membership) -> StayingHosts:
+    """Return the hosts of the nodes that have a working disk and are not leaving."""
+    members = [
+        member
+        for member in membership.members.values()
+        if not member.is_leaving and member.heartbeat.store_error is None
+    ]
+    returning = frozenset(node.host for node in membership.list_returning())
+    return StayingHosts(
+        hosts=returning.union(member.node.host for member in members),
+        in_service=returning.union(m.node.host for m in members if m.is_reliable_holder),
+        can_commit=count_hosts(member.node for member in members) >= COPY_COUNT,
+    )
+
+
 def find_drain_blocker(
-    membership: Membership, table: JobTable, archive: Archiver, name: str
+    membership: Membership,
+    table: JobTable,
+    archive: Archiver,
+    name: str,
+    staying: StayingHosts | None = None,
 ) -> DrainBlocker | None:
-    """Return why node `name` is still needed, or None. A permanent reason comes last."""
+    """Return why node `name` is still needed, or None. A permanent reason comes last.
+
+    `staying` is given if the node is leaving.
+    """
     permanent = None
-    for blocker in filter(None, _iterate_blockers(membership, table, archive, name)):
+    for blocker in filter(None, _iterate_blockers(membership, table, archive, name, staying)):
         if not blocker.is_permanent:
             return blocker
         permanent = permanent or blocker
@@ -25,19 +64,30 @@ def find_drain_blocker(
 
 
 def _iterate_blockers(
-    membership: Membership, table: JobTable, archive: Archiver, name: str
+    membership: Membership,
+    table: JobTable,
+    archive: Archiver,
+    name: str,
+    staying: StayingHosts | None,
 ) -> Iterator[DrainBlocker | None]:
     is_working = membership.has_working_store(name)
     stored_ids = membership.members[name].job_ids if name in membership.members else set()
-    if not (membership.has_started() and archive.is_surveyed):
+    stops_log = staying is not None and not staying.can_commit
+    # No write is confirmed any more, so only copies are worth waiting for.
+    has_stopped_log = stops_log and membership.log_problem is not None
+    if not (membership.has_started() and (archive.is_surveyed or has_stopped_log)):
         yield DrainBlocker("the controller is counting the copies")
-    for job_id in table.deleting:
-        yield DrainBlocker(f"job {job_id} is being deleted")
-    if name in membership.needed_witnesses:
+    if not has_stopped_log:
+        yield from (DrainBlocker(f"job {job_id} is being deleted") for job_id in table.deleting)
+    if name in membership.needed_witnesses and not has_stopped_log:
         yield DrainBlocker(membership.log_problem or "its copy of the metadata is being moved")
     for job_id, machine in table.jobs.items():
-        if not is_working or job_id in stored_ids:
-            yield from _iterate_job_blockers(machine, name)
+        if has_stopped_log:
+            yield from _iterate_recorded_blockers(machine, name, staying)
+        elif stops_log and (machine.run or machine.adoption or not machine.writer.is_idle):
+            yield DrainBlocker(f"job {job_id} needs the log for its next commit")
+        elif not is_working or job_id in stored_ids:
+            yield from _iterate_job_blockers(machine, name, staying)
     for job_id in archive.redundancy.degraded_ids:
         entry = archive.index.entries[job_id]
         for group in entry.groups:
@@ -45,10 +95,12 @@ def _iterate_blockers(
             subject = f"step {group.steps[0]} of job {job_id}"
             if name in holders or not is_working:
                 recorded = [name] if job_id in stored_ids else group.holders or [name]
-                yield _check_shard(membership, name, subject, holders, recorded)
+                yield _check_shard(membership, name, subject, holders, recorded, staying)
 
 
-def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlocker | None]:
+def _iterate_job_blockers(
+    machine: JobMachine, name: str, staying: StayingHosts | None
+) -> Iterator[DrainBlocker | None]:
     record = machine.record
     survey = machine.replicas.survey
     membership = machine.context.membership
@@ -62,14 +114,41 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
         record
     ):
         yield DrainBlocker(f"job {record.job_id} is releasing a step")
-    if not survey.is_complete:
+    # An operator can act on a store that stays silent. A handover has only its grace period.
+    is_awaited = staying is not None and name in survey.unanswered and record.latest is not None
+    if not survey.is_complete or is_awaited or name in machine.replicas.trimming.discarding_nodes:
         yield DrainBlocker(f"the controller is counting the copies of job {record.job_id}")
     for stored in record.list_checkpoints():
         subject = f"step {stored.step} of job {record.job_id}"
         for shard in survey.get_placement(stored.checkpoint):
             if name in shard.holders or not has_inventory:
                 recorded = () if shard.holders else _list_possible_holders(machine, stored, name)
-                yield _check_shard(membership, name, subject, shard.holders, recorded)
+                yield _check_shard(membership, name, subject, shard.holders, recorded, staying)
+
+
+def _iterate_recorded_blockers(
+    machine: JobMachine, name: str, staying: StayingHosts | None
+) -> Iterator[DrainBlocker | None]:
+    """Check a job while the log is blocked. Either of its two records may become the last one.
+
+    No new survey can begin, so the recorded holders stand in for those that are not counted.
+    """
+    survey = machine.replicas.survey
+    membership = machine.context.membership
+    if machine.record.job_id not in membership.members[name].job_ids:
+        return
+    desired = machine.record.list_checkpoints()
+    counted_keys = {stored.checkpoint.key for stored in desired if survey.has_all_answers}
+    for stored in (*desired, *(machine.writer.confirmed or machine.record).list_checkpoints()):
+        placement = survey.get_placement(stored.checkpoint)
+        if stored.checkpoint.key not in counted_keys:
+            with machine.isolate_errors():
+                placement = survey.read_recorded_placement(stored)
+        subject = f"step {stored.step} of job {machine.record.job_id}"
+        for shard in placement:
+            if name in shard.holders:
+                holders = [holder for holder in shard.holders if holder in membership.members]
+                yield _check_shard(membership, name, subject, holders, (), staying)
 
 
 def _list_possible_holders(machine: JobMachine, stored: StoredCheckpoint, name: str) -> list[str]:
@@ -87,6 +166,7 @@ def _check_shard(
     subject: str,
     holders: Sequence[str],
     recorded_holders: Sequence[str],
+    staying: StayingHosts | None,
 ) -> DrainBlocker | None:
     """Check a shard that node `name` may hold. Without a working store, that is every shard."""
     members = membership.members
@@ -104,8 +184,14 @@ def _check_shard(
             "the job"
         )
         return DrainBlocker(reason, is_permanent=not membership.is_awaiting_return())
-    reliable = [members[holder].node for holder in holders if members[holder].is_reliable_holder]
-    if count_hosts(reliable) < COPY_COUNT:
+    reliable = {members[item].node.host for item in holders if members[item].is_reliable_holder}
+    remaining = {members[item].node.host for item in holders if not members[item].is_leaving}
+    is_lacking = len(reliable) < COPY_COUNT
+    if is_lacking and staying is not None:  # As in `plan_copies`.
+        is_lacking = not staying.in_service <= reliable or (
+            len(remaining) < COPY_COUNT and not staying.hosts <= remaining
+        )
+    if is_lacking:
         return DrainBlocker(f"{subject} does not have {COPY_COUNT} copies on other hosts yet")
     return None
 

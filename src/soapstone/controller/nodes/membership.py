@@ -150,6 +150,7 @@ class Membership:
         self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
         self._departed_at = -inf
+        self._lost_at: dict[str, float] = {}
         self.start_timers()
 
     def start_timers(self) -> None:
@@ -172,13 +173,21 @@ class Membership:
         heartbeat = Heartbeat(free_disk_bytes=free_bytes)
         self.members[join.node.name] = Member(join, now, now, set(join.job_ids), heartbeat, now)
         self.members[join.node.name].is_drained = join.node.name in self.drained
+        if join.is_leaving:
+            self._mark_leaving(join.node.name)
         self.known[join.node.name] = join.node
+        self._lost_at.pop(join.node.name, None)
         self._unjoined_names.discard(join.node.name)
         for node in unify_hosts(join, (member.join for member in self.members.values())):
             self.set_profile(node)
         self._names_by_disk_id[join.disk_id] = join.node.name
         self.speeds.forget_node(join.node.name)
         self.events.record_event("node_joined", f"on host {join.node.host}", [join.node.name])
+        self.version += 1
+
+    def _mark_leaving(self, name: str) -> None:
+        self.leaving.add(name)
+        self.members[name].is_leaving = True
         self.version += 1
 
     def find_disk_user(self, disk_id: str) -> str | None:
@@ -203,6 +212,7 @@ class Membership:
         if name in self.leaving:
             self.leaving.remove(name)
         else:
+            self._lost_at[name] = now
             self._disconnections.add_disconnection(name, now)
             if self._disconnections.is_outlier(name, self.known.keys()):
                 self.exclude(name, "it disconnected repeatedly")
@@ -226,6 +236,13 @@ class Membership:
         waiting_since = max(self.started_at, self._departed_at)
         return self._environment.get_time() - waiting_since <= self._timeouts.repair_seconds
 
+    def list_returning(self) -> list[Node]:
+        """Return the undrained nodes that were lost so recently that they may be reconnecting."""
+        since = self._environment.get_time() - 3 * self._timeouts.silence_seconds
+        lost_at = dict.fromkeys(self._unjoined_names, self.started_at) | self._lost_at
+        names = {name for name, time in lost_at.items() if time > since} - self.drained
+        return [self.known[name] for name in names & self.known.keys()]
+
     def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
         """Keep `heartbeat` as the last one of node `name`."""
         member = self.members[name]
@@ -234,9 +251,7 @@ class Membership:
             if heartbeat.store_error is not None:
                 self.events.record_event("store_failed", heartbeat.store_error, [name])
         if heartbeat.is_leaving and name not in self.leaving:
-            self.leaving.add(name)
-            member.is_leaving = True
-            self.version += 1
+            self._mark_leaving(name)
         if heartbeat.disk_bytes > member.node.disk_bytes:
             self.set_profile(replace(member.node, disk_bytes=heartbeat.disk_bytes))
             self.version += 1

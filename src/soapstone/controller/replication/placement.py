@@ -170,6 +170,7 @@ def plan_copies(
     """Return, by target node, one more copy of each shard that has too few reliable ones.
 
     Targets in another rack come first, and among equal ones those outside `contended_names`.
+    A drained node gets a copy only if fewer than two staying hosts would have one otherwise.
     """
     loads = count_loads(placement)
     copies = defaultdict(list)
@@ -181,7 +182,7 @@ def plan_copies(
         others = [member for member in candidates if member.node.name not in shard.holders]
         preferred = [member for member in others if member.is_reliable_holder]
         target = _choose_target(reliable, preferred, loads, contended_names=contended_names)
-        nodes = [member.node for member in holders]
+        nodes = [member.node for member in holders if not member.is_leaving]
         if target is None and count_hosts(nodes) < COPY_COUNT:
             target = _choose_target(nodes, others, loads, contended_names=contended_names)
         if target is not None:

@@ -26,8 +26,8 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.controller.replication.retention import REQUIRED_FREE_STEPS
 from soapstone.controller.replication.survey import Survey
-from soapstone.protocol.checkpoint import ChunkShard, Placement, StateKey
-from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.checkpoint import ChunkShard, StateKey
+from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
 from soapstone.protocol.ranges import merge_ranges
 from soapstone.protocol.record import StoredCheckpoint
@@ -358,7 +358,7 @@ class CopyRepair:
         writer = self._context.writer
         placement = self._survey.get_placement(stored.checkpoint)
         if any(len(shard.holders) < COPY_COUNT for shard in placement):
-            recorded = decompress_value(writer.blobs[stored.placement_id], Placement)
+            recorded = self._survey.read_recorded_placement(stored)
             placement = add_recorded_holders(placement, recorded, lambda name: True)
         placement_id = writer.add_blob(compress_value(placement))
 

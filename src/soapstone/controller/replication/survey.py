@@ -207,10 +207,14 @@ class Survey:
             for shard in self.get_placement(checkpoint)
         )
 
+    def read_recorded_placement(self, stored: StoredCheckpoint) -> Placement:
+        """Return the holders of `stored` that the job's record names, connected or not."""
+        return decompress_value(self._context.writer.blobs[stored.placement_id], Placement)
+
     def count_recorded_copies(self, stored: StoredCheckpoint) -> int | None:
         """Like `count_copies`, from the recorded holders. Return None if a chunk has none."""
         members = self._context.membership.members
-        recorded = self._read_recorded_placement(stored)
+        recorded = self.read_recorded_placement(stored)
         if get_missing_chunks(recorded):
             return None
         return min(
@@ -236,7 +240,7 @@ class Survey:
     def list_missing_shards(self, stored: StoredCheckpoint) -> list[ChunkShard]:
         """Return the recorded shards of the chunks of `stored` that have no connected holder."""
         missing = get_missing_chunks(self.get_placement(stored.checkpoint))
-        (shards,) = split_placement(self._read_recorded_placement(stored), [missing])
+        (shards,) = split_placement(self.read_recorded_placement(stored), [missing])
         return list(shards)
 
     def list_missing_holders(self, stored: StoredCheckpoint) -> list[str]:
@@ -263,9 +267,6 @@ class Survey:
             f"chunks {format_ranges(missing)} of step {stored.step} have no reachable valid copy; "
             f"they were stored on {abbreviate_list(holders) or 'unknown nodes'}"
         )
-
-    def _read_recorded_placement(self, stored: StoredCheckpoint) -> Placement:
-        return decompress_value(self._context.writer.blobs[stored.placement_id], Placement)
 
     def _describe_holder(self, name: str) -> str:
         if name not in self._context.membership.members:
