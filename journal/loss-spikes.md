@@ -23,7 +23,8 @@ reasoned, and were not fitted to the [real runs](#healthy-runs-on-real-text).
 ## Which step
 
 The loss of step s is that of the weights after s - 1, so those may be bad already. The pin takes the newest stored step before them, and s - 1 only if there
-is none. A first version took any older stored step, and so kept the step from before the first spike for all later ones.
+is none. A first version took any older stored step, and so kept the step from before the first spike for all later ones. That step is now
+the second choice: see [the bug](bugs/spike-rollback-keeps-diverged-step.md).
 
 Recent steps are pinned by training time, every 25 minutes, and two stay. The older is then at most 50 minutes and a step behind. An interval
 in steps would have to come from the plan, and would change with it. The price is that the workers do not know these steps in advance, so with

@@ -61,6 +61,26 @@ def test_a_lasting_rise_is_one_spike_and_only_two_spikes_keep_steps():
     ]
 
 
+@pytest.mark.parametrize("step_seconds", [1.0, 10.0, 1500 / 49, 35.0, 100.0, 1500.0])
+@pytest.mark.parametrize("spike_count", [1, 2, 3])
+def test_a_rollback_never_offers_weights_that_gave_the_loss_of_a_spike(step_seconds, spike_count):
+    losses = [2.0] * 19 + ([2.0] * 30 + [9.0] * 3) * spike_count
+    record = commit_losses(losses, step_seconds)
+    spike = record.loss_spike
+    assert spike.number == spike_count
+    assert record.find_checkpoint(spike.kept_step) is not None
+    if "rolls it back" in spike.describe():
+        assert losses[spike.kept_step] == 2.0  # That is the loss of the next step.
+    else:  # A new start loses less than an hour.
+        assert "starting the job again" in spike.describe()
+        assert spike.first_step * step_seconds < 3600
+
+
+def test_a_second_spike_without_a_later_step_keeps_the_step_from_before_the_first():
+    spike = commit_losses([2.0] * 159 + [9.0] + [2.0] * 30 + [9.0], step_seconds=10.0).loss_spike
+    assert (spike.number, spike.kept_step) == (2, 150)
+
+
 @pytest.mark.parametrize(
     "options", [{"has_disk": False}, {"keep_every": 10**5}, {"keep_latest": 1}, {"last_step": 100}]
 )

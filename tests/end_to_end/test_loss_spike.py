@@ -19,7 +19,7 @@ def test_a_spike_is_reported_and_rolled_back(tmp_path):
     result = run_command(*train, tmp_path / "first")
     for output in (result.stdout + result.stderr, run_command("status", tmp_path / "first").stdout):
         assert output.count("loss spike 1 at step 60") == 1
-        assert "`--step 59` rolls it back" in output
+        assert "step 59 is kept, but its weights gave that loss. Unless the batch" in output
 
     rollback = ("--resume-from", tmp_path / "first", "--step", 59)
     result = run_command(

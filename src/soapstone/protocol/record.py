@@ -77,6 +77,13 @@ class MissingBackups(msgspec.Struct, frozen=True):
     ranges: StepRanges = ()
 
 
+class WrittenBackups(msgspec.Struct, frozen=True, array_like=True):
+    """The steps, as in `MissingBackups`, whose backups were written under `ROOT/JOB_ID`."""
+
+    root: str
+    ranges: StepRanges = ()
+
+
 class InactiveState(msgspec.Struct, frozen=True):
     """The fields of the record of a job that has ended, or that a user has paused."""
 
@@ -113,8 +120,12 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     previous_plan_id: str | None = None
     # True if a quarantine has started it.
     is_automatic: bool = False
-    # The blob with the step and the `InitialState` of the backup that a rebuild starts from.
+    # The blob with the step and the `InitialState` of the backup that it starts from.
     backup_id: str | None = None
+    # The latest step whose backup it may start from.
+    max_backup_step: int = 0
+    # Why it does not start from a later backup, if one exists or may exist.
+    backup_error: str | None = None
 
 
 class InheritedSuspicion(msgspec.Struct, frozen=True):
@@ -156,6 +167,11 @@ class LossSpike(msgspec.Struct, frozen=True, kw_only=True):
     previous_loss: float
     kept_step: int | None
 
+    @property
+    def rollback_step(self) -> int | None:
+        """The `kept_step`, unless its weights gave the spike's first loss."""
+        return None if self.kept_step == self.first_step - 1 else self.kept_step
+
     def describe(self) -> str:
         """Return the spike, and how to roll it back."""
         text = (
@@ -164,6 +180,11 @@ class LossSpike(msgspec.Struct, frozen=True, kw_only=True):
         )
         if self.kept_step is None:
             return text
+        if self.rollback_step is None:
+            return (
+                f"{text}; step {self.kept_step} is kept, but its weights gave that loss. Unless "
+                "the batch was the cause, roll back by starting the job again"
+            )
         return f"{text}; `--resume-from` with `--step {self.kept_step}` rolls it back"
 
 
@@ -246,6 +267,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     protected_generation: int = 0
     # The steps that were due for a backup and have none.
     missing_backups: MissingBackups = MissingBackups()
+    # The backups at each `backup_url` that the job has had, oldest first. Version 4 lists none.
+    written_backups: tuple[WrittenBackups, ...] = ()
     # The blob with the `StoredPlan` of the current or the last run.
     plan_id: str | None = None
     # How often a fault has interrupted the running job.

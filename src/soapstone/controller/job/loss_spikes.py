@@ -76,14 +76,17 @@ def _add_loss(trend: LossTrend, loss: float) -> LossTrend:
 
 
 def _begin_spike(job: Job, record: JobRecord, step: int, loss: float) -> JobRecord:
-    """Keep a step whose weights have had a normal loss, or else the step before `step`.
+    """Keep the newest stored step whose weights have given a normal loss, or else the latest one.
 
-    No step from before the previous spike is kept again.
+    The loss of `step` is that of the latest weights, so they undo only a bad batch.
     """
-    min_step = record.loss_spike.last_step if record.loss_spike else 0
-    stored = [item for item in record.list_checkpoints() if item.step > min_step]
+    previous = record.loss_spike
+    min_step = previous.last_step if previous else 0
+    previous_step = previous.rollback_step if previous else None
+    stored = record.list_checkpoints()
     pins = record.pins
-    kept = next((item for item in stored if item.step < step - 1), record.latest)
+    normal = (s for s in stored if min_step <= s.step < step - 1 or s.step == previous_step)
+    kept = next(normal, record.latest)
     if kept is not None and job.checkpoint.keep_latest != 0:
         pins = _limit_pins(
             (*pins, Pin(f"{SPIKE_PREFIX}{step}", kept)), SPIKE_PREFIX, SPIKE_PIN_COUNT
