@@ -272,7 +272,7 @@ class ReferenceTrainer:
     """Trains `job` on `thread_count` threads, within `memory_bytes` if that is given.
 
     It starts from the job's initial state, or from a copy of `states`, given in chunk order.
-    `gradient_exponent` is the one with which the next step starts; set it along with `states`.
+    The next step starts with `gradient_exponent` and `scalars`; set them along with `states`.
     With `load_weights` it can only validate, and touches no memory but that of the weights.
     """
 
@@ -287,6 +287,7 @@ class ReferenceTrainer:
         self._job = job
         self._thread_count = thread_count
         self.gradient_exponent = job.start_gradient_exponent
+        self.scalars = job.start_optimizer_scalars
         self.graph = graph = build_graph(job)
         mode = Mode.TRAINING if load_weights is None else Mode.VALIDATION
         self._max_rows = choose_max_rows(job, graph, thread_count, memory_bytes, mode)
@@ -319,8 +320,9 @@ class ReferenceTrainer:
 
     def run_step(self, step: int) -> tuple[StepMetrics, str]:
         """Apply `step` to `states`, and return its metrics and the digest of the new state."""
-        metrics = run_step(self._job, self, step, self.gradient_exponent)
+        metrics = run_step(self._job, self, step, self.gradient_exponent, self.scalars)
         self.gradient_exponent = metrics.next_gradient_exponent
+        self.scalars = metrics.optimizer_scalars
         return metrics, self.compute_digest(step)
 
     def has_samples(self, step: int) -> bool:

@@ -96,7 +96,7 @@ def _train(job, engine, before_step):
     if engine.state.step is None:
         load_initial_weights(job, engine.graph, {n: state.weights for n, state in states.items()})
     start_step = engine.state.step or 0
-    engine.start(start_step, engine.state.gradient_exponent)
+    engine.start(start_step, engine.state.gradient_exponent, engine.state.scalars)
     reports = []
     for step in range(start_step + 1, job.last_step + 1):
         before_step(engine, step)

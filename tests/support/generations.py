@@ -114,8 +114,9 @@ class Generations:
             weights = {number: state.weights for number, state in states.items()}
             load_initial_weights(self._job, engine.graph, weights)
         exponent = self.history[-1][0].next_gradient_exponent if start_step else 0
+        scalars = self.history[-1][0].optimizer_scalars if start_step else None
         try:
-            engine.start(start_step, exponent)
+            engine.start(start_step, exponent, scalars)
             for step in range(start_step + 1, self._job.last_step + 1):
                 wait = partial(self._wait_for_commit, step - 1)
                 metrics = engine.run_step(step, StepHooks(before_update=wait, before_clearing=wait))

@@ -37,6 +37,7 @@ from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Ancestor, GradientExponent, InitialState, InputFile, Job
+from soapstone.spec.metrics import OptimizerScalars
 from soapstone.spec.redaction import redact_job
 
 PartReader = Callable[[Chunk, str], NDArray[np.float32]]
@@ -47,8 +48,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """The content of `state.json`. It is written last, so it marks a backup as complete.
 
     The stored `job` has no credentials in its URLs, since the file may be shared. The step after
-    `step` starts with `gradient_exponent`. `ancestors` end with this step, so that a later verdict
-    applies to the jobs that resume from it.
+    `step` starts with `gradient_exponent` and `optimizer_scalars`. `ancestors` end with this step,
+    so that a later verdict applies to the jobs that resume from it.
 
     A backup that a node wrote has the job's `user`, and an `account_id` that distinguishes accounts
     of the same name. `writer_nodes` are the names and disk ids of the nodes on the writing host.
@@ -64,6 +65,7 @@ class Manifest(msgspec.Struct, frozen=True):
     ancestors: tuple[Ancestor, ...] = ()
     account_id: int | None = None
     writer_nodes: tuple[str, ...] = ()
+    optimizer_scalars: OptimizerScalars = OptimizerScalars()
 
 
 class Backup(NamedTuple):
@@ -148,6 +150,7 @@ def read_backup(location: Path | str) -> Backup:
         digest=manifest.digest,
         gradient_exponent=manifest.gradient_exponent,
         ancestors=manifest.ancestors,
+        optimizer_scalars=manifest.optimizer_scalars,
     )
     return Backup(manifest.job, manifest.step, state)
 

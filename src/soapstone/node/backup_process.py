@@ -44,6 +44,7 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
         request.digest,
         writer.job,
         request.gradient_exponent,
+        optimizer_scalars=request.optimizer_scalars,
         user=request.user,
         ancestors=request.ancestors,
         account_id=request.account_id,

@@ -125,6 +125,7 @@ def build_update(job: Job, metrics: StepMetrics) -> Update:
     learning_rate = metrics.learning_rate
     assert metrics.gradient_norm is not None
     first_beta, second_beta = settings.betas
+    update_count = metrics.step - metrics.optimizer_scalars.skipped_step_count
     vector = Coefficients(
         gradient_scale=compute_clipping_factor(job, metrics.gradient_norm),
         first_decay=first_beta,
@@ -132,8 +133,8 @@ def build_update(job: Job, metrics: StepMetrics) -> Update:
         second_decay=second_beta,
         second_rate=1.0 - second_beta,
         weight_scale=1.0,
-        step_size=learning_rate / get_bias_correction(first_beta, metrics.step),
-        root_scale=1.0 / math.sqrt(get_bias_correction(second_beta, metrics.step)),
+        step_size=learning_rate / get_bias_correction(first_beta, update_count),
+        root_scale=1.0 / math.sqrt(get_bias_correction(second_beta, update_count)),
         epsilon=max(settings.epsilon, _get_min_epsilon(job)),
     )
     matrix = vector._replace(weight_scale=1.0 - learning_rate * settings.weight_decay)
@@ -151,6 +152,6 @@ def _get_min_epsilon(job: Job) -> float:
     return math.sqrt(_MIN_NORMAL_FLOAT32 / (1.0 - job.optimizer.betas[1]))
 
 
-def get_bias_correction(beta: float, step: int) -> float:
-    """Return the total weight of the gradients in a moment after `step`."""
-    return 1.0 - float(compute_power(float(beta), float(step)))
+def get_bias_correction(beta: float, update_count: int) -> float:
+    """Return the total weight of the gradients in a moment after `update_count` updates."""
+    return 1.0 - float(compute_power(float(beta), float(update_count)))

@@ -27,7 +27,7 @@ from soapstone.optimizer.scale import (
 from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.optimizer.totals import StepTotals
 from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, MIN_EXPONENT, Dataset, Job
-from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 
 logger = logging.getLogger(__name__)
 
@@ -56,27 +56,33 @@ class StepBackend(Protocol):
         """Return the totals of one part of `Job.validation` for the weights of `step`."""
 
 
-def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMetrics:
+def run_step(
+    job: Job, backend: StepBackend, step: int, exponent: int, scalars: OptimizerScalars
+) -> StepMetrics:
     """Compute, apply and validate `step`, and return its metrics.
 
-    `exponent` is the `next_gradient_exponent` of the previous step.
+    `exponent` and `scalars` are those that the previous step left.
     """
-    metrics = _compute_metrics(job, backend, step, exponent)
+    metrics = _compute_metrics(job, backend, step, exponent, scalars)
     backend.apply_update(metrics)
     if job.validation is None or not job.is_validation_step(step):
         return metrics
     return _add_validation_losses(job.validation, backend, metrics)
 
 
-def _compute_metrics(job: Job, backend: StepBackend, step: int, start_exponent: int) -> StepMetrics:
+def _compute_metrics(
+    job: Job, backend: StepBackend, step: int, start_exponent: int, scalars: OptimizerScalars
+) -> StepMetrics:
     """Return the training metrics of `step`, whose gradient `backend` then has.
 
     A step is skipped if the job lists it, or if it has no unmasked target.
     """
+    skipped_count = scalars.skipped_step_count + 1 if job.gradient_version >= 3 else 0
     skipped = replace(
         StepMetrics(step, None, None, get_learning_rate(job, step), 0),
         gradient_exponent=start_exponent,
         next_gradient_exponent=start_exponent,
+        optimizer_scalars=replace(scalars, skipped_step_count=skipped_count),
     )
     if step in job.skip_steps or not backend.has_samples(step):
         return skipped
@@ -92,6 +98,7 @@ def _compute_metrics(job: Job, backend: StepBackend, step: int, start_exponent: 
         next_gradient_exponent=_choose_exponent(exponent, totals, resolution),
         masked_tokens=totals.masked_tokens,
         statistics=refined.compute_statistics(),
+        optimizer_scalars=scalars,
     )
 
 

@@ -181,7 +181,8 @@ class PinnedStep:
             self.step,
             self.digest,
             self.job,
-            self._gradient_exponent,
+            self._metrics.next_gradient_exponent,
+            optimizer_scalars=self._metrics.optimizer_scalars,
             ancestors=self._pinned.ancestors,
         )
         graph = build_graph(self.job)
@@ -222,7 +223,7 @@ class PinnedStep:
         self.step = pinned.checkpoint.key.step
         self.ancestors = pinned.ancestors
         self.digest = pinned.checkpoint.row.digest
-        self._gradient_exponent = pinned.checkpoint.row.metrics.next_gradient_exponent
+        self._metrics = pinned.checkpoint.row.metrics
         self._chunk_count = pinned.checkpoint.chunk_count
 
     def _renew_until_closed(self) -> None:

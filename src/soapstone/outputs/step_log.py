@@ -14,7 +14,7 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.spec.job import Job
-from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 
 _GROUP_SAMPLES = 1 << 12
 """The sample order is computed for this many samples at once, since each call has a fixed cost."""
@@ -39,6 +39,7 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     gradient_norm: float | None
     gradient_exponent: int = 0
     next_gradient_exponent: int = 0
+    optimizer_scalars: OptimizerScalars = OptimizerScalars()
     learning_rate: float
     target_tokens: int
     masked_tokens: int = 0

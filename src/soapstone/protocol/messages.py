@@ -51,7 +51,7 @@ from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.job import Ancestor
-from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 from soapstone.spec.plan import Task
 from soapstone.spec.waits import WaitReason
 
@@ -407,6 +407,8 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     digest: str
     # The gradient exponent of the next step.
     gradient_exponent: int = 0
+    # The scalars of the next step.
+    optimizer_scalars: OptimizerScalars = OptimizerScalars()
     # The directory of the backup.
     url: str
     # The name of the job's owner.
@@ -510,6 +512,8 @@ class StartWorker(JobMessage, frozen=True, kw_only=True):
     holders: dict[str, Address]
     # The exponent at which the first step starts.
     gradient_exponent: int = 0
+    # The scalars with which the first step starts.
+    optimizer_scalars: OptimizerScalars = OptimizerScalars()
     # True if a kept process may compute on in its old mesh. It then sends `WorkerListening` once it
     # is idle, and stops at `ConnectMesh`.
     continues_step: bool = False

@@ -51,7 +51,7 @@ from soapstone.runtime.step_ledger import StepLedger
 from soapstone.runtime.work_meter import WorkMeter
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
-from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Plan, Slicing
 from soapstone.spec.waits import WaitReason
@@ -220,10 +220,12 @@ class Engine:
         is_holder_starting = holder is not None and self._holder_probe.poll_holder(holder)
         return is_holder_starting or self._parameters.is_starting_step()
 
-    def start(self, step: int, gradient_exponent: int = 0) -> None:
-        """Declare that `state` holds the update of `step`, which left `gradient_exponent`."""
+    def start(
+        self, step: int, gradient_exponent: int = 0, scalars: OptimizerScalars | None = None
+    ) -> None:
+        """Declare that `state` holds the update of `step`, which left the other arguments."""
         self._reach_failpoint("engine.loaded", step)
-        self.state.confirm_step(step, gradient_exponent)
+        self.state.confirm_step(step, gradient_exponent, scalars or OptimizerScalars())
         self.state.compute_multipliers(self._job, step + 1, self.state.multipliers)
         self._reach_failpoint("engine.started", step)
         self._parameters.publish_chunks(step, len(self.graph.chunks))
@@ -232,7 +234,7 @@ class Engine:
     def run_step(self, step: int, hooks: StepHooks | None = None) -> StepMetrics:
         """Apply `step` to `state`, and return its metrics."""
         self._hooks = hooks or StepHooks()
-        metrics = run_step(self._job, self, step, self.state.gradient_exponent)
+        metrics = run_step(self._job, self, step, self.state.gradient_exponent, self.state.scalars)
         self.overflow_count = 0
         self._retaining_step_count -= 1
         return metrics

@@ -21,7 +21,7 @@ from soapstone.program.arena_layout import StateLayout
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
 from soapstone.spec.job import Job
-from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 
 Symbols = dict[int, NDArray[np.uint8]]
 """The matrices of `kernels/deltas.py`, by chunk number."""
@@ -61,9 +61,10 @@ class OwnedState:
         self.check = OwnedChunkCheck(graph, self.chunks, self.gradients, self.multipliers)
         self.step: int | None = None
         self.gradient_exponent = 0
+        self.scalars = OptimizerScalars()
 
-    def confirm_step(self, step: int, gradient_exponent: int) -> None:
-        """Declare that `chunks` hold the update of `step`, which left `gradient_exponent`.
+    def confirm_step(self, step: int, gradient_exponent: int, scalars: OptimizerScalars) -> None:
+        """Declare that `chunks` hold the update of `step`, which left the other arguments.
 
         A state that has had a step keeps its checksums, so no change since then goes unnoticed.
         """
@@ -74,6 +75,7 @@ class OwnedState:
         self.check.reset()
         self.step = step
         self.gradient_exponent = gradient_exponent
+        self.scalars = scalars
 
     def compute_multipliers(self, job: Job, step: int, targets: dict[int, Matrix]) -> None:
         """Write the row multipliers of `step` for the chunks in `targets`, from the step before."""
@@ -87,6 +89,7 @@ class OwnedState:
 
         Unless the step is skipped, `symbols` receive the changes of their chunks' weights.
         """
+        self.scalars = metrics.optimizer_scalars
         if metrics.is_skipped:
             self.compute_multipliers(job, metrics.step + 1, self.multipliers)
             publish(len(self.graph.chunks))

@@ -191,7 +191,7 @@ class _Worker:
         self._snapshots = SnapshotSchedule(
             job, start.step + 1, self._plan.snapshot_interval, sizes, chains
         )
-        engine.start(start.step, start.gradient_exponent)
+        engine.start(start.step, start.gradient_exponent, start.optimizer_scalars)
         # The engine's checksums are those of the loaded state only if that is unchanged after them.
         if engine.state.compute_digest(start.step) != partial_digest:
             raise CorruptionError(f"the state of step {start.step} changed while it was loaded")

@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from soapstone.spec.metrics import OptimizerScalars
 from soapstone.spec.mode import Mode
 from soapstone.spec.precision import Precision
 from soapstone.spec.settings import (
@@ -360,7 +361,8 @@ class InitialState(msgspec.Struct, frozen=True):
     """A full-state backup of `Job.start_step`, whose state digest is `digest`.
 
     Each part is a set of safetensors files with the tensor names and shapes of the model. The
-    first step starts at `gradient_exponent`. `ancestors` end with the job that wrote the backup.
+    first step starts with `gradient_exponent` and `optimizer_scalars`. `ancestors` end with the job
+    that wrote the backup.
     """
 
     weights: tuple[InputFile, ...]
@@ -369,6 +371,7 @@ class InitialState(msgspec.Struct, frozen=True):
     digest: str
     gradient_exponent: GradientExponent = 0
     ancestors: Annotated[tuple[Ancestor, ...], msgspec.Meta(max_length=MAX_ANCESTOR_COUNT)] = ()
+    optimizer_scalars: OptimizerScalars = OptimizerScalars()
 
 
 class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -455,9 +458,10 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     and none from `stop_position` on. The phases of `mixture`, if any, replace `global_batch_size`.
     Without `mixture`, the order has one source, `data`.
     `origin_digest` identifies a starting state that another job of the cluster stores.
-    `skip_steps` consume their samples and apply no update. Stored jobs of earlier releases have
-    `gradient_version` 1, which has no negative gradient exponent and drops more of the gradient
-    of padding. Ordinary steps have the same bits in both versions.
+    `skip_steps` consume their samples and apply no update. Stored jobs keep their
+    `gradient_version`. Version 1 has no negative gradient exponent and drops more of the gradient
+    of padding. Before version 3, skipped steps advance the bias correction, and int8 neither checks
+    its grid nor separates padding. Ordinary float32 steps have the same bits in all versions.
     The warm-up follows `warmup_start_step`, which a resume with a new `warmup_steps` can set.
     """
 
@@ -470,7 +474,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     token_block: int
     feature_block: int
     arithmetic_version: int
-    gradient_version: Literal[1, 2] = 1
+    gradient_version: Literal[1, 2, 3] = 1
     precision: Precision = Precision.FLOAT32
     z_loss: LossWeight = 0.0
     document_attention: bool = False
@@ -497,6 +501,11 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     def start_gradient_exponent(self) -> int:
         """The gradient exponent of the first step, unless it continues from another job's store."""
         return self.initial_state.gradient_exponent if self.initial_state else 0
+
+    @property
+    def start_optimizer_scalars(self) -> OptimizerScalars:
+        """The scalars of the first step, unless it continues from another job's store."""
+        return self.initial_state.optimizer_scalars if self.initial_state else OptimizerScalars()
 
     @property
     def last_warmup_step(self) -> int:

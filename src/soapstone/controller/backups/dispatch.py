@@ -295,6 +295,7 @@ class Backups:
             job=b"" if self._is_check_only else compress_value(job),
             digest=checkpoint.row.digest,
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
+            optimizer_scalars=checkpoint.row.metrics.optimizer_scalars,
             url=self._build_step_url(url, pin.stored.step),
             user=record.user,
             ancestors=extend_ancestors(record, pin.stored.step, context.membership.cluster_id),

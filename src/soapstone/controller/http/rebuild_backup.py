@@ -54,7 +54,15 @@ async def _find_backup(
             logger.warning("job %s is rebuilt without its backup %d: %s", job_id, step, error)
             continue
         rows = await asyncio.to_thread(active.metadata.read_history, job_id, step - 1, 1)
-        committed = [(r.metrics.step, r.digest, r.metrics.next_gradient_exponent) for r in rows]
-        if (backup.step, backup.state.digest, backup.state.gradient_exponent) in committed[:1]:
+        state = backup.state
+        if (backup.step, state.digest, state.gradient_exponent, state.optimizer_scalars) in [
+            (
+                row.metrics.step,
+                row.digest,
+                row.metrics.next_gradient_exponent,
+                row.metrics.optimizer_scalars,
+            )
+            for row in rows[:1]
+        ]:
             return backup
     return None

@@ -164,7 +164,8 @@ class StartAttempt:
         if self.source is None:
             backup = self.job.initial_state
             digest = backup.digest if backup else None
-            return Start(self.job.start_step, digest, None, self.job.start_gradient_exponent)
+            scalars = self.job.start_gradient_exponent, self.job.start_optimizer_scalars
+            return Start(self.job.start_step, digest, None, *scalars)
         survey = self.source.survey
         checkpoint = self.source.stored.checkpoint
         parts = split_placement(survey.get_placement(checkpoint), outline.owned_chunks)
@@ -173,7 +174,8 @@ class StartAttempt:
             for name, shards in zip(outline.nodes, parts, strict=True)
         ]
         row = checkpoint.row
-        return Start(checkpoint.key.step, row.digest, sources, row.metrics.next_gradient_exponent)
+        scalars = row.metrics.next_gradient_exponent, row.metrics.optimizer_scalars
+        return Start(checkpoint.key.step, row.digest, sources, *scalars)
 
 
 def _describe_unanswered(names: set[str]) -> str:

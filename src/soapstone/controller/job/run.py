@@ -19,7 +19,7 @@ from soapstone.protocol.checkpoint import Address, StateKey, StateLocation
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.ranges import count_chunks, merge_ranges
 from soapstone.protocol.record import JobRecord
-from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 
 
 class StoredStep(msgspec.Struct, frozen=True):
@@ -38,6 +38,7 @@ class Start(msgspec.Struct, frozen=True):
     digest: str | None = None
     sources: list[StateLocation] | None = None
     gradient_exponent: int = 0
+    optimizer_scalars: OptimizerScalars = OptimizerScalars()
 
 
 BUSY_WEIGHT = 0.25
@@ -137,6 +138,7 @@ class Run:
                 node_index=index,
                 step=start.step,
                 gradient_exponent=start.gradient_exponent,
+                optimizer_scalars=start.optimizer_scalars,
                 continues_step=continues_step,
                 source=start.sources[index] if start.sources else None,
                 holders=self._context.membership.get_addresses(self._holders[name]),
