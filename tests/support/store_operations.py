@@ -20,7 +20,7 @@ def discard_numbers(served, key, numbers, generation=1, is_cancelled=None):
     """Return the chunks that remain."""
     holding = Holding(key, build_ranges(numbers))
     request = DiscardChunks(job_id=JOB_ID, generation=generation, holding=holding)
-    reply = discard_chunks(served.store, request, is_cancelled or threading.Event())
+    reply = discard_chunks(served.store, request, is_cancelled or threading.Event(), lambda: None)
     return list(iterate_chunks(reply.remaining.chunks))
 
 

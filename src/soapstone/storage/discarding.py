@@ -6,6 +6,7 @@ If the disk has no room for that, they become holes.
 import logging
 import shutil
 import threading
+from collections.abc import Callable
 
 from soapstone.protocol.messages import ChunksDiscarded, DiscardChunks
 from soapstone.storage.catalog import StoredChunk
@@ -21,18 +22,26 @@ MAX_FREE_SPACE_FRACTION = 0.5
 
 
 def discard_chunks(
-    store: ChunkStore, request: DiscardChunks, is_cancelled: threading.Event
+    store: ChunkStore,
+    request: DiscardChunks,
+    is_cancelled: threading.Event,
+    confirm_keepers: Callable[[], None],
 ) -> ChunksDiscarded:
-    """Apply `request` as far as the disk allows, and return the answer."""
+    """Apply `request` as far as the disk allows, and return the answer.
+
+    `confirm_keepers` precedes each deletion, and raises StoreError if the other copies are gone.
+    """
     job_id = request.job_id
     remainders = store.plan_discard(job_id, request.holding)
     try:
         for segment_id, remainder in sorted(remainders.items(), key=lambda i: len(i[1].entries)):
+            confirm_keepers()
             if remainder.entries and not _can_rewrite_segment(store, remainder):
                 _punch_surplus(store, request.generation, segment_id, remainder, is_cancelled)
                 continue
             if remainder.entries:
                 _rewrite_segment(store, request.generation, segment_id, remainder)
+                confirm_keepers()
             store.delete_segment(job_id, request.generation, segment_id, is_cancelled)
     except (StoreError, OSError) as error:
         logger.warning("surplus chunks of job %s stay: %s", job_id, error)

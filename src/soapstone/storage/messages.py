@@ -13,6 +13,8 @@ Reading::
                 <- for each chunk: Failure, or ChunkStart, its bytes, and ChunkEnd or Failure
     CheckChains ->                       only if a replay gave another digest
                 <- for each chunk: ChainChecked, after any number of pending ones
+    ListChunks  ->
+                <- ChunksListed
 """
 
 from typing import Annotated
@@ -20,6 +22,7 @@ from typing import Annotated
 import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.ranges import ChunkRanges
 from soapstone.spec.commit_streams import MAX_STREAM_COUNT
 from soapstone.spec.settings import NonNegativeInt
 from soapstone.storage.chain import Link, LoggedUpdate
@@ -115,6 +118,19 @@ class ChainsReplayed(StoreMessage, frozen=True):
 
     broken_chunks: tuple[int, ...]
     wrong_chunks: tuple[int, ...]
+
+
+class ListChunks(StoreMessage, frozen=True):
+    """Answer with `ChunksListed`."""
+
+    job_id: str
+    key: StateKey
+
+
+class ChunksListed(StoreMessage, frozen=True):
+    """The chunks of the requested state that are fsynced, and not known to be corrupt."""
+
+    chunks: ChunkRanges
 
 
 class ReadZeros(StoreMessage, frozen=True):

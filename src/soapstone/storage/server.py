@@ -47,6 +47,7 @@ _Request = (
     | messages.ReplayChains
     | messages.ReadChunks
     | messages.CheckChains
+    | messages.ListChunks
     | messages.ReadZeros
     | messages.FollowBackup
 )
@@ -172,6 +173,10 @@ class StoreServer:
             return
         if isinstance(request, messages.FollowBackup):
             self.follow_backup(connection)
+            return
+        if isinstance(request, messages.ListChunks):
+            holding = self._store.get_holding(request.job_id, request.key)
+            connection.send(messages.ChunksListed(holding.chunks))
             return
         if isinstance(request, messages.ReadZeros):
             _send_zeros(connection, request.byte_count)

@@ -25,6 +25,7 @@ from soapstone.storage import replies
 from soapstone.storage.compaction import compact_logs
 from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
+from soapstone.storage.keepers import KeeperClient
 from soapstone.storage.read_monitor import ReadMonitor
 from soapstone.storage.replayer import ChildFactory, start_interpreter
 from soapstone.storage.replies import Reply
@@ -93,6 +94,7 @@ class StoreService:
         self._stuck_job_ids: set[str] = set()
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
         self._discard_lock = threading.Lock()
+        self._keepers = KeeperClient(secret, store.disk.timeout_seconds)
         self._are_copies_cancelled = threading.Event()
         self._is_closed = threading.Event()
         start_daemon("requests", self._apply_requests)
@@ -147,10 +149,11 @@ class StoreService:
     def start_discard(self, request: DiscardChunks, reply: Reply) -> None:
         """Like `start_copy`, for a deletion that may have to rewrite segments."""
         is_cancelled = self._are_copies_cancelled
+        confirm_keepers = partial(self._keepers.confirm_copies, request.keepers, time.monotonic())
 
         def run_discard() -> None:
             with self._discard_lock:
-                result = discard_chunks(self.store, request, is_cancelled)
+                result = discard_chunks(self.store, request, is_cancelled, confirm_keepers)
                 replies.send_discard_result(self.store, result, reply)
 
         start_daemon("discard", run_discard)

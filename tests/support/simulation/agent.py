@@ -1,5 +1,7 @@
 """Simulated agents and workers, which follow the protocol of `soapstone.protocol.messages`."""
 
+from collections import defaultdict
+
 from soapstone.node.handover import CONTROLLER_TIMEOUT_SECONDS
 from soapstone.node.supervisor import STANDBY_SECONDS
 from soapstone.node.worker_history import WorkerHistory
@@ -21,7 +23,10 @@ COMPUTE_SECONDS = 0.5
 
 
 class Agent(Process):
-    """One run of a node's process on `disk`. A `standby` is kept for the next generation."""
+    """One run of a node's process on `disk`. A `standby` is kept for the next generation.
+
+    Its store takes `fence_seconds` for each fence, and `discard_seconds` for each deletion.
+    """
 
     def __init__(self, world, node, disk, draining=False):
         super().__init__(world.queue, node.name)
@@ -32,7 +37,9 @@ class Agent(Process):
         self.witness = WitnessService(self)
         self.session = self.worker = None
         self.standby = None
-        self.is_leaving = self._has_joined = False
+        self.is_leaving = self.has_handed_over = self._has_joined = False
+        self.fence_seconds = self.discard_seconds = 0.0
+        self._busy_until = defaultdict(float)
         self._heard_at = 0.0
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
 
@@ -108,12 +115,13 @@ class Agent(Process):
                 self.store.disk.record_join(message)
             case messages.MayLeave():
                 self.world.checker.check_departure(self)
+                self.has_handed_over = True
                 self.kill()
             case messages.Fence():
                 if is_same_job and worker.generation < message.generation:
                     self.kill_worker()
                 self._stop_standby(message.job_id, message.generation - 1)
-                self.send(self.store.fence(message))
+                self._answer_after(self.fence_seconds, self.store.fence, message)
             case messages.ProbeStores(job_id=job_id, generation=generation):
                 for peer in message.addresses:
                     if self.world.find_store(self.name, peer):
@@ -134,7 +142,7 @@ class Agent(Process):
                     messages.Inventories(inventories=tuple(map(self.store.fence, stale_fences)))
                 )
             case messages.DiscardChunks():
-                self.send(self.store.discard(message))
+                self._answer_after(self.discard_seconds, self.store.discard, message)
             case messages.StartWorker():
                 if not (is_same_job and worker.generation >= message.generation):
                     self._start_worker(message)
@@ -150,6 +158,21 @@ class Agent(Process):
                 if is_same_job and worker.generation == message.generation:
                     worker.history.record_message(message, self.queue.now)
                     worker.schedule(0.0, worker.receive, message)
+
+    def _answer_after(self, seconds, apply_request, request):
+        """Apply `request` in `seconds`, after the earlier ones of its type, in this session."""
+        session = self.session
+
+        def answer_request():
+            if session is self.session:
+                self.send(apply_request(request))
+
+        due_at = max(self.queue.now, self._busy_until[type(request)]) + seconds
+        self._busy_until[type(request)] = due_at
+        if due_at > self.queue.now:
+            self.schedule(due_at - self.queue.now, answer_request)
+        else:
+            answer_request()
 
     def read_chunks(self, source):
         """Return the values of all chunks of `source`, or None if one has no valid copy."""

@@ -15,17 +15,20 @@ from tests.support.simulation.training import CHUNK_COUNT, compute_digest, compu
 
 
 class Checker:
-    """`records` are the job records as of the last transaction that the log has written."""
+    """`records` are the job records as of the last transaction that the log has written.
+
+    While the world `has_intact_disks`, the controller can know every copy, and more is required.
+    """
 
     def __init__(self, world):
         self.records = {}
         self.miscomputed_job_ids = set()
         self.resumed_update_count = 0
+        self.has_intact_disks = False
         self.log = LogChecker(world)
         self._world = world
         self._fsynced_hosts = defaultdict(set)
         self._seen_steps = defaultdict(int)
-        self._discard_disks = {}
 
     def record_fsync(self, host, job_id, key, values):
         """Record durable chunks. A gradient counts only if `host` has the previous state too."""
@@ -91,32 +94,48 @@ class Checker:
         is_intact = chunks == [disk.list_valid_chunks(job_id, other) for other in later]
         require(is_intact, f"P1: a store deleted {key}, a link of one of {later}")
 
-    def record_discard(self, request):
-        self._discard_disks[request.job_id, request.holding] = {
-            disk: disk.list_valid_chunks(request.job_id, request.holding.key)
-            for disk in self._list_disks()
+    def check_release(self, controller, name):
+        """Require that the chunks of node `name` are on as many staying hosts as can hold them."""
+        if not (self.has_intact_disks and controller.is_current):
+            return
+        membership = controller.coordinator.membership
+        agents = self._world.agents
+        staying = [
+            agent
+            for key, agent in agents.items()
+            if key not in membership.leaving and (key in membership.members or agent.is_alive)
+        ]
+        joined_hosts = {
+            agent.node.host
+            for agent in staying
+            if agent.name in membership.members and agent.is_alive and not agent.is_leaving
         }
+        expected_count = min(2, len(joined_hosts))
+        for job_id in self.log.released[controller.timeline].records:
+            for key in self.list_needed_keys(job_id):
+                for chunk in agents[name].store.disk.list_valid_chunks(job_id, key):
+                    count = _count_holding_hosts(staying, job_id, key, chunk)
+                    problem = f"chunk {chunk} of {key} on {count} of {expected_count} hosts"
+                    require(count >= expected_count, f"handover: node {name} left {problem}")
 
     @contextmanager
     def check_discard(self, request, disk):
-        """Require that the body's discard of `request` from `disk` deletes no last copy.
-
-        Both remaining holders may have lost their disks since the request was sent.
-        """
+        """Require that the body's discard of `request` from `disk` deletes only surplus copies."""
         job_id = request.job_id
         key = request.holding.key
-        earlier_chunks = self._discard_disks[job_id, request.holding]
-        lost_disks = earlier_chunks.keys() - self._list_disks()
+        agents = self._world.agents.values()
+        holders = [agent for agent in agents if agent.is_alive or not self.has_intact_disks]
         needed = self.list_needed_keys(job_id)
         before = {other: disk.list_valid_chunks(job_id, other) for other in needed}
         yield
         for other, chunks in before.items():
             for chunk in chunks - disk.list_valid_chunks(job_id, other):
                 require(other == key, f"P1: a store deleted {key}, a link of {other}")
-                copies = (item.list_valid_chunks(job_id, key) for item in self._list_disks())
-                lost_count = sum(chunk in earlier_chunks[item] for item in lost_disks)
-                is_safe = lost_count >= 2 or any(chunk in item for item in copies)
-                require(is_safe, f"P1: a store deleted the last copy of chunk {chunk} of {key}")
+                count = _count_holding_hosts(holders, job_id, key, chunk)
+                require(
+                    count >= 1 + self.has_intact_disks,
+                    f"P1: a store deleted chunk {chunk} of {key}, which has {count} other copies",
+                )
 
     def check_job_deletion(self, job_id):
         records = filter(None, (item.records.get(job_id) for item in self.log.released.values()))
@@ -192,9 +211,6 @@ class Checker:
                     return False
         return True
 
-    def _list_disks(self):
-        return {agent.store.disk for agent in self._world.agents.values()}
-
     def _check_record(self, record, previous):
         if record.is_deleted or previous is None:
             return
@@ -208,3 +224,8 @@ class Checker:
         for chunk in range(CHUNK_COUNT):
             hosts = self._fsynced_hosts[record.job_id, key, chunk]
             require(len(hosts) >= 2, f"P1: chunk {chunk} of {key} was fsynced on {sorted(hosts)}")
+
+
+def _count_holding_hosts(agents, job_id, key, chunk):
+    holders = (item for item in agents if chunk in item.store.disk.list_valid_chunks(job_id, key))
+    return len({agent.node.host for agent in holders})

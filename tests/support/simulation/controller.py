@@ -116,8 +116,8 @@ class SimulatedController(Process):
         return self.queue.now
 
     def send(self, names, message):
-        if isinstance(message, messages.DiscardChunks):
-            self._world.checker.record_discard(message)
+        for name in names if isinstance(message, messages.MayLeave) else ():
+            self._world.checker.check_release(self, name)
         for name in names:
             if (session := self._sessions.get(name)) is not None:
                 agent = session.agent

@@ -8,6 +8,8 @@ from typing import NamedTuple
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.ranges import build_ranges
+from soapstone.storage.errors import StoreError
+from soapstone.storage.keepers import check_keepers
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from tests.support.simulation.training import apply_gradient
 from tests.support.simulation.witness import ReplicaFile
@@ -101,6 +103,7 @@ class Store:
         key = request.holding.key
         ledger = self._ledgers.get(job_id) or Ledger(StoreRecord())
         is_accepted = ledger.accepts_generation(request.generation) and not self.disk.is_failing
+        is_accepted = is_accepted and self._confirm_keepers(request.keepers)
         discardable = ledger.find_discardable(request.holding) if is_accepted else {}
         with self._world.checker.check_discard(request, self.disk):
             for segment_id, chunks in discardable.items():
@@ -114,6 +117,19 @@ class Store:
         return messages.ChunksDiscarded(
             job_id=job_id, generation=request.generation, remaining=ledger.get_holding(key)
         )
+
+    def _confirm_keepers(self, keepers):
+        def read_holding(name):
+            store = self._world.find_store(self._agent.name, name)
+            ledger = store and store._ledgers.get(keepers.job_id)
+            return ledger.get_holding(keepers.key).chunks if ledger else ()
+
+        try:
+            if keepers is not None:
+                check_keepers(keepers, read_holding)
+        except StoreError:
+            return False
+        return True
 
     def delete_job(self, job_id):
         self._world.checker.check_job_deletion(job_id)

@@ -120,14 +120,7 @@ class Schedule(ProcessFaults):
     """Every choice comes from the seed. Only some schedules may destroy all copies of a chunk."""
 
     def __init__(self, seed, snapshot_interval=1):
-        world = World(
-            seed,
-            node_count=3 + seed % 5,
-            nodes_per_host=1 + seed % 2,
-            rack_count=1 + seed % 3,
-            snapshot_interval=snapshot_interval,
-        )
-        super().__init__(world)
+        super().__init__(self._build_world(seed, snapshot_interval))
         self.may_lose_chunks = self.random.random() < 0.2
         self.fault_counts = Counter()
         self._old_disks = {}
@@ -198,6 +191,15 @@ class Schedule(ProcessFaults):
     def inject_pause(self):
         self._send_command(self.random.choice([job_commands.pause_job, job_commands.cancel_job]))
         self.queue.schedule(self.queue.draw_delay(1.0), self._send_command, job_commands.resume_job)
+
+    def _build_world(self, seed, snapshot_interval):
+        return World(
+            seed,
+            node_count=3 + seed % 5,
+            nodes_per_host=1 + seed % 2,
+            rack_count=1 + seed % 3,
+            snapshot_interval=snapshot_interval,
+        )
 
     def _submit_jobs(self):
         job_count = self.random.choice([1, 1, 2])

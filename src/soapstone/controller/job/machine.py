@@ -40,12 +40,12 @@ from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.retention import (
     PinTimers,
+    apply_keep_latest,
     count_next_step_bytes,
     find_backup_pin,
 )
 from soapstone.protocol import messages
 from soapstone.protocol.api import Specification
-from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.spec.job import Job
 
@@ -131,6 +131,7 @@ class JobMachine:
         self._controller = controller
         self._retry_at = 0.0
         self._stored_step: StoredStep | None = None
+        self._lost_copy: Fault | None = None  # Of the run's uncommitted step.
         self._logged_error: str | None = None
         if may_adopt_run(context):
             self._execution.phase = JobPhase.ADOPTING
@@ -271,6 +272,7 @@ class JobMachine:
             self.apply_restart(self.recomputer.finish(reason))
             return
         self._stored_step = None
+        self._lost_copy = None
         self.plans.has_kept_workers = bool(kept_nodes)
         self._startup.kept_seconds = None
         if self.run is not None:
@@ -465,6 +467,17 @@ class JobMachine:
             self.replicas.advance(self._startup.kept_seconds is not None, is_loading=True)
         if self.replicas.is_surveyed and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
+        self._release_surplus_steps()
+
+    def _release_surplus_steps(self) -> None:
+        """Complete an update of `keep_latest` that has spared steps for a possible `rebuild`."""
+        record = self.record
+        survey = self.replicas.survey
+        if not (record.pins and record.latest) or record.is_recomputing or self.context.is_sealed:
+            return
+        if survey.has_all_answers and survey.is_available(record.latest.checkpoint):
+            pins = apply_keep_latest(self.settings, record, survey.get_availability)
+            self.writer.update(pins=pins)
 
     def _begin_generation(self, floor: int = 0) -> None:
         self._execution.adoption = None
@@ -505,8 +518,12 @@ class JobMachine:
         if loss.has_failed_replay:
             self.replicas.survey.failed_replays.add(key)
         self.replicas.survey.remove_holding(name, loss.holding)
-        if self.run is not None and key > StateKey(self.record.step, self.run.generation):
-            self.run.report_fault(Fault("store", f"node {name} lost step {key.step}", (name,)))
+        run = self.run
+        if run is None or run.is_awaiting_commit(self.record):
+            return
+        if key.generation == run.generation and key.step > run.step:
+            self._lost_copy = Fault("store", f"node {name} lost step {key.step}", (name,))
+            run.report_fault(self._lost_copy)
 
     def _handle_worker_message(self, run: Run, name: str, message: messages.FromWorker) -> None:
         step = run.handle_message(name, message)
@@ -520,6 +537,10 @@ class JobMachine:
         """Commit the stored step. A recomputed one waits for the committed digest."""
         run = self.run
         if run is None:
+            return
+        if self._lost_copy is not None:  # The workers' reports may be older than the loss.
+            if self._stored_step is not None:
+                self._handle_fault(self._lost_copy)
             return
         recomputer = self.recomputer
         if recomputer.is_repeating(run) and not recomputer.digests.prepare_step(run.step + 1):

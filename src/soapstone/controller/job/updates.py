@@ -18,8 +18,8 @@ def apply_checkpoint_settings(machine: JobMachine, previous: Job, job: Job) -> N
     writer.update(pins=retention.pin_listed_steps(previous, job, machine.record))
     reschedule_backups(writer, previous, job)
     machine.backups.schedule_check()
-    is_available = machine.replicas.survey.is_available
-    writer.update(pins=retention.apply_keep_latest(job, machine.record, is_available))
+    get_availability = machine.replicas.survey.get_availability
+    writer.update(pins=retention.apply_keep_latest(job, machine.record, get_availability))
     limit_waiting_steps(writer)
 
 

@@ -1,18 +1,20 @@
 """Keeps successive kept steps on different pairs of hosts (journal/kept-step-pairs.md).
 
 If no pair holds a chunk of both steps alone, the loss of any two hosts leaves one of them complete.
-`CopyRepair` adds a third copy, and `Trimming` then deletes one of the first two.
+`CopyRepair` adds a third copy, and `Trimming` then deletes one of the first two, unless that
+would cost a rack or leave a shared pair.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
-from itertools import combinations
+from itertools import chain, combinations, tee
 from math import inf
 
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     choose_keepers,
+    count_hosts,
     count_loads,
     count_racks,
     get_free_fraction,
@@ -25,6 +27,9 @@ from soapstone.protocol.record import JobRecord, StoredCheckpoint
 from soapstone.spec.cluster import Node
 
 HostPair = frozenset[str]
+
+# With fewer hosts, a third copy would put the whole step on every host.
+MIN_HOSTS_FOR_THIRD_COPY = 4
 
 
 def list_kept_steps(record: JobRecord) -> list[StoredCheckpoint]:
@@ -50,15 +55,28 @@ def find_avoided_pairs(
     return {pair for pair in hosts if len(pair) == COPY_COUNT}
 
 
+def may_keep_three_copies(record: JobRecord, key: StateKey, members: Mapping[str, Member]) -> bool:
+    """Return whether the state `key` keeps three copies of the shards that cannot change pairs.
+
+    The newest kept step may. The one before it may too if there are racks, which leave few pairs.
+    """
+    nodes = [member.node for member in members.values() if member.is_reliable_holder]
+    kept = list_kept_steps(record)[: 2 if count_racks(nodes) > 1 else 1]
+    is_recent = any(stored.checkpoint.key == key for stored in kept)
+    return is_recent and count_hosts(nodes) >= MIN_HOSTS_FOR_THIRD_COPY
+
+
 def plan_pair_copies(
     placement: Placement,
     members: Mapping[str, Member],
     candidates: Sequence[Member],
     avoided_pairs: Set[HostPair],
+    may_keep_three: bool = False,
 ) -> dict[str, list[ChunkShard]]:
     """Return, by target node, a third copy of each shard that only one of `avoided_pairs` holds.
 
     Each shard goes to one holder of the next shard if possible, so that no node's share grows.
+    If it `may_keep_three`, a shard that cannot leave its pair goes to any other host with room.
     """
     shards = [
         shard
@@ -76,10 +94,12 @@ def plan_pair_copies(
     for index, shard in enumerate(shards):
         holders = [members[name] for name in shard.holders]
         names = [*donors[index + 1 :], *donors[:index], *usable_names]
-        for name in sorted(names, key=lambda name: len(copies.get(name, ()))):
-            if name in usable_names and _can_replace_holder(members[name], holders, avoided_pairs):
-                copies[name].append(shard)
-                break
+        names.sort(key=lambda name: len(copies.get(name, ())))
+        usable = (members[name] for name in names if name in usable_names)
+        targets, others = tee(member for member in usable if _can_take_copy(member, holders))
+        replacements = (m for m in targets if _can_replace_holder(m, holders, avoided_pairs))
+        if target := next(chain(replacements, others if may_keep_three else ()), None):
+            copies[target.node.name].append(shard)
     return copies
 
 
@@ -97,14 +117,26 @@ def choose_pair(
     return choose_keepers(holders, rank_pair)
 
 
+def choose_third_keeper(
+    holders: Sequence[Member], keepers: Sequence[str], avoided_pairs: Set[HostPair]
+) -> tuple[str, ...]:
+    """Return one of `holders` on a further host, if `keepers` are on one of `avoided_pairs`."""
+    hosts = _get_hosts(member.node for member in holders if member.node.name in keepers)
+    others = [m.node.name for m in holders if m.is_reliable_holder and m.node.host not in hosts]
+    return tuple(others[:1]) if hosts in avoided_pairs else ()
+
+
+def _can_take_copy(target: Member, holders: Sequence[Member]) -> bool:
+    is_other_host = target.node.host not in _get_hosts(member.node for member in holders)
+    return is_other_host and get_free_fraction(target) >= get_min_target_fraction(holders)
+
+
 def _can_replace_holder(
     target: Member, holders: Sequence[Member], avoided_pairs: Set[HostPair]
 ) -> bool:
-    """Return whether `target` has room, and forms an allowed pair in as many racks as `holders`."""
+    """Return whether `target` forms an allowed pair in as many racks as `holders`."""
     nodes = [member.node for member in holders]
-    if target.node.host in _get_hosts(nodes):
-        return False
-    return get_free_fraction(target) >= get_min_target_fraction(holders) and any(
+    return any(
         _get_hosts(pair) not in avoided_pairs and count_racks(pair) >= count_racks(nodes)
         for pair in ((node, target.node) for node in nodes)
     )

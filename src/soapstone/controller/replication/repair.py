@@ -11,6 +11,7 @@ from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.pairs import (
     find_avoided_pairs,
     list_kept_steps,
+    may_keep_three_copies,
     plan_pair_copies,
 )
 from soapstone.controller.replication.paused_steps import PausedSteps
@@ -300,8 +301,9 @@ class CopyRepair:
             pairs = find_avoided_pairs(record, stored.checkpoint.key, self._survey, members)
             candidates = [m for m in membership.list_writable() if m.node.name not in excluded]
             preferred = [m for m in candidates if m.node.name not in self._failed_targets]
-            copies = plan_pair_copies(placement, members, preferred, pairs)
-            copies = copies or plan_pair_copies(placement, members, candidates, pairs)
+            is_spread = may_keep_three_copies(record, stored.checkpoint.key, members)
+            copies = plan_pair_copies(placement, members, preferred, pairs, is_spread)
+            copies = copies or plan_pair_copies(placement, members, candidates, pairs, is_spread)
             reserve = partial(self._count_third_copy_reserve, step_count=REQUIRED_FREE_STEPS)
             self._send_copies(stored, copies, reserve)
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.controller.replication.survey import Availability
 from soapstone.protocol.checkpoint import CheckpointMetadata
 from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import (
@@ -134,17 +135,26 @@ def select_spare_origins(pins: Sequence[Pin]) -> list[Pin]:
 
 
 def apply_keep_latest(
-    job: Job, record: JobRecord, is_available: Callable[[CheckpointMetadata], bool]
+    job: Job, record: JobRecord, get_availability: Callable[[CheckpointMetadata], Availability]
 ) -> tuple[Pin, ...]:
     """Return the record's pins without the oldest kept checkpoints beyond `keep_latest`.
 
-    The newest checkpoint that `is_available` stays, because `rebuild` starts from it.
+    The newest available checkpoint stays, because `rebuild` starts from it. So does each that may
+    prove to be that one, once its copies are counted.
     """
     if job.checkpoint.keep_latest is None:
         return record.pins
     pins = _limit_kept(record.pins, job.checkpoint.keep_latest)
-    newest = next((s for s in record.list_checkpoints() if is_available(s.checkpoint)), None)
-    return tuple(p for p in record.pins if p in pins or p.stored == newest != record.latest)
+    if len(pins) == len(record.pins):
+        return record.pins
+    needed = []
+    for stored in record.list_checkpoints():
+        availability = get_availability(stored.checkpoint)
+        if availability is not Availability.MISSING and stored != record.latest:
+            needed.append(stored)
+        if availability is Availability.AVAILABLE:
+            break
+    return tuple(pin for pin in record.pins if pin in pins or pin.stored in needed)
 
 
 def _limit_kept(pins: tuple[Pin, ...], count: int) -> tuple[Pin, ...]:

@@ -8,9 +8,16 @@ from typing import NamedTuple
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
-from soapstone.controller.replication.pairs import HostPair, choose_pair, find_avoided_pairs
+from soapstone.controller.replication.pairs import (
+    HostPair,
+    choose_pair,
+    choose_third_keeper,
+    find_avoided_pairs,
+    may_keep_three_copies,
+)
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
+    build_placement,
     count_hosts,
     count_loads,
     count_racks,
@@ -40,15 +47,26 @@ class Trim(NamedTuple):
 
 
 def plan_trim(
-    placement: Placement, members: Mapping[str, Member], avoided_pairs: Set[HostPair] = frozenset()
+    placement: Placement,
+    members: Mapping[str, Member],
+    avoided_pairs: Set[HostPair] = frozenset(),
+    may_keep_three: bool = False,
 ) -> Trim:
-    """Return what to delete so that each shard of `placement` is left with two reliable copies."""
+    """Return what to delete so that each shard of `placement` is left with two reliable copies.
+
+    If it `may_keep_three`, a third one stays beside two that are on one of `avoided_pairs`.
+    """
     trim = Trim(defaultdict(list), defaultdict(tuple))
     loads = count_loads(placement)
     for shard in placement:
         if len(shard.holders) <= COPY_COUNT:
             continue
-        keepers = choose_pair([members[name] for name in shard.holders], avoided_pairs, loads)
+        holders = [members[name] for name in shard.holders]
+        keepers = choose_pair(holders, avoided_pairs, loads)
+        if may_keep_three:
+            keepers += choose_third_keeper(holders, keepers, avoided_pairs)
+        if len(keepers) == len(holders):
+            continue
         for name in shard.holders if keepers else ():
             if name in keepers:
                 trim.kept[name].append(shard)
@@ -113,9 +131,20 @@ def exclude_chunks(trim: Trim, excluded: ChunkRanges) -> Trim:
     return Trim(kept, {name: chunks for name, chunks in surplus.items() if chunks})
 
 
+def list_keepers(trim: Trim) -> list[Placement]:
+    """Return, for each node of `trim.surplus`, which nodes keep the chunks that it deletes."""
+    kept = {
+        name: merge_ranges(span for shard in shards for span in shard.chunks)
+        for name, shards in trim.kept.items()
+    }
+    chunk_count = max((chunks[-1][1] for chunks in trim.surplus.values()), default=0)
+    return split_placement(build_placement(kept, chunk_count), trim.surplus.values())
+
+
 class Trimming:
     """Works in rounds: the copies that stay are read and verified, and then the others are deleted.
 
+    The deleting store asks the keepers once more, because its deletion may begin much later.
     A copy stops counting when its deletion is sent. A store may keep it, so the delay before a
     round doubles until none is left, or until `MAX_ROUND_COUNT` rounds have had the same inputs.
     States before `min_step` keep their surplus copies.
@@ -260,7 +289,7 @@ class Trimming:
     def _find_surplus(self) -> dict[StateKey, Trim]:
         survey = self._survey
         record = self._context.writer.desired
-        if record.latest is None and not survey.confirmed:
+        if record.latest is None and not (survey.confirmed or survey.unanswered):
             # Without a commit there is no `Retain`, which deletes every other aborted step.
             return {
                 key: Trim({}, holdings)
@@ -273,7 +302,8 @@ class Trimming:
             placement = survey.get_placement(checkpoint)
             if any(len(shard.holders) > COPY_COUNT for shard in placement):
                 pairs = find_avoided_pairs(record, checkpoint.key, survey, members)
-                trims[checkpoint.key] = plan_trim(placement, members, pairs)
+                is_spread = may_keep_three_copies(record, checkpoint.key, members)
+                trims[checkpoint.key] = plan_trim(placement, members, pairs, is_spread)
         if record.latest is not None and record.latest.checkpoint.key not in trims:
             trims[record.latest.checkpoint.key] = self._plan_full_disks(record.latest.checkpoint)
         return {key: trim for key, trim in trims.items() if trim.surplus}
@@ -333,11 +363,16 @@ class Trimming:
         survey = self._survey
         self._survey_version = None
         for key, trim in self._select_valid_trims().items():
-            for name, chunks in trim.surplus.items():
+            for (name, chunks), shards in zip(
+                trim.surplus.items(), list_keepers(trim), strict=True
+            ):
                 holding = Holding(key, chunks)
                 survey.remove_holding(name, holding)
                 self._survey.discards[name, key] = DiscardChunks(
-                    job_id=self._context.job_id, generation=survey.generation, holding=holding
+                    job_id=self._context.job_id,
+                    generation=survey.generation,
+                    holding=holding,
+                    keepers=survey.build_location(key, shards) if trim.kept else None,
                 )
         self._is_moving = False
         self._send_discards()
