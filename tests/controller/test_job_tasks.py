@@ -18,7 +18,9 @@ async def raise_error(request):
 
 
 def test_an_exception_while_planning_fails_only_its_job(tmp_path):
-    options = ControllerOptions(directory=tmp_path, secret=SECRET, token=TOKEN, timeouts=TIMEOUTS)
+    options = ControllerOptions(
+        directory=tmp_path, secret=SECRET, token=TOKEN, timeouts=TIMEOUTS, has_stored_replicas=False
+    )
     metadata = Metadata(SqliteStore(tmp_path / "metadata.sqlite"))
     controller = Controller("controller", options, metadata, SimpleNamespace(plan=raise_error))
 

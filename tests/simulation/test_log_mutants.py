@@ -54,8 +54,9 @@ CASES = {
         "no loss",
     ),
     mutants.remove_old_set_read: (
-        f"nodes 3; {PAUSED_JOB}; kill all; start 3 4 5 6 7; wait 10; kill all; restore; "
-        "start 0 1 2; pin a; kill all; restore; start 3 4 5 6 7; wait 10",
+        f"nodes 3; {PAUSED_JOB}; drain 0 1 2; wait 3; start 3 4 5 6 7; wait_for_proposal; "
+        "hang 0 1 2; wait 0.5; kill all; restore; start 0 1 2; pin a; kill all; restore; "
+        "start 3 4 5 6 7; wait 10",
         "no loss",
     ),
     mutants.remove_new_timeline: (

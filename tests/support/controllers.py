@@ -21,6 +21,7 @@ class ControllerProcess:
 
     def __init__(self, directory, **options):
         defaults = {"secret": SECRET, "token": TOKEN, "timeouts": TIMEOUTS}
+        defaults["has_stored_replicas"] = False  # Commands need no node.
         self.options = ControllerOptions(directory=directory, **defaults | options)
 
     def __enter__(self):

@@ -46,6 +46,7 @@ class ThreadedController:
         self._awaits_service = awaits_service
         self._loop = None
         defaults = {"secret": SECRET, "token": TOKEN, "timeouts": TIMEOUTS}
+        defaults["has_stored_replicas"] = False  # Commands need no node.
         self.options = ControllerOptions(directory=directory, **defaults | options)
         self.store = store or GatedStore(directory / "metadata.sqlite")
         self.controller = Controller("controller", self.options, Metadata(self.store), None)

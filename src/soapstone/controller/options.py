@@ -54,8 +54,9 @@ class ControllerOptions:
     awaits_client: bool = False
     # True if no node exists beside the expected ones.
     is_embedded: bool = False
-    # If `is_embedded`, whether one of the nodes has a replica of the metadata.
-    has_stored_replicas: bool = False
+    # Whether one of the nodes has a replica of the metadata. If that is unknown, no command is
+    # accepted until one has.
+    has_stored_replicas: bool | None = None
     # Where jobs' files must lie. Without any, only operators may submit jobs.
     data_roots: tuple[str, ...] = ()
     # The bandwidth between racks, for the planner.

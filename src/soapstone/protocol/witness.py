@@ -6,6 +6,8 @@ node handles requests in order. It answers `ReadPage` with a `Page` if it has a 
 other request with its `ReplicaStatus`, whether or not it has accepted the request.
 """
 
+from itertools import pairwise
+
 import msgspec
 from msgspec.structs import replace
 
@@ -13,6 +15,7 @@ from soapstone.protocol.versions import Versions
 
 MAX_PAGE_BYTES = 1 << 20
 """A page ends with the entry that reaches this size."""
+EPOCH_END_COUNT = 8
 
 
 class Position(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -40,7 +43,7 @@ class LogState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     released: Position = Position()  # The last transaction that was known to be released.
     witness_sets: tuple[tuple[Witness, ...], ...] = ()  # Several during a change, the newest last.
     retired_ids: tuple[str, ...] = ()  # Replicas in `witness_sets` that will not return.
-    epoch_ends: tuple[Position, ...] = ()  # The last positions of the most recent epochs.
+    epoch_ends: tuple[Position, ...] = ()  # See `add_epoch_end`.
     is_provisional: bool = False  # No witness has stored a job, so another log may replace it.
 
 
@@ -159,13 +162,28 @@ def is_contiguous(status: ReplicaStatus, request: Append) -> bool:
     return request.previous == (status.copy if request.is_copy else position and Progress(position))
 
 
+def add_epoch_end(ends: tuple[Position, ...], end: Position) -> tuple[Position, ...]:
+    """Return the last position of each earlier timeline, and of `EPOCH_END_COUNT` recent epochs."""
+    ends = (*ends, end)
+    older = pairwise(ends[: 1 - EPOCH_END_COUNT])
+    timeline_ends = [item for item, later in older if item.timeline != later.timeline]
+    return (*timeline_ends, *ends[-EPOCH_END_COUNT:])
+
+
 def has_other_history(replica: LogState | None, state: LogState) -> bool:
-    """Return whether `replica` may have released jobs or steps that `state` lacks."""
+    """Return whether `replica` may have released jobs or steps that `state` lacks.
+
+    It never learns of the release of its last transaction. A restore has proved that an omitted one
+    was not released, but an override has not.
+    """
     if replica is None or replica.is_provisional:
         return False
     if replica.log_id != state.log_id:
         return True
-    released = replica.released
-    if released.epoch == state.position.epoch or released <= min(state.epoch_ends):
+    is_overridden = replica.position.timeline != state.position.timeline
+    last = replica.position if is_overridden else replica.released
+    ends = state.epoch_ends
+    if last.epoch == state.position.epoch or any(e.epoch == last.epoch and last <= e for e in ends):
         return False
-    return not any(end.epoch == released.epoch and released <= end for end in state.epoch_ends)
+    timeline_ends = (end for end in ends[:-EPOCH_END_COUNT] if end.timeline == last.timeline)
+    return last > min((*timeline_ends, *ends[-EPOCH_END_COUNT:]))

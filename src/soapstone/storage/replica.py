@@ -76,7 +76,7 @@ class Replica:
             return Page(position=state.position, after=request.after, entries=entries)
         if isinstance(request, Promise | Append):
             status = decide_request(self.status, request)
-            if status is not None:
+            if status is not None and (isinstance(request, Append) or status != self.status):
                 self.write_status(status, request if isinstance(request, Append) else None)
         return self.status
 

@@ -163,7 +163,7 @@ class ReplicaFiles:
             return self._get_status()
         replica = self._replica or self._open_replica()
         write_count = replica.write_count
-        if self._error and isinstance(request, ReadStatus):
+        if self._error and isinstance(request, ReadStatus | Promise):
             replica.write_status(replica.status)
         answer = replica.handle_request(request)
         if replica.write_count > write_count:

@@ -228,6 +228,13 @@ class History:
         self._uncommitted_name = min(names, default=None)
         self.handle_kill("all")
 
+    def handle_wait_for_proposal(self):
+        """Run until the metadata store has a further witness set, which no witness has yet."""
+        deadline = self.world.queue.now + TIMEOUT_SECONDS
+        while len(self.world.checker.log.head.state.witness_sets) < 2:
+            require(self.world.queue.now < deadline, "hang: no witness set was proposed")
+            self.world.queue.run_next_event()
+
     # Metadata
 
     def handle_snapshot(self, name="first"):

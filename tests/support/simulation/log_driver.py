@@ -110,9 +110,11 @@ class LogDriver:
         request = self.log.submit(transaction)
         self.advance_soon()
         try:
-            self._wait_until(lambda: request.outcome is not None)
+            self._wait_until(lambda: request.is_settled)
         finally:
             self.log.cancel(request)
+        if request.refusal is not None:
+            raise request.refusal
         return request.outcome
 
     def read_value(self, key):

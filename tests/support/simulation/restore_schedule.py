@@ -131,9 +131,7 @@ class RestoreSchedule(ProcessFaults):
         snapshot = self.random.choice([*self._snapshots, *self._snapshots[-2:]])
         has_directories = log.has_misleading_replica() or self.random.random() < 0.2
         is_marked = self.random.random() < 0.3 or log.hides_restore(snapshot)
-        # A store that is replaced during a copy shows that to its controller by its revision.
-        may_be_live = not (is_marked or self._is_restoring)
-        is_live = may_be_live and self.random.random() < 0.5
+        is_live = not is_marked and self.random.random() < 0.5
         self.counts["restores"] += 1
         self._restored_after = log.last_released
         self._is_restore_marked = is_marked

@@ -24,6 +24,7 @@ from soapstone.spec.errors import InputError
 
 # These only read, although they need a body.
 READING_PATHS = ("/admission", "/verdict", "/attachments/missing")
+NODE_PATHS = ("/nodes", "/metrics")
 
 _UNMEASURED_NODE = Node(
     name="",
@@ -39,8 +40,14 @@ _UNMEASURED_NODE = Node(
 
 async def check_availability(controller: Controller, request: web.Request, path: str) -> None:
     """Refuse a command that could not be stored. An operator's `drain` may change that."""
-    problem = controller.problem
-    if problem is None or request.method == "GET" or path in READING_PATHS:
+    if (problem := controller.problem) is None:
+        return
+    # An empty store says nothing about jobs or accounts until a node has found it to be new.
+    log = controller.log.log if controller.log else None
+    is_unconfirmed = log and log.lacks_witness and log.state and log.state.is_provisional
+    if is_unconfirmed and path not in NODE_PATHS:
+        raise MetadataUnavailableError(problem)
+    if request.method == "GET" or path in READING_PATHS:
         return
     if path == "/drains":
         await _authorize_request(controller, request)

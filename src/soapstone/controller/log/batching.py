@@ -3,24 +3,56 @@
 from dataclasses import dataclass
 from functools import cached_property
 
-from soapstone.controller.metadata.store import MAX_OPERATIONS, Outcome, Transaction
+from soapstone.controller.metadata.store import (
+    MAX_OPERATIONS,
+    MAX_TRANSACTION_BYTES,
+    Outcome,
+    Transaction,
+    WriteRefusedError,
+)
 
 MAX_BATCH_BYTES = 256 << 10
 MAX_SMALL_BYTES = 32 << 10
+_OPERATION_BYTES = 512
+"""A bound for a key with etcd's prefix, its range end, its journal entry and a checksum."""
 
 
 @dataclass(eq=False)
 class Request:
-    """A `transaction`, whose `outcome` is set once it is released or refused."""
+    """A `transaction`, whose `outcome` is set once it is released or a condition has failed.
+
+    It gets a `refusal` instead if it can never be applied. It joins no batch if it `is_solitary`.
+    """
 
     transaction: Transaction
     outcome: Outcome | None = None
+    refusal: WriteRefusedError | None = None
+    is_solitary: bool = False
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether the request has its `outcome` or its `refusal`."""
+        return self.outcome is not None or self.refusal is not None
 
     @cached_property
     def byte_count(self) -> int:
         """The size of the transaction's values."""
         values = (*self.transaction.conditions.values(), *self.transaction.puts.values())
         return sum(len(value or b"") for value in values)
+
+
+def find_refusal(request: Request) -> WriteRefusedError | None:
+    """Return the error for `request` if etcd would refuse it, so that every store has one limit."""
+    transaction = request.transaction
+    write_count = _count_writes(transaction)
+    byte_count = request.byte_count + _OPERATION_BYTES * (write_count + len(transaction.conditions))
+    operation_count = max(write_count, len(transaction.conditions))
+    if byte_count <= MAX_TRANSACTION_BYTES and operation_count <= MAX_OPERATIONS + 1:
+        return None
+    return WriteRefusedError(
+        f"a write of {byte_count} bytes in {operation_count} operations exceeds the metadata's "
+        f"limit of {MAX_TRANSACTION_BYTES} bytes or {MAX_OPERATIONS + 1} operations"
+    )
 
 
 def select_batch(requests: list[Request], is_oldest_due: bool) -> tuple[list[Request], Transaction]:
@@ -33,7 +65,9 @@ def select_batch(requests: list[Request], is_oldest_due: bool) -> tuple[list[Req
     batch = [first]
     combined = first.transaction
     byte_count = first.byte_count
-    for request in ordered:
+    for request in () if first.is_solitary else ordered:
+        if request.is_solitary:
+            continue
         if request is first or byte_count + request.byte_count > MAX_BATCH_BYTES:
             continue
         if (merged := _merge_transactions(combined, request.transaction)) is not None:
@@ -60,10 +94,13 @@ def _merge_transactions(first: Transaction, second: Transaction) -> Transaction 
         first.deleted_prefixes + second.deleted_prefixes,
         first.deleted_keys + second.deleted_keys,
     )
-    write_count = len(merged.puts) + len(merged.deleted_prefixes) + len(merged.deleted_keys)
     is_consistent = first.conditions.items() <= merged.conditions.items()
-    fits = max(write_count, len(merged.conditions)) <= MAX_OPERATIONS
+    fits = max(_count_writes(merged), len(merged.conditions)) <= MAX_OPERATIONS
     return merged if is_consistent and fits else None
+
+
+def _count_writes(transaction: Transaction) -> int:
+    return len(transaction.puts) + len(transaction.deleted_prefixes) + len(transaction.deleted_keys)
 
 
 def _changes_keys_of(writer: Transaction, other: Transaction) -> bool:

@@ -8,16 +8,26 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from soapstone.controller.log import quorum
-from soapstone.controller.log.batching import Request, changes_prefix, select_batch
+from soapstone.controller.log.batching import Request, changes_prefix, find_refusal, select_batch
 from soapstone.controller.log.peers import LogEnvironment, Peer, draw_later_number
-from soapstone.controller.log.problems import describe_release_problem, describe_takeover_problem
+from soapstone.controller.log.problems import (
+    NO_WITNESS_PROBLEM,
+    describe_release_problem,
+    describe_takeover_problem,
+)
 from soapstone.controller.log.replication import Replicator
 from soapstone.controller.log.signature import renew_signature, sign_registry
 from soapstone.controller.log.stored_log import Head, StoredLog, add_journal_item
 from soapstone.controller.log.takeover import Evidence, Takeover, is_ahead
 from soapstone.controller.log.witness_sets import NodeRoles, WitnessSelector
 from soapstone.controller.metadata.layout import Term
-from soapstone.controller.metadata.store import DeposedError, MetadataStore, Outcome, Transaction
+from soapstone.controller.metadata.store import (
+    DeposedError,
+    MetadataStore,
+    Outcome,
+    Transaction,
+    WriteRefusedError,
+)
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.api import LogStatus, WitnessStatus
 from soapstone.protocol.witness import (
@@ -76,9 +86,11 @@ class MetadataLog:
         self._environment = environment
         self._timeouts = timeouts
         self._store_id = evidence.store_id
+        self._needs_witness = evidence.has_stored_replicas is None
         self._token = operator_token
         self._waiting: list[Request] = []
         self._write: _Write | None = None  # The store may or may not have it.
+        self._attempted_write: _Write | None = None
         self.unreleased: list[Request] = []
         self._unreleased_since = inf
         self._growing_since = inf  # Requests wait for the copies that give them two witnesses.
@@ -99,6 +111,19 @@ class MetadataLog:
         is_late = self._get_time() - self._pulsed_at > self._timeouts.silence_seconds
         return is_late or (self._probe is not None and self._probe.outcome is None)
 
+    @property
+    def roles(self) -> NodeRoles | None:
+        """The roles by which the witnesses are selected, once `update_nodes` has set any."""
+        return self._selector.roles
+
+    @property
+    def lacks_witness(self) -> bool:
+        """Whether requests wait for the first witness. Thread-safe.
+
+        A log without one may only stand in for lost metadata, whose nodes will replace it.
+        """
+        return self._needs_witness and self.state is not None and not self.state.witness_sets
+
     def record_pulse(self, started_at: float) -> None:
         """Record that the store has applied a pulse that was sent at `started_at`."""
         if self._get_time() - self._pulsed_at > self._timeouts.silence_seconds:
@@ -109,7 +134,10 @@ class MetadataLog:
 
     def submit(self, transaction: Transaction) -> Request:
         """Return the request that will have the outcome of `transaction`."""
-        self._waiting.append(request := Request(transaction))
+        request = Request(transaction)
+        request.refusal = find_refusal(request)
+        if request.refusal is None:
+            self._waiting.append(request)
         return request
 
     def cancel(self, request: Request) -> None:
@@ -129,9 +157,7 @@ class MetadataLog:
 
     def retire_nodes(self, names: Iterable[str]) -> None:
         """Stop waiting for the absent ones among the witnesses `names`, except for a restore."""
-        for name in names:
-            if name not in self.peers or not self.peers[name].is_working:
-                self._selector.abandoned_names.add(name)
+        self._selector.abandoned_names.update(n for n in names if not self._is_working_member(n))
         self._selected_at = -inf
 
     def override(self) -> None:
@@ -156,8 +182,9 @@ class MetadataLog:
             if self.state is not None:
                 peer.due_at = self._environment.get_time() + self._timeouts.retry_seconds
         peer.is_late = False
-        if peer.is_working:
-            self._selector.abandoned_names.discard(name)
+        peer.drop_confirmed()
+        if name in self._selector.abandoned_names and self._is_working_member(name):
+            self._selector.abandoned_names.remove(name)
         stored = peer.status.state
         if stored and self.state and stored.position.epoch == self.state.position.epoch:
             known = self._confirmed.get(peer.status.replica_id, stored.position)
@@ -185,15 +212,15 @@ class MetadataLog:
         return True
 
     def list_needed_nodes(self) -> frozenset[str]:
-        """Return the witnesses that are being replaced, or whose replacement is not selected."""
+        """Return the nodes that must not be switched off yet, because the log needs them."""
         if self.state is None:
             return frozenset()
-        avoided_names = self._selector.roles.avoided if self._selector.roles else frozenset()
-        return frozenset(
-            item.name
-            for item in quorum.list_witnesses(self.state)
-            if item not in self._selector.desired or item.name not in avoided_names
-        )
+        return self._selector.list_needed_nodes(self.state, self._confirmed)
+
+    def list_session_names(self) -> frozenset[str]:
+        """Return the nodes with a witness session that may have steps of this cluster."""
+        peers = self.peers.items()
+        return frozenset(n for n, p in peers if p.hello.has_joined and not p.hello.has_other_secret)
 
     def get_status(self) -> LogStatus:
         """Return the witnesses, and what the log waits for."""
@@ -211,6 +238,8 @@ class MetadataLog:
             problem, needed_nodes = describe_release_problem(self.state, working_ids, self.peers)
             if self._get_time() - self._growing_since > self._timeouts.silence_seconds:
                 problem = problem or "the metadata is being copied to its first witnesses"
+            if self.lacks_witness:
+                problem = problem or NO_WITNESS_PROBLEM
         peers = self.peers.items() if self.state else ()
         source = None if self.state else self.takeover.find_source()
         return LogStatus(
@@ -225,6 +254,12 @@ class MetadataLog:
 
     def _get_time(self) -> float:
         return self._environment.get_time()
+
+    def _is_working_member(self, name: str) -> bool:
+        state = self.state or self.takeover.best or self._stored.head.state
+        if state is None or (peer := self.peers.get(name)) is None or not peer.is_working:
+            return False
+        return peer.status.replica_id in {item.replica_id for item in quorum.list_witnesses(state)}
 
     def _advance_takeover(self) -> None:
         takeover = self.takeover
@@ -241,6 +276,7 @@ class MetadataLog:
         if self.state.released == position or not quorum.may_release(self.state, holder_ids):
             return False
         self.state = replace(self.state, released=position)
+        self._selector.pinned_sets = self.state.witness_sets[-1:]
         self.is_serving = True
         for request in self.unreleased:
             request.outcome = Outcome(True)
@@ -274,10 +310,13 @@ class MetadataLog:
         self._selector.update_desired(replace(state, retired_ids=self._retired_ids), now)
         witnesses = (*quorum.list_witnesses(state), *self._selector.desired)
         replica_ids = {item.replica_id for item in witnesses}
+        replica_ids.update(
+            peer.status.replica_id for peer in self.peers.values() if peer.is_unaware(state)
+        )
         self._followers = [p for p in self.peers.values() if p.status.replica_id in replica_ids]
         for peer in self.peers.values():
             if peer.status.replica_id not in replica_ids:
-                peer.sent = None
+                peer.forget_sent()
                 peer.is_late = peer.is_late and now < peer.due_at + self._timeouts.exclusion_seconds
         self._selected_at = now
 
@@ -290,10 +329,11 @@ class MetadataLog:
         state = self.state
         is_released = state.released == state.position
         next_state = self._selector.change_sets(
-            replace(state, retired_ids=self._retired_ids), is_released, set(self._confirmed)
+            replace(state, retired_ids=self._retired_ids), set(self._confirmed)
         )
         newest = next_state.witness_sets[-1] if next_state.witness_sets else ()
-        is_growing = len(newest) < min(quorum.COPY_COUNT, len(self._selector.desired))
+        desired_count = min(quorum.COPY_COUNT, quorum.count_hosts(self._selector.desired))
+        is_growing = quorum.count_hosts(newest) < desired_count
         self._growing_since = min(self._growing_since, self._get_time()) if is_growing else inf
         requests: list[Request] = []
         transaction = Transaction()
@@ -301,7 +341,7 @@ class MetadataLog:
         if self._is_timeline_due:
             timeline = draw_later_number(self._environment, position.timeline, 1)
             position = replace(position, timeline=timeline)
-        elif self._waiting and is_released and not is_growing:
+        elif self._waiting and is_released and not (is_growing or self.lacks_witness):
             requests, transaction = select_batch(self._waiting, state.position.sequence % 4 == 0)
             self._waiting = [request for request in self._waiting if request not in requests]
             self.unreleased = requests
@@ -321,12 +361,19 @@ class MetadataLog:
 
     def _settle_write(self, write: _Write) -> None:
         change = write.change
-        outcome = self._stored.write_head(
-            Head(write.state, self._store_id),
-            Transaction(
-                write.conditions, change.puts, change.deleted_prefixes, change.deleted_keys
-            ),
+        transaction = Transaction(
+            write.conditions, change.puts, change.deleted_prefixes, change.deleted_keys
         )
+        is_repeated = write is self._attempted_write
+        self._attempted_write = write
+        try:
+            outcome = self._stored.write_head(Head(write.state, self._store_id), transaction)
+        except WriteRefusedError as error:
+            if is_repeated or not write.requests:  # An earlier attempt may yet be applied.
+                raise DeposedError(str(error)) from error
+            self._write = None
+            self._isolate_refusal(write.requests, error)
+            return
         self._write = None
         if not outcome.is_applied:
             self._refuse_requests(write.requests, outcome.values)
@@ -338,6 +385,8 @@ class MetadataLog:
             raise DeposedError("an override has begun a new timeline")
         is_first = self.state is None
         self.state = write.state
+        if not self._selector.pinned_sets:  # No earlier set leads a restore past the first one.
+            self._selector.pinned_sets = write.state.witness_sets
         if is_first:
             self._select_followers(write.state)
         self._unreleased_since = min(self._unreleased_since, self._get_time())
@@ -350,7 +399,17 @@ class MetadataLog:
             conditions = request.transaction.conditions
             if not conditions.items() <= values.items():
                 request.outcome = Outcome(False, {key: values[key] for key in conditions})
-        self._waiting[:0] = [request for request in requests if request.outcome is None]
+        self._repeat_unsettled(requests)
+
+    def _isolate_refusal(self, requests: list[Request], error: WriteRefusedError) -> None:
+        """Fail a single request. Repeat those of a batch one at a time."""
+        for request in requests:
+            request.refusal = error if len(requests) == 1 else None
+            request.is_solitary = True
+        self._repeat_unsettled(requests)
+
+    def _repeat_unsettled(self, requests: list[Request]) -> None:
+        self._waiting[:0] = [request for request in requests if not request.is_settled]
         self.unreleased = []
 
     def _is_diverged(self, peer: Peer) -> bool:

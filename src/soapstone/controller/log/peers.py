@@ -1,6 +1,6 @@
 """The nodes that have a witness session with this controller, and what has been sent to them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from soapstone.protocol.witness import (
@@ -11,6 +11,7 @@ from soapstone.protocol.witness import (
     ToWitness,
     Witness,
     WitnessHello,
+    has_other_history,
 )
 
 
@@ -38,6 +39,7 @@ class Peer:
     status: ReplicaStatus
     page: Page | None = None  # The last one that has arrived.
     sent: Progress | None = None  # What it has after all requests so far, unless that is unknown.
+    in_flight: list[Progress] = field(default_factory=list)  # That of each unconfirmed `Append`.
     due_at: float = 0.0  # A request that has had no effect by then counts as lost.
     is_late: bool = False  # It has not answered since it missed `due_at`.
 
@@ -56,10 +58,16 @@ class Peer:
         """That of the complete replica, if there is one."""
         return Progress(self.status.state.position) if self.status.state else None
 
-    @property
-    def is_awaited(self) -> bool:
-        """Whether an `Append` has not been confirmed yet."""
-        return self.sent is not None and self.sent not in (self.progress, self.status.copy)
+    def drop_confirmed(self) -> None:
+        """Remove the appends that `status` confirms from `in_flight`."""
+        for progress in (self.progress, self.status.copy):
+            if progress in self.in_flight:
+                del self.in_flight[: self.in_flight.index(progress) + 1]
+
+    def forget_sent(self) -> None:
+        """Let the next request continue from `status`."""
+        self.sent = None
+        self.in_flight.clear()
 
     def get_own_state(self, reference: LogState | None) -> LogState | None:
         """Return the state of the replica, if it competes with the `reference` of this cluster."""
@@ -74,6 +82,17 @@ class Peer:
         if log_id is None or state is None or self.hello.has_other_secret:
             return False
         return state.is_provisional and log_id < state.log_id
+
+    def is_unaware(self, state: LogState) -> bool:
+        """Return whether the replica is of the history of `state`, and names itself as a witness.
+
+        If it was replaced while absent, it would end a restore there instead of at its successors.
+        """
+        own = self.status.state
+        if own is None or own.log_id != state.log_id or has_other_history(own, state):
+            return False
+        members = own.witness_sets[-1] if own.witness_sets else ()
+        return any(item.replica_id == self.status.replica_id for item in members)
 
     def is_foreign(self, reference: LogState | None) -> bool:
         """Return whether the node's directory is another cluster's than that of `reference`."""

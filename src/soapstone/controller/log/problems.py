@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from soapstone.controller.log import quorum
 from soapstone.controller.log.peers import Peer
 from soapstone.controller.log.takeover import Takeover
@@ -9,6 +11,8 @@ from soapstone.protocol.witness import LogState, Witness
 
 Problem = tuple[str | None, tuple[str, ...]]
 """The message, or None if nothing is awaited, and the names of the nodes that are needed."""
+
+NO_WITNESS_PROBLEM = "no node has stored the metadata yet: start the nodes, any earlier ones first"
 
 _DRAIN_ADVICE = "If they are gone for good, `soapstone drain` them"
 _ROLLBACK = "the metadata is lost, corrupt or older than it was, and must return from its witnesses"
@@ -25,6 +29,8 @@ def describe_release_problem(
     """Return why the replicas `working_ids` cannot release a transaction."""
     if quorum.may_release(state, working_ids):
         return None, ()
+    newest_ids = {item.replica_id for item in state.witness_sets[-1]}
+    state = replace(state, retired_ids=tuple(set(state.retired_ids) - newest_ids))
     text, names = _describe_shortage(state, working_ids, peers, is_restore=False)
     return f"the metadata cannot be stored on enough hosts: {text}. {_DRAIN_ADVICE}", names
 
@@ -42,6 +48,11 @@ def describe_takeover_problem(
             return "the controller is starting", ()
         return f"{_ROLLBACK}, but none has connected: start the nodes. {_RECOVER_ADVICE}", ()
     fenced_ids = {peer.status.replica_id for peer in takeover.list_fenced()}
+    if names := tuple(item.name for item in takeover.awaited_witnesses):
+        return (
+            f"the controller has just started, and waits up to {takeover.wait_seconds:g} s for the "
+            f"witnesses {', '.join(names)}, which may have later changes. {_DRAIN_ADVICE}"
+        ), names
     text, names = _describe_shortage(state, fenced_ids, peers, takeover.is_rollback)
     if not takeover.is_rollback:
         return f"the controller waits for the metadata's witnesses: {text}. {_DRAIN_ADVICE}", names

@@ -12,17 +12,18 @@ from soapstone.protocol.witness import LogState, Position, Witness
 
 COPY_COUNT = 2
 WITNESS_COUNT = 5
-MIN_PRESENT_COUNT = 3
-"""With fewer present hosts, an absent witness stays, because its return may be needed."""
+MIN_STAYING_COUNT = 3
+"""With fewer staying hosts, absent and leaving witnesses are kept: their return may be needed."""
 
 
 class Preference(IntEnum):
-    """How suitable a node is as a witness. Avoided ones only make up for missing copies."""
+    """How suitable a node is as a witness. An avoided one is drained or quarantined."""
 
     USABLE = 0
-    ABSENT = 1
-    AVOIDED = 2
-    AVOIDED_AND_ABSENT = 3
+    AVOIDED = 1
+    LEAVING = 2
+    AVOIDED_AND_LEAVING = 3
+    ABSENT = 4
 
 
 class WitnessCandidate(NamedTuple):
@@ -117,19 +118,20 @@ def select_witnesses(candidates: Iterable[WitnessCandidate]) -> tuple[Witness, .
     candidates = sorted(candidates, key=lambda item: (item.rank, item.witness.name))
     remaining = candidates
     selected: list[Witness] = []
+    staying: list[Witness] = []
     present: list[Witness] = []
     rack_counts: Counter[str | None] = Counter()
-    while remaining and len(selected) < WITNESS_COUNT:
+    while remaining:
         witness, preference, _ = min(
             remaining, key=lambda item: (item.preference, rack_counts[item.witness.rack])
         )
-        if preference is Preference.ABSENT and len(present) >= MIN_PRESENT_COUNT:
-            break  # It would only raise the number of witnesses that a restore needs.
-        copy_count = len(present if preference is Preference.AVOIDED else selected)
-        if preference >= Preference.AVOIDED and copy_count >= COPY_COUNT:
-            break
+        if len(selected) >= _get_host_limit(preference, len(staying)):
+            remaining = [item for item in remaining if item.preference is not preference]
+            continue
         selected.append(witness)
-        if preference in (Preference.USABLE, Preference.AVOIDED):
+        if preference < Preference.LEAVING:
+            staying.append(witness)
+        if preference < Preference.ABSENT:
             present.append(witness)
         rack_counts[witness.rack] += 1
         remaining = [
@@ -137,8 +139,38 @@ def select_witnesses(candidates: Iterable[WitnessCandidate]) -> tuple[Witness, .
             for item in remaining
             if item.witness.host != witness.host and item.witness.replica_id != witness.replica_id
         ]
-    usable = [item.witness for item in candidates if item.preference is Preference.USABLE]
-    for first in present if len(present) == COPY_COUNT else ():
-        siblings = [w for w in usable if w.host == first.host and w.replica_id != first.replica_id]
-        selected += siblings[:1]
+    if pair := next((item for item in (staying, present) if len(item) == COPY_COUNT), None):
+        selected += _select_siblings(pair, candidates)
     return tuple(sorted(selected, key=lambda witness: witness.name))
+
+
+def _get_host_limit(preference: Preference, staying_count: int) -> int:
+    """Return the number of hosts up to which candidates with `preference` extend a set.
+
+    Each further member that does not return raises the number that a restore waits for.
+    """
+    if preference in (Preference.AVOIDED, Preference.AVOIDED_AND_LEAVING):
+        return COPY_COUNT
+    if preference is Preference.LEAVING and staying_count >= COPY_COUNT:
+        return MIN_STAYING_COUNT
+    if preference is Preference.ABSENT and staying_count >= MIN_STAYING_COUNT:
+        return 0
+    return WITNESS_COUNT
+
+
+def _select_siblings(pair: list[Witness], candidates: list[WitnessCandidate]) -> list[Witness]:
+    """Return a second node for each host of `pair`.
+
+    At most one is absent, because a restore needs both nodes of one host.
+    """
+    unpaired = {item.host: item for item in pair}
+    siblings = []
+    for witness, preference, _ in sorted(candidates, key=lambda item: item.preference):
+        first = unpaired.get(witness.host)
+        is_avoided = preference in (Preference.AVOIDED, Preference.AVOIDED_AND_LEAVING)
+        if first is not None and first.replica_id != witness.replica_id and not is_avoided:
+            del unpaired[witness.host]
+            siblings.append(witness)
+            if preference is Preference.ABSENT:
+                break
+    return siblings

@@ -6,6 +6,8 @@ from soapstone.controller.metadata.store import DeposedError
 from soapstone.protocol.witness import Append, KeyChanges, LogState, Position, Progress, Promise
 
 MAX_SHARED_PAGES = 32
+MAX_IN_FLIGHT_COUNT = 4
+"""A witness that is further behind gets the later transactions as one, for one fsync."""
 
 
 class Replicator:
@@ -27,18 +29,16 @@ class Replicator:
     ) -> None:
         """Send the transaction from `previous` to `state`, if `peer` has been sent all before."""
         self._pages.clear()
-        if peer.sent is None and peer.is_working:
+        if peer.sent is None and peer.is_working and peer.progress == Progress(previous):
             peer.sent = peer.progress
-        if peer.sent is not None and peer.sent.position == previous:
+        if peer.sent and peer.sent.position == previous and _has_capacity(peer):
             self._send_append(peer, peer.sent, state, change, peer.sent.last_key)
-        else:
-            peer.sent = None
 
     def check_deadline(self, peer: Peer, state: LogState) -> None:
         """Give up the requests that `peer` has not confirmed in time, and ask for its status."""
         now = self._environment.get_time()
-        if (peer.is_awaited or not peer.is_working) and now >= peer.due_at:
-            peer.sent = None
+        if (peer.in_flight or not peer.is_working) and now >= peer.due_at:
+            peer.forget_sent()
             peer.is_late = True
             peer.due_at = now + self._retry_seconds
             self._environment.send_to_witness(peer.hello.name, Promise(state.position.epoch))
@@ -47,22 +47,16 @@ class Replicator:
         """Send `peer` what it has missed, or its copy's next page. Return whether there was any."""
         if not peer.is_working:
             return False
-        if peer.sent is not None:
-            last_key = peer.sent.last_key
-            if last_key is None or not peer.status.copy or peer.status.copy.last_key != last_key:
-                return False
-            self._send_page(peer, peer.sent, state)
+        is_behind = peer.sent is None or peer.sent.position != state.position
+        if is_behind and peer.in_flight:
+            return False
+        if is_behind:
+            self._send_missed(peer, state)
+        sent, copy = peer.sent, peer.status.copy
+        if sent and copy and sent.last_key == copy.last_key and _has_capacity(peer):
+            self._send_page(peer, sent, state)
             return True
-        for progress in filter(None, (peer.progress, peer.status.copy)):
-            if progress.position == state.position:
-                peer.sent = progress
-                return True
-            if change := self._stored.read_changes(progress.position, state.position):
-                self.verify_reads(state)
-                self._send_append(peer, progress, state, change, progress.last_key)
-                return True
-        self._send_page(peer, None, state)
-        return True
+        return is_behind
 
     def verify_reads(self, state: LogState) -> None:
         """End the term if the store has changed, or if a replica must replace corrupt entries."""
@@ -73,6 +67,17 @@ class Replicator:
         """End the term if a replica must replace corrupt entries."""
         if state.witness_sets and (keys := self._stored.list_corrupt_keys()):
             raise DeposedError(f"the metadata value of key {keys[0]!r} is corrupt")
+
+    def _send_missed(self, peer: Peer, state: LogState) -> None:
+        for progress in filter(None, (peer.progress, peer.status.copy)):
+            if progress.position == state.position:
+                peer.sent = progress
+                return
+            if change := self._stored.read_changes(progress.position, state.position):
+                self.verify_reads(state)
+                self._send_append(peer, progress, state, change, progress.last_key)
+                return
+        self._send_page(peer, None, state)
 
     def _send_page(self, peer: Peer, previous: Progress | None, state: LogState) -> None:
         """Concurrent copies share their reads, as do those of a migrated log's first witnesses."""
@@ -93,9 +98,10 @@ class Replicator:
         change: KeyChanges,
         last_key: str | None,
     ) -> None:
-        if not peer.is_awaited:
+        if not peer.in_flight:
             peer.due_at = self._environment.get_time() + self._retry_seconds
         peer.sent = Progress(state.position, last_key)
+        peer.in_flight.append(peer.sent)
         request = Append(
             epoch=state.position.epoch,
             previous=previous,
@@ -104,3 +110,7 @@ class Replicator:
             last_key=last_key,
         )
         self._environment.send_to_witness(peer.hello.name, request)
+
+
+def _has_capacity(peer: Peer) -> bool:
+    return len(peer.in_flight) < MAX_IN_FLIGHT_COUNT

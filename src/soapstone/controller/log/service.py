@@ -16,6 +16,7 @@ from soapstone.controller.log.machine import MetadataLog
 from soapstone.controller.log.sessions import WitnessSessions
 from soapstone.controller.log.state_file import StateFile
 from soapstone.controller.log.takeover import Evidence
+from soapstone.controller.log.witness_sets import NodeRoles
 from soapstone.controller.metadata.layout import Term
 from soapstone.controller.metadata.store import (
     DeposedError,
@@ -52,15 +53,32 @@ class LogService:
         self.store = store
         self.log = MetadataLog(store, term, self, options.timeouts, evidence, options.token)
         self.status = LogStatus(problem="the controller is starting")
-        self.needed_nodes: frozenset[str] = frozenset()
+        self.session_names: frozenset[str] = frozenset()
+        self.advanced_at = time.monotonic()  # When the thread last got through `advance`.
         self.has_started: Future[None] = Future()
         self._state_file = state_file
+        self._roles: NodeRoles | None = None
+        self._needed_nodes: tuple[NodeRoles | None, frozenset[str]] = (None, frozenset())
         self._calls: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
         self._futures: dict[Request, Future[Outcome]] = {}
         self._has_advanced = threading.Condition()
         self._store_error: str | None = None
         self._end_reason: str | None = None
         self._send: Callable[[str, ToWitness], object]
+
+    @property
+    def needed_nodes(self) -> frozenset[str]:
+        """The nodes that the log needs. Until it has the latest roles, that may be any that go."""
+        roles, names = self._needed_nodes
+        if self._roles is None or self._roles is roles:
+            return names
+        return names | self._roles.leaving | self._roles.avoided
+
+    def update_nodes(self, roles: NodeRoles) -> None:
+        """Let the log select the witnesses by `roles`."""
+        if roles != self._roles:
+            self._roles = roles
+            self.call_soon(self.log.update_nodes, roles)
 
     async def run(self, sessions: WitnessSessions) -> None:
         """Drive the log until the term ends with `DeposedError` or an unexpected exception."""
@@ -182,26 +200,30 @@ class LogService:
             try:
                 has_work = self.log.advance()
                 self._store_error = None
+                self.advanced_at = time.monotonic()
             except MetadataUnavailableError as error:
                 self._store_error = str(error)
                 time.sleep(TICK_SECONDS)
-            self._state_file.record_state(self.log.state)
+            self._state_file.record_state(self.log.state, self.log.is_serving)
             self._deliver_outcomes()
             is_starting = self.log.is_serving and not self.has_started.done()
             if is_starting or time.monotonic() - published_at >= TICK_SECONDS:
                 published_at = time.monotonic()
                 self.status = self.log.get_status()
-                self.needed_nodes = self.log.list_needed_nodes()
+                self.session_names = self.log.list_session_names()
+                self._needed_nodes = self.log.roles, self.log.list_needed_nodes()
             if is_starting and self.has_started.set_running_or_notify_cancel():
                 self.has_started.set_result(None)
 
     def _deliver_outcomes(self) -> None:
         for request, future in list(self._futures.items()):
-            if request.outcome is not None or future.cancelled():
+            if request.is_settled or future.cancelled():
                 del self._futures[request]
-                if future.set_running_or_notify_cancel() and request.outcome is not None:
+                if not future.set_running_or_notify_cancel():
+                    self.log.cancel(request)
+                elif request.outcome is not None:
                     future.set_result(request.outcome)
                 else:
-                    self.log.cancel(request)
+                    future.set_exception(request.refusal)
         with self._has_advanced:
             self._has_advanced.notify_all()

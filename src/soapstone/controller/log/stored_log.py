@@ -41,6 +41,7 @@ class Head(msgspec.Struct, frozen=True, omit_defaults=True):
     store_id: str = ""
     fault: Literal["old", "corrupt", "partial"] | None = None
     has_predecessor: bool = False  # A node has shown that `state` stands in for a lost log.
+    write_count: int = 0  # Of a restore, so that a rollback during it changes the head too.
 
 
 class JournalItem(msgspec.Struct, frozen=True, array_like=True):
@@ -80,6 +81,7 @@ class StoredLog:
         self._term = encode(term)
         self._value = store.read_value(HEAD_KEY)
         self._read_count = MAX_READ_COUNT
+        self._unsettled: Transaction | None = None
         self.head = Head() if self._value is None else decode(self._value, type=Head)
 
     def write_head(self, head: Head, transaction: Transaction) -> Outcome:
@@ -175,9 +177,15 @@ class StoredLog:
         elif items:
             puts = {key: value for key, value in items if value is not None}
             deleted_keys = tuple(key for key, value in items if value is None)
-            transaction = Transaction(self.get_conditions(), puts, deleted_keys=deleted_keys)
-            if not self.store.apply(transaction).is_applied:
-                raise DeposedError("another controller has taken over the restore")
+            self._unsettled = Transaction(puts=puts, deleted_keys=deleted_keys)
+            self.settle_entries()
+
+    def settle_entries(self) -> None:
+        """Repeat a transaction of `write_entries` that has timed out. Call this before others."""
+        if self._unsettled is not None:
+            head = msgspec.structs.replace(self.head, write_count=self.head.write_count + 1)
+            self.write_head(head, self._unsettled)
+            self._unsettled = None
 
     def _read_keys(self, keys: list[str]) -> dict[str, bytes]:
         values: dict[str, bytes] = {}

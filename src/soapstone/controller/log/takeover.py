@@ -1,8 +1,9 @@
 """The start of a term: fence the witnesses, find the highest state, and restore it if necessary."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
+from math import inf
 
 from msgspec.structs import replace
 
@@ -11,11 +12,17 @@ from soapstone.controller.log.peers import LogEnvironment, Peer, draw_later_numb
 from soapstone.controller.log.stored_log import Head, StoredLog
 from soapstone.controller.metadata.store import Transaction
 from soapstone.controller.timeouts import Timeouts
-from soapstone.protocol.witness import LogState, Position, Promise, ReadPage
+from soapstone.protocol.witness import (
+    LogState,
+    Position,
+    Promise,
+    ReadPage,
+    Witness,
+    WitnessHello,
+    add_epoch_end,
+)
 
 logger = logging.getLogger(__name__)
-
-EPOCH_END_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -27,12 +34,14 @@ class Evidence:
     has_stored_replicas: bool | None = False  # Whether any node has a replica, None if unknown.
     has_lost_keys: bool = False  # The store has dropped corrupt entries.
     promised_epoch: int = 0  # The highest that a connected node has promised, to any log.
+    wait_seconds: float = 0.0  # For every witness, since `last_state` may be as old as the store.
 
 
 class Takeover:
     """Decides from which state a term continues. `best` is the highest of all that have answered.
 
-    While it `is_overriding`, too few answers begin a new timeline instead of a wait.
+    While it `is_overriding`, too few answers begin a new timeline instead of a wait. Once enough
+    have answered, it waits up to `wait_seconds` for the others, which are the `awaited_witnesses`.
     """
 
     def __init__(
@@ -46,6 +55,9 @@ class Takeover:
         self.best: LogState | None = None
         self.is_overriding = False
         self.is_copying = False
+        self.wait_seconds = evidence.wait_seconds
+        self.awaited_witnesses: list[Witness] = []
+        self._wait_deadline = inf
         self._stored = stored
         self._peers = peers
         self._environment = environment
@@ -97,6 +109,7 @@ class Takeover:
 
     def advance(self, retired_ids: set[str]) -> tuple[Position, LogState] | None:
         """Return the store's position and the term's first state, once the store has `best`."""
+        self._stored.settle_entries()
         self._record_evidence()
         self._fence_replicas()
         fenced = self.list_fenced()
@@ -104,7 +117,10 @@ class Takeover:
         if self._get_store_position() is not None and self._stored.head.state:
             states.insert(0, self._stored.head.state)
         self.best = quorum.select_highest(states) if states else None
-        has_quorum = self._has_quorum({peer.status.replica_id for peer in fenced}, retired_ids)
+        fenced_ids = {peer.status.replica_id for peer in fenced}
+        has_quorum = self._has_quorum(fenced_ids, retired_ids)
+        self.awaited_witnesses = self._list_awaited(fenced_ids | retired_ids) if has_quorum else []
+        has_quorum &= not self.awaited_witnesses
         source = self.find_source()
         is_incomplete = self.best is None and self._stored.head.fault == "partial"
         self.is_copying = has_quorum or (self.is_overriding and not is_incomplete)
@@ -117,7 +133,7 @@ class Takeover:
         first = replace(
             state,
             position=Position(state.position.timeline, self._epoch, state.position.sequence + 1),
-            epoch_ends=(*state.epoch_ends, state.position)[-EPOCH_END_COUNT:],
+            epoch_ends=add_epoch_end(state.epoch_ends, state.position),
         )
         return state.position, first if has_quorum else self._begin_timeline(first, fenced)
 
@@ -198,6 +214,14 @@ class Takeover:
             and (self.is_missing_released() or not quorum.may_restore(state, fenced_ids))
         )
 
+    def _list_awaited(self, settled_ids: set[str]) -> list[Witness]:
+        """Those that have answered may all be stale, if their disks were rolled back too."""
+        now = self._environment.get_time()
+        self._wait_deadline = min(self._wait_deadline, now + self.wait_seconds)
+        if self.best is None or self.is_overriding or now >= self._wait_deadline:
+            return []
+        return [w for w in quorum.list_witnesses(self.best) if w.replica_id not in settled_ids]
+
     def _copy_replica(self, source: Peer) -> bool:
         """Restore the page that has arrived, and ask for the next. Return True after the last."""
         assert self.best is not None
@@ -242,6 +266,25 @@ class Takeover:
             retired_ids=(),
             is_provisional=False,
         )
+
+
+def has_enough_witnesses(head: Head, hellos: Collection[WitnessHello]) -> bool:
+    """Return whether a term that finds `head` could serve with the sessions of `hellos`.
+
+    The active controller and the standbys all use this, so equal sessions never cause a takeover.
+    """
+    peers = [Peer(hello, hello.status) for hello in hellos if hello.status.error is None]
+    states = [state for peer in peers if (state := peer.get_own_state(head.state))]
+    best = quorum.select_highest([*states, *filter(None, [head.state])]) if states else head.state
+    if best is None or not best.witness_sets:
+        return any(not peer.is_foreign(best) for peer in peers)
+    replica_ids = {peer.status.replica_id for peer in peers}
+    names = {peer.hello.name for peer in peers}
+    replaced = (item for item in quorum.list_witnesses(best) if item.name in names)
+    best = replace(best, retired_ids=(*best.retired_ids, *(item.replica_id for item in replaced)))
+    return quorum.may_take_over(best, replica_ids) and (
+        head.fault is None or quorum.may_restore(best, replica_ids)
+    )
 
 
 def is_ahead(state: LogState, stored: LogState | None) -> bool:

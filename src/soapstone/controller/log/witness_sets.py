@@ -1,6 +1,10 @@
-"""Moves the witnesses as hosts come, go and are drained."""
+"""Moves the witnesses as hosts come, go and are drained.
 
-from collections.abc import Mapping
+A set is proposed only if the present witnesses can release it, and is withdrawn if they fail first.
+Only a `drain` leaves a set that has had two hosts with one.
+"""
+
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -9,7 +13,7 @@ from soapstone.controller.log import quorum
 from soapstone.controller.log.peers import Peer
 from soapstone.controller.log.quorum import Preference, WitnessCandidate
 from soapstone.controller.nodes.membership import Membership
-from soapstone.protocol.witness import LogState, Witness
+from soapstone.protocol.witness import LogState, Position, Witness
 
 
 class NodeRoles(NamedTuple):
@@ -19,33 +23,42 @@ class NodeRoles(NamedTuple):
     avoided: frozenset[str] = frozenset()  # They are drained or quarantined, or only serve a store.
     drained: frozenset[str] = frozenset()  # The operator does not expect them to return.
     hosts: Mapping[str, str] = {}  # Containers that share a kernel have the same one.
+    leaving: frozenset[str] = frozenset()  # They have got SIGTERM.
 
 
 def describe_roles(membership: Membership) -> NodeRoles:
     """Return the roles of the nodes in `membership`."""
-    draining = (name for name, member in membership.members.items() if member.is_draining)
-    avoided = membership.drained.union(draining)
+    members = membership.members
+    avoided = membership.drained.union(name for name, m in members.items() if m.join.draining)
     hosts = {name: node.host for name, node in membership.known.items()}
-    accepted = frozenset(name for name, m in membership.members.items() if not m.join.is_foreign)
-    return NodeRoles(accepted, avoided, membership.drained_by_operator, hosts)
+    accepted = frozenset(name for name, member in members.items() if not member.join.is_foreign)
+    leaving = frozenset(membership.leaving)
+    return NodeRoles(accepted, avoided, membership.drained_by_operator, hosts, leaving)
 
 
 class WitnessSelector:
     """Keeps the `desired` witness set. `roles` is None until the coordinator runs.
 
-    A single witness that fails is replaced after `grace_seconds`, because it may only be
-    restarting. So are any number in the first `grace_seconds` after `started_at`.
-    `abandoned_names` are retired as soon as they are absent.
+    A witness that is only slow to answer is replaced after `grace_seconds`. So is a single one that
+    fails, because it may be restarting, and so are any number in the first `grace_seconds` after
+    `started_at`. `abandoned_names` are retired as soon as they are absent.
+
+    Every further state has the `pinned_sets`, because an earlier one may lead a restore to them
+    alone. They are the last released set, or until the first release those that the term has found.
     """
 
     def __init__(self, peers: Mapping[str, Peer], grace_seconds: float, started_at: float) -> None:
         self.desired: tuple[Witness, ...] = ()
+        self.pinned_sets: tuple[tuple[Witness, ...], ...] = ()
         self.roles: NodeRoles | None = None
         self.abandoned_names: set[str] = set()
         self._peers = peers
         self._grace_seconds = grace_seconds
         self._started_at = started_at
         self._failed_at: dict[Witness, float] = {}
+        self._present_ids: set[str] = set()
+        self._applied_roles: NodeRoles | None = None
+        self._roles_position = Position()  # The log's position when it got `_applied_roles`.
 
     def find_retired_ids(self, state: LogState, now: float) -> set[str]:
         """Return the witnesses of `state` that have a new disk, or were drained while absent.
@@ -67,46 +80,116 @@ class WitnessSelector:
         }
 
     def update_desired(self, state: LogState, now: float) -> None:
-        """Select the witnesses that should follow the newest set of `state`."""
-        current = state.witness_sets[-1] if state.witness_sets else ()
+        """Select the witnesses that should follow the last of the `pinned_sets`."""
+        current = self.pinned_sets[-1] if self.pinned_sets else ()
+        if self.roles is not self._applied_roles:
+            self._applied_roles = self.roles
+            self._roles_position = state.position
+        present = self._find_present(state, now)
+        self._present_ids = {item.replica_id for item in present}
+        kept = [item for item in current if item.replica_id not in state.retired_ids]
+        needed_host_count = min(quorum.COPY_COUNT, quorum.count_hosts(current))
+        if self.roles is None and quorum.count_hosts(kept) >= needed_host_count:
+            self.desired = current
+            return
+        members = quorum.select_witnesses(self._list_candidates(current, kept, present, now))
+        is_large_enough = quorum.count_hosts(members) >= self._count_min_hosts(state, current)
+        has_quorum = quorum.has_write_quorum(members, self._present_ids, ())
+        self.desired = members if members and is_large_enough and has_quorum else current
+
+    def change_sets(self, state: LogState, copied_ids: set[str]) -> LogState:
+        """Return `state` with the next step of a change. `copied_ids` have a current replica.
+
+        The sets of a transaction that is about to be released stay, so that no change delays it.
+        """
+        sets = state.witness_sets
+        if state.released == state.position or not quorum.may_release(state, self._present_ids):
+            sets = self.pinned_sets
+            current = sets[-1] if sets else ()
+            added = [item for item in self.desired if item not in current]
+            if self.desired != current and all(item.replica_id in copied_ids for item in added):
+                proposed = (*(members for members in sets if members != self.desired), self.desired)
+                if quorum.may_release(replace(state, witness_sets=proposed), self._present_ids):
+                    sets = proposed
+        member_ids = {item.replica_id for members in sets for item in members}
+        retired_ids = tuple(key for key in state.retired_ids if key in member_ids)
+        return replace(state, witness_sets=sets, retired_ids=retired_ids)
+
+    def list_needed_nodes(
+        self, state: LogState, confirmed: Mapping[str, Position]
+    ) -> frozenset[str]:
+        """Return the witnesses that must not be switched off. `confirmed` is by replica id.
+
+        A leaving or avoided one is needed until the `desired` set is the only one, and until as
+        many staying hosts as that has, up to two, have all that was written before its notice.
+        """
+        names = frozenset(item.name for item in (*quorum.list_witnesses(state), *self.desired))
+        roles = self._applied_roles
+        if roles is None or roles is not self.roles or state.witness_sets != (self.desired,):
+            return names
+        staying = [
+            item
+            for item in self.desired
+            if item.replica_id in self._present_ids and item.name not in roles.leaving
+        ]
+        current = [
+            item
+            for item in staying
+            if confirmed.get(item.replica_id, Position()) >= self._roles_position
+        ]
+        if quorum.count_hosts(current) < min(quorum.COPY_COUNT, quorum.count_hosts(staying)):
+            return names
+        return names - roles.avoided - roles.leaving
+
+    def _find_present(self, state: LogState, now: float) -> set[Witness]:
+        """Return the nodes that may be witnesses and can write, including the slow members."""
         usable = self._find_usable(state)
         self._failed_at = {
             item: self._failed_at.get(item, now)
             for item in (*quorum.list_witnesses(state), *self.desired)
             if item not in usable
         }
-        kept = [item for item in current if item.replica_id not in state.retired_ids]
-        needed_host_count = min(quorum.COPY_COUNT, quorum.count_hosts(current))
-        if self.roles is None and quorum.count_hosts(kept) >= needed_host_count:
-            self.desired = current
-            return
+        late_ids = {
+            peer.status.replica_id
+            for peer in self._peers.values()
+            if peer.is_late and peer.status.error is None
+        }
+        return usable.union(
+            item
+            for item in self._failed_at
+            if item.replica_id in late_ids and not self._has_failed(item, now)
+        )
+
+    def _list_candidates(
+        self, current: tuple[Witness, ...], kept: list[Witness], present: set[Witness], now: float
+    ) -> Iterable[WitnessCandidate]:
+        roles = self.roles or NodeRoles(frozenset())
         selected = {*kept, *(w for w in self.desired if w.name in self._peers and w not in current)}
-        avoided_names = self.roles.avoided if self.roles else frozenset()
-        usable_hosts = {item.host for item in usable if item.name not in avoided_names}
-        failed = selected - usable
+        departing_names = roles.avoided | roles.leaving
+        usable_hosts = {item.host for item in present if item.name not in departing_names}
+        failed = selected - present
         is_starting = now - self._started_at < self._grace_seconds
         if (len(failed) == 1 or is_starting) and len(usable_hosts) >= quorum.COPY_COUNT:
-            usable |= {item for item in failed if not self._has_failed(item, now)}
-        candidates = [
-            WitnessCandidate(
-                item,
-                Preference(2 * (item.name in avoided_names) + (item not in usable)),
-                rank=(item not in self.desired) + 2 * (item not in current),
-            )
-            for item in usable.union(kept)
-        ]
-        self.desired = quorum.select_witnesses(candidates) or current
+            present = present.union(item for item in failed if not self._has_failed(item, now))
+        for item in present.union(kept):
+            is_avoided = item.name in roles.avoided
+            rank = (item not in self.desired) + 2 * (item not in current)
+            if item in present:
+                preference = Preference(is_avoided + 2 * (item.name in roles.leaving))
+                yield WitnessCandidate(item, preference, rank)
+            elif not is_avoided:
+                yield WitnessCandidate(item, Preference.ABSENT, rank)
 
-    def change_sets(self, state: LogState, is_released: bool, copied_ids: set[str]) -> LogState:
-        """Return `state` with the next step of a change. `copied_ids` have a current replica."""
-        sets = state.witness_sets[-1:] if is_released else state.witness_sets
-        current = sets[-1] if sets else ()
-        added = [item for item in self.desired if item not in current]
-        if self.desired != current and all(item.replica_id in copied_ids for item in added):
-            sets = (*(members for members in sets if members != self.desired), self.desired)
-        member_ids = {item.replica_id for members in sets for item in members}
-        retired_ids = tuple(key for key in state.retired_ids if key in member_ids)
-        return replace(state, witness_sets=sets, retired_ids=retired_ids)
+    def _count_min_hosts(self, state: LogState, current: tuple[Witness, ...]) -> int:
+        """Return the number of hosts that the set after `current` needs."""
+        roles = self.roles or NodeRoles(frozenset())
+        drained_names = roles.drained | self.abandoned_names
+        hosts = {
+            roles.hosts.get(item.name, item.host)
+            for item in current
+            if not (item.name in drained_names and item.replica_id in state.retired_ids)
+        }
+        return min(quorum.COPY_COUNT, len(hosts))
 
     def _find_usable(self, state: LogState) -> set[Witness]:
         working = [peer for peer in self._peers.values() if peer.is_working]

@@ -17,7 +17,7 @@ from soapstone.controller.metadata.blobs import (
 from soapstone.controller.metadata.file_lists import Conditions, add_file_list, release_file_list
 from soapstone.controller.metadata.history import pack_block
 from soapstone.controller.metadata.layout import Term, get_archived_key
-from soapstone.controller.metadata.store import MetadataStore, Transaction
+from soapstone.controller.metadata.store import MAX_VALUE_BYTES, MetadataStore, Transaction
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.file_lists import MIN_SHARED_BYTES, find_file_list
 from soapstone.protocol.identity import hash_bytes
@@ -69,9 +69,9 @@ def _compact_specification(store: MetadataStore, record: JobRecord, conditions: 
     head, _, tail = encoded.partition(files)
     file_list = compress_value(msgspec.Raw(files))
     file_list_id = hash_bytes(file_list)
-    puts = {
-        prefix + SHARED_PART: compress_value(SharedSpecification(head, file_list_id, tail)),
-        reference_key: file_list_id.encode(),
-    }
+    shared = compress_value(SharedSpecification(head, file_list_id, tail))
+    if len(shared) > MAX_VALUE_BYTES:
+        return True
+    puts = {prefix + SHARED_PART: shared, reference_key: file_list_id.encode()}
     sharing = Transaction(conditions | {reference_key: None}, puts, deleted_keys=tuple(values))
     return add_file_list(store, sharing, file_list)

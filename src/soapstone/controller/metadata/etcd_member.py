@@ -19,10 +19,15 @@ from soapstone.spec.errors import InputError
 
 SLOW_REQUEST_SECONDS = 0.2
 _ABSENT_KEY = "absent"
+_PERMANENT_REFUSALS = ("too large", "larger than max", "too many operations", "duplicate key")
 
 
 class MemberError(Exception):
     """The member did not answer, or refused the request."""
+
+
+class TransactionRefusedError(MemberError):
+    """The member refuses the transaction itself, whenever it is sent."""
 
 
 class MissingRevisionError(MemberError):
@@ -132,6 +137,8 @@ class EtcdMember:
             message = _describe_error(error)
             if "larger than max" in message and "compare" not in request:
                 raise ResponseTooLargeError(message) from error
+            if "compare" in request and any(text in message for text in _PERMANENT_REFUSALS):
+                raise TransactionRefusedError(message) from error
             is_missing = "required revision" in message
             raise (MissingRevisionError if is_missing else MemberError)(message) from error
         finally:

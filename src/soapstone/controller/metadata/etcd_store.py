@@ -30,6 +30,7 @@ from soapstone.controller.metadata.etcd_member import (
     MissingRevisionError,
     RangeResult,
     ResponseTooLargeError,
+    TransactionRefusedError,
 )
 from soapstone.controller.metadata.etcd_space import SpaceReclaimer, disarm_alarm
 from soapstone.controller.metadata.store import (
@@ -38,6 +39,7 @@ from soapstone.controller.metadata.store import (
     Outcome,
     RolledBackError,
     Transaction,
+    WriteRefusedError,
 )
 from soapstone.controller.options import EtcdOptions
 from soapstone.spec.errors import InputError
@@ -126,10 +128,12 @@ class EtcdStore(ChecksummedStore):
 
     def _try_members(self, function: Callable[[EtcdMember], T]) -> T:
         failures = dict(self.corrupt_members)
-        for member in self._list_members():
+        for index, member in enumerate(self._list_members()):
             try:
                 return function(member)
             except MemberError as error:
+                if isinstance(error, TransactionRefusedError) and not index:  # Nor was it applied.
+                    raise WriteRefusedError(f"etcd refuses the write: {error}") from error
                 failures[member.endpoint] = str(error)
                 self._failed_at[member] = time.monotonic()
                 if "corrupt cluster" in str(error) and len(self.members) >= 3:

@@ -16,7 +16,7 @@ from string import digits
 
 from msgspec.msgpack import decode
 
-from soapstone.controller.metadata.store import MetadataStore, Transaction
+from soapstone.controller.metadata.store import MAX_VALUE_BYTES, MetadataStore, Transaction
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.encoding import compress_value, decompress_value
 
@@ -55,7 +55,8 @@ def pack_block(
 ) -> bool:
     """Pack the oldest unpacked rows if their block ends by `committed_step`; else return False.
 
-    If the job `has_ended`, the rows of its last, incomplete block are packed too.
+    If the job `has_ended`, the rows of its last, incomplete block are packed too. The rows of a
+    block that would exceed `MAX_VALUE_BYTES` stay as they are.
 
     Rows are immutable, and only those that are in the block are deleted. So the call needs no
     term, and may be repeated, applied late, or run by two controllers at once. The condition on
@@ -72,22 +73,24 @@ def pack_block(
     prefix = first_key.removesuffix(BLOCK_SUFFIX)[: None if is_packed else -BLOCK_DIGITS]
     next_block = int(prefix.rpartition("/")[2]) + 1
     conditions = {packed_key: packed, first_key: first_value}
+    advance = {packed_key: str(next_block).encode()}
     if is_packed:  # `packed_key` is corrupt, or another call has advanced it since it was read.
-        store.apply(Transaction(conditions, {packed_key: str(next_block).encode()}))
+        store.apply(Transaction(conditions, advance))
         return True
     if next_block * BLOCK_STEPS - 1 <= committed_step:
         entries = [entry for entry in entries if entry[0].startswith(prefix)]
-        puts = {packed_key: str(next_block).encode(), prefix + BLOCK_SUFFIX: _encode_block(entries)}
-        if len(_decode_entries(entries)) == BLOCK_STEPS:
+        puts = advance | {prefix + BLOCK_SUFFIX: (block := _encode_block(entries))}
+        if len(block) > MAX_VALUE_BYTES:
+            store.apply(Transaction(conditions, advance))
+        elif len(_decode_entries(entries)) == BLOCK_STEPS:
             store.apply(Transaction(conditions, puts, tuple(prefix + digit for digit in digits)))
         else:
             store.apply(_build_replacement(conditions, entries, puts))
         return True
     last_key = get_row_key(job_id, committed_step)
     entries = [entry for entry in entries if entry[0] <= last_key + BLOCK_SUFFIX]
-    if has_ended and len(entries) > 1:
-        puts = {last_key + BLOCK_SUFFIX: _encode_block(entries)}
-        store.apply(_build_replacement(conditions, entries, puts))
+    if has_ended and len(entries) > 1 and len(block := _encode_block(entries)) <= MAX_VALUE_BYTES:
+        store.apply(_build_replacement(conditions, entries, {last_key + BLOCK_SUFFIX: block}))
     return False
 
 

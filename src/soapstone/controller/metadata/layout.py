@@ -24,6 +24,7 @@ from itertools import count
 
 import msgspec
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from soapstone.controller.environment import RecordWrite
 from soapstone.controller.metadata.blobs import get_blob_prefix, read_blobs, split_blob
@@ -36,15 +37,16 @@ from soapstone.controller.metadata.store import (
     MetadataStore,
     Transaction,
 )
-from soapstone.controller.metadata.values import decode_stored, encode_stored
+from soapstone.controller.metadata.values import decode_stored, encode_bounded, encode_stored
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.specification_blobs import BlobTable, split_segments
 from soapstone.protocol.versions import METADATA_VERSION
 from soapstone.spec.cluster import Node
 
 PAGE_SIZE = 256
+_BLOCKED_PREFIX = b"blocked"
 
 
 def get_archived_key(job_id: str) -> str:
@@ -71,6 +73,11 @@ class Leadership(msgspec.Struct, frozen=True):
 
     term: Term | None
     pulse: bytes | None
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether the active controller cannot release writes, for a cause of its own."""
+        return self.pulse is not None and self.pulse.startswith(_BLOCKED_PREFIX)
 
 
 class Metadata:
@@ -107,12 +114,14 @@ class Metadata:
             "term": encode(observed.term) if observed.term else None,
             "pulse": observed.pulse,
         }
-        outcome = self.store.apply(Transaction(conditions, {"term": encode(term)}))
+        puts = {"term": encode(term)} | ({"pulse": b""} if observed.is_blocked else {})
+        outcome = self.store.apply(Transaction(conditions, puts))
         return term if outcome.is_applied or outcome.values["term"] == encode(term) else None
 
-    def write_pulse(self, term: Term) -> None:
-        """Show the standby controllers that `term` continues."""
-        self.apply_in_term(term, {"pulse": encode((term.number, next(self._pulse_counts)))})
+    def write_pulse(self, term: Term, is_blocked: bool = False) -> None:
+        """Show the standby controllers that `term` continues, and whether it `is_blocked`."""
+        pulse = encode((term.number, next(self._pulse_counts)))
+        self.apply_in_term(term, {"pulse": _BLOCKED_PREFIX + pulse if is_blocked else pulse})
 
     def write_nodes(self, term: Term, nodes: Sequence[Node]) -> None:
         """Store the profiles of `nodes`."""
@@ -136,7 +145,7 @@ class Metadata:
 
     def write_registry(self, term: Term, registry: Registry) -> None:
         """Replace the registry that was last loaded or written. It settles like `write_record`."""
-        value = encode_stored(registry)
+        value = encode_bounded(registry)
         conditions = {"term": encode(term), "registry": self._stored_registry}
         outcome = self.store.apply(Transaction(conditions, {"registry": value}))
         if not outcome.is_applied and outcome.values["registry"] != value:
@@ -166,7 +175,7 @@ class Metadata:
                 self.store.apply(Transaction(conditions, puts))
             if segments:
                 self.file_lists.add_reference(conditions, job_id, blob_id, segments.file_list)
-        puts = {key: encode_stored(record)}
+        puts = {key: encode_bounded(record)}
         if record.is_deleted or (expected and expected.specification_id != record.specification_id):
             puts |= self.file_lists.build_release_puts(job_id, record.sequence)
         if record.is_deleted:
@@ -184,6 +193,16 @@ class Metadata:
             prefixes = tuple(deleted_prefixes[start : start + MAX_OPERATIONS])
             self.store.apply(Transaction({key: puts[key]}, deleted_prefixes=prefixes))
 
+    def fail_job(self, term: Term, write: RecordWrite, reason: str) -> None:
+        """Store the failure of the job of the refused `write` instead, unless it has ended."""
+        if (record := write.expected) is not None and record.state not in FINAL_STATES:
+            reason = f"the controller cannot store this job: {reason}"
+            failed = replace(record, sequence=record.sequence + 1, state="failed", reason=reason)
+            key = f"jobs/{record.job_id}"
+            puts = {key: encode_stored(failed)}
+            stored = self._encode_record(record)
+            self.store.apply(Transaction({"term": encode(term), key: stored}, puts))
+
     def replace_records(self, term: Term, writes: Sequence[RecordWrite]) -> None:
         """Apply `writes`, which change only existing records, in few transactions.
 
@@ -195,7 +214,7 @@ class Metadata:
             assert write.expected is not None
             key = f"jobs/{write.record.job_id}"
             conditions[key] = self._encode_record(write.expected)
-            puts[key] = encode_stored(write.record)
+            puts[key] = encode_bounded(write.record)
         byte_count = sum(len(value or b"") for value in (*conditions.values(), *puts.values()))
         if len(writes) > 1 and (byte_count > MAX_VALUE_BYTES or len(conditions) > MAX_OPERATIONS):
             self.replace_records(term, writes[: len(writes) // 2])

@@ -10,6 +10,8 @@ from soapstone.spec.errors import SoapstoneError
 MAX_OPERATIONS = 124
 """etcd allows 128, and the log adds its own to each transaction."""
 MAX_VALUE_BYTES = 512 * 1024
+MAX_TRANSACTION_BYTES = (1536 - 32) * 1024
+"""etcd allows 1.5 MiB, and the log adds its head twice."""
 
 
 class MetadataUnavailableError(SoapstoneError):
@@ -18,6 +20,10 @@ class MetadataUnavailableError(SoapstoneError):
 
 class TooFewWitnessesError(MetadataUnavailableError):
     """The log cannot release a transaction until witnesses return."""
+
+
+class WriteRefusedError(SoapstoneError):
+    """The transaction has changed nothing, and no repetition can succeed: it exceeds a limit."""
 
 
 class DeposedError(SoapstoneError):

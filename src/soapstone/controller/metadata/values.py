@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from msgspec.msgpack import decode, encode
 
+from soapstone.controller.metadata.store import MAX_TRANSACTION_BYTES, WriteRefusedError
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
@@ -16,6 +17,7 @@ from soapstone.protocol.registry import Registry
 T = TypeVar("T", JobRecord, Registry)
 
 MAX_UNCOMPRESSED_BYTES = 128 << 10
+MAX_STORED_BYTES = MAX_TRANSACTION_BYTES // 2 - (8 << 10)
 _ZLIB_HEADER = b"\x78"  # No MessagePack map starts with it.
 
 
@@ -23,6 +25,15 @@ def encode_stored(value: JobRecord | Registry) -> bytes:
     """Return the bytes to store for `value`."""
     data = encode(value)
     return data if len(data) <= MAX_UNCOMPRESSED_BYTES else zlib.compress(data, level=1)
+
+
+def encode_bounded(value: JobRecord | Registry) -> bytes:
+    """Like `encode_stored`, but refuse a `value` that no later transaction could replace."""
+    if len(data := encode_stored(value)) > MAX_STORED_BYTES:
+        raise WriteRefusedError(
+            f"its {type(value).__name__} has {len(data)} bytes, and the limit is {MAX_STORED_BYTES}"
+        )
+    return data
 
 
 def decode_stored(data: bytes, value_type: type[T]) -> T:

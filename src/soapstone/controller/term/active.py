@@ -29,7 +29,7 @@ from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.blobs import read_file_list
 from soapstone.controller.metadata.history import read_rows
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
-from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
+from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction, WriteRefusedError
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.options import ControllerOptions
@@ -376,7 +376,7 @@ class ActiveController:
         key = (membership.version, membership.drained, membership.drained_by_operator)
         if key != self._roles_key:
             self._roles_key = key
-            self._log.call_soon(self._log.log.update_nodes, describe_roles(membership))
+            self._log.update_nodes(describe_roles(membership))
         membership.needed_witnesses = self._log.needed_nodes
         if membership.log_problem != self._log.status.problem:
             membership.log_problem = self._log.status.problem
@@ -386,7 +386,11 @@ class ActiveController:
         job_id = write.record.job_id
         if block_ids := self._list_new_block_ids(write):
             await self._repeat_call(self.attachments.retain_blocks, job_id, block_ids)
-        await self._threads.repeat_call(kind, self.metadata.write_record, self._term, write)
+        try:
+            await self._threads.repeat_call(kind, self.metadata.write_record, self._term, write)
+        except WriteRefusedError as error:  # The next term drops what has built on that write.
+            await self._repeat_call(self.metadata.fail_job, self._term, write, str(error))
+            raise
         if write.record.is_deleted:
             await self._repeat_call(self.attachments.release_blocks, job_id)
         self._handle_written(write)
@@ -404,11 +408,16 @@ class ActiveController:
         while True:
             writes = [await queue.get()]
             writes += [queue.get_nowait() for _ in range(min(queue.qsize(), MAX_OPERATIONS - 2))]
-            await self._threads.repeat_call(
-                CallKind.BATCH, self.metadata.replace_records, self._term, writes
-            )
-            for write in writes:
-                self._handle_written(write)
+            try:
+                await self._threads.repeat_call(
+                    CallKind.BATCH, self.metadata.replace_records, self._term, writes
+                )
+            except WriteRefusedError:
+                for write in writes:
+                    await self._settle_write(CallKind.BATCH, write)
+            else:
+                for write in writes:
+                    self._handle_written(write)
 
     def _handle_written(self, write: RecordWrite) -> None:
         record = write.record

@@ -4,16 +4,21 @@ import asyncio
 import logging
 import time
 from collections.abc import Coroutine, Iterable
+from contextlib import suppress
 from typing import Any
 
 from soapstone.controller.log.service import LogService
 from soapstone.controller.log.sessions import WitnessSessions
 from soapstone.controller.log.state_file import StateFile
 from soapstone.controller.log.stored_log import read_head
-from soapstone.controller.log.takeover import Evidence
+from soapstone.controller.log.takeover import Evidence, has_enough_witnesses
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
 from soapstone.controller.metadata.layout import Leadership, Metadata, Term
-from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
+from soapstone.controller.metadata.store import (
+    DeposedError,
+    MetadataUnavailableError,
+    WriteRefusedError,
+)
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
@@ -96,7 +101,7 @@ class Controller:
             try:
                 await self._prepare_store()
                 await self._serve_term(await self._stand_by())
-            except (DeposedError, MetadataUnavailableError) as error:
+            except (DeposedError, MetadataUnavailableError, WriteRefusedError) as error:
                 logger.warning("standing by: %s", error)
                 self.standby_reason = f"{STANDBY_REASON}: {error}"
             await asyncio.sleep(self.options.timeouts.heartbeat_seconds)
@@ -126,10 +131,13 @@ class Controller:
             prefetch.cancel()
 
     async def _win_election(self) -> Term:
-        """Take over once the pulse has stopped, or at once from this controller's own last term."""
+        """Take over once the pulse has stopped, or at once from this controller's own last term.
+
+        The pulse of a blocked controller does not count while this one could release writes.
+        """
         timeouts = self.options.timeouts
         observed: Leadership | None = None
-        changed_at = 0.0
+        renewed_at = 0.0
         while True:
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
             self.standby_reason = STANDBY_REASON
@@ -137,21 +145,30 @@ class Controller:
             has_changed = leadership != observed
             if has_changed:
                 self._has_seen_active |= observed is not None
+                is_same_term = observed is not None and observed.term == leadership.term
+                if not (is_same_term and leadership.is_blocked and await self._has_witnesses()):
+                    renewed_at = time.monotonic()
                 observed = leadership
-                changed_at = time.monotonic()
-            is_silent = time.monotonic() - changed_at > timeouts.silence_seconds
+            is_silent = time.monotonic() - renewed_at > timeouts.silence_seconds
             if self._is_vacant(leadership.term) or is_silent or self.options.etcd is None:
                 await self._prepare_store()
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
                 if term is not None:
                     return term
             elif has_changed:
-                await asyncio.to_thread(self._record_state)
+                await asyncio.to_thread(self._record_state, is_same_term)
             await asyncio.sleep(timeouts.heartbeat_seconds / 2)
 
-    def _record_state(self) -> None:
-        if (head := read_head(self.store)).fault is None:
-            self._state_file.record_state(head.state)
+    async def _has_witnesses(self) -> bool:
+        """Return whether this controller has sessions with enough witnesses to serve."""
+        head = await asyncio.to_thread(read_head, self.store)
+        return has_enough_witnesses(head, self.sessions.hellos.values())
+
+    def _record_state(self, has_pulse: bool) -> None:
+        head = read_head(self.store)
+        if head.fault is None and (state := head.state):
+            is_serving = state.released.epoch == state.position.epoch
+            self._state_file.record_state(state, is_latest=has_pulse and is_serving)
 
     def _is_vacant(self, term: Term | None) -> bool:
         """Return whether `term` is this process's, or that of its predecessor in the directory.
@@ -171,9 +188,10 @@ class Controller:
         evidence = Evidence(
             self._state_file.state,
             self.store.mark.cluster_id,
-            options.has_stored_replicas if options.is_embedded else None,
+            options.has_stored_replicas,
             has_lost_keys=not self.store.lost_keys <= {"pulse", "term", *self._restored_keys},
             promised_epoch=max((h.status.promised_epoch for h in hellos), default=0),
+            wait_seconds=self._state_file.get_wait_seconds(options.timeouts),
         )
         arguments = (self.store, term, options, evidence, self._state_file)
         log = await asyncio.to_thread(LogService, *arguments)
@@ -217,7 +235,9 @@ class Controller:
             started_at = time.monotonic()
             try:
                 async with asyncio.timeout(timeout_seconds):
-                    await threads.repeat_call(CallKind.HEARTBEAT, self._metadata.write_pulse, term)
+                    is_blocked = await self._is_blocked(log)
+                    write_pulse = self._metadata.write_pulse
+                    await threads.repeat_call(CallKind.HEARTBEAT, write_pulse, term, is_blocked)
             except TimeoutError:
                 raise DeposedError("the metadata store is unreachable") from None
             log.call_soon(log.log.record_pulse, started_at)
@@ -227,6 +247,14 @@ class Controller:
             if options.is_embedded and len(self.sessions.hellos) >= options.expected_node_count > 0:
                 names = {item.name for item in log.status.witnesses}  # No other nodes exist.
                 self.give_up_nodes(names - self.sessions.hellos.keys())
+
+    async def _is_blocked(self, log: LogService) -> bool:
+        """Return whether `log` releases nothing, for a cause that a standby may not share."""
+        if time.monotonic() - log.advanced_at > self.options.timeouts.stall_seconds:
+            return True
+        with suppress(MetadataUnavailableError):
+            return log.status.problem is not None and not await self._has_witnesses()
+        return False
 
 
 async def _run_until_failure(*coroutines: Coroutine[Any, Any, None]) -> None:
