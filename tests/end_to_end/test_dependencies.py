@@ -37,7 +37,8 @@ def write_tokenized_job(directory):
     tokenizer_path.mkdir()
     tokenizer.save(str(tokenizer_path / "tokenizer.json"))
     (tokenizer_path / "tokenizer_config.json").write_text(json.dumps({"eos_token": "<eos>"}))
-    (tokenizer_path / "chat_template.jinja").write_text("{{ messages | join(' ', 'content') }}")
+    template = "{{ messages | join(' ', 'content') }}{{ eos_token }}"
+    (tokenizer_path / "chat_template.jinja").write_text(template)
     chats = pyarrow.Table.from_pylist([{"prompt": "same", "completion": "bits bits"}] * 500)
     pyarrow.parquet.write_table(chats, directory / "chats.parquet")
     arguments = ("--tokenizer", tokenizer_path, "--output", directory / "text.bin")

@@ -26,9 +26,7 @@ REASONING = """\
     {% if message.role == 'assistant' and loop.last %}
 <think>{{ parts[0].removeprefix('<think>') if parts | length > 1 }}</think>
     {% endif %}
-    {% generation %}
 {{ parts[-1] }}{{ message.tool_calls | tojson if 'tool_calls' in message }}<|end|>
-    {% endgeneration %}
 {% endfor %}
 {% if add_generation_prompt %}
 <|turn|>assistant

@@ -18,11 +18,9 @@ class ChatEncoder:
     def __init__(self, tokenizer: Any) -> None:
         tokenizer.post_processor = None
         self._tokenizer = tokenizer
-        added_tokens = tokenizer.get_added_tokens_decoder()
-        self._special_ids = {token_id for token_id, token in added_tokens.items() if token.special}
 
     def encode_chats(self, chats: Sequence[TextPiece]) -> list[MaskedTokens]:
-        """Return the ids of each chat, and whether each is in a reply or ends one."""
+        """Return the ids of each chat, and whether each overlaps a target span."""
         texts = [chat.text for chat in chats]
         encodings = self._tokenizer.encode_batch(texts, add_special_tokens=False)
         return list(map(self._mark_replies, chats, encodings))
@@ -34,18 +32,5 @@ class ChatEncoder:
         for start, stop in chat.target_spans:
             first_index = bisect_right(offsets, start, key=lambda pair: pair[1])
             stop_index = bisect_left(offsets, stop, key=lambda pair: pair[0])
-            if stop_index <= first_index or ids[stop_index - 1] not in self._special_ids:
-                stop_index = self._find_end_of_turn(chat.text, ids, offsets, stop_index)
             mask[first_index:stop_index] = True
         return np.array(ids, np.int32), mask
-
-    def _find_end_of_turn(
-        self, text: str, ids: list[int], offsets: list[tuple[int, int]], start_index: int
-    ) -> int:
-        """Return the index after the next token if it is special. White space is skipped."""
-        for index in range(start_index, len(ids)):
-            if ids[index] in self._special_ids:
-                return index + 1
-            if text[slice(*offsets[index])].strip():
-                break
-        return start_index

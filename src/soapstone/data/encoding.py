@@ -26,6 +26,7 @@ class EncodedBatch(NamedTuple):
     sequences: Sequences
     skip_reasons: list[str]
     position: CorpusPosition
+    first_warning: str | None
 
 
 class _Batch(NamedTuple):
@@ -94,7 +95,8 @@ def _encode_batch(
         pieces += parsed.pieces
         skip_reasons += parsed.invalid_reasons
     encode_pieces = _encode_chats if options.is_chat else _encode_documents
-    return EncodedBatch(encode_pieces(pieces, encoder), skip_reasons, batch.position)
+    warning = next((piece.warning for piece in pieces if piece.warning), None)
+    return EncodedBatch(encode_pieces(pieces, encoder), skip_reasons, batch.position, warning)
 
 
 def _encode_chats(chats: list[TextPiece], encoder: TextEncoder) -> Sequences:

@@ -85,6 +85,9 @@ def convert_records(
         except InvalidRecordError as error:
             parsed.invalid_reasons.append(f"{location_prefix} {number} {error}")
         else:
+            if piece.warning:
+                warning = f"{location_prefix} {number} {piece.warning}"
+                piece = msgspec.structs.replace(piece, warning=warning)
             parsed.pieces.extend([piece] if piece.text else [])
     return parsed
 

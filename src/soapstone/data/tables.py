@@ -1,7 +1,8 @@
 """Stream the rows of Parquet and Arrow inputs, in blocks of bounded size."""
 
-from collections.abc import Iterator, Sequence
-from functools import partial
+import json
+from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache, partial
 from typing import Any
 
 from soapstone.data.input_stream import OpenInput
@@ -25,10 +26,11 @@ def read_table(source: OpenInput, is_parquet: bool, keys: Sequence[str]) -> Iter
     row_number = 1
     try:
         for batch in (_read_parquet if is_parquet else _read_arrow)(source, keys):
+            decode_row = partial(_decode_row, batch.schema)
             for start in range(0, batch.num_rows, _BLOCK_ROW_COUNT):
                 rows = batch.slice(start, _BLOCK_ROW_COUNT)
                 records = list(enumerate(_list_records(rows), row_number))
-                parse = partial(convert_records, records, _check_record, f"{source.url}, row")
+                parse = partial(convert_records, records, decode_row, f"{source.url}, row")
                 yield TextBlock(rows.nbytes, parse)
                 row_number += rows.num_rows
     except (pyarrow.ArrowException, OSError) as error:
@@ -88,7 +90,44 @@ def _list_records(rows: Any) -> list[Record | None]:
         return [record for n in range(rows.num_rows) for record in _list_records(rows.slice(n, 1))]
 
 
-def _check_record(record: Record | None) -> Record:
-    if record is None:
+def _decode_row(schema: Any, row: Record | None) -> Record:
+    """Return the record that `row` would be in JSON Lines."""
+    if row is None:
         raise InvalidRecordError("is not UTF-8 text")
-    return record
+    try:
+        return {key: decode(row[key]) for key, decode in _build_decoders(schema).items()}
+    except (ValueError, RecursionError) as error:
+        raise InvalidRecordError(f"has a value of the type JSON that is invalid: {error}") from None
+
+
+_Decoder = Callable[[Any], Any]
+
+
+@lru_cache(maxsize=1)
+def _build_decoders(schema: Any) -> dict[str, _Decoder]:
+    return {field.name: _build_decoder(field) for field in schema}
+
+
+def _build_decoder(field: Any) -> _Decoder:
+    """Return the function that converts a value of the Arrow `field` to plain JSON values.
+
+    A struct has the fields of all rows, so a null field is an absent key.
+    """
+    from pyarrow import types
+
+    kind = field.type
+    extension_name = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
+    if getattr(kind, "extension_name", extension_name) == "arrow.json":
+        return lambda value: None if value is None else json.loads(value)
+    if types.is_struct(kind):
+        decoders = {item.name: _build_decoder(item) for item in kind}
+        return lambda value: (
+            value and {key: decoders[key](item) for key, item in value.items() if item is not None}
+        )
+    if types.is_map(kind):
+        decode = _build_decoder(kind.item_field)
+        return lambda value: None if value is None else {key: decode(item) for key, item in value}
+    if hasattr(kind, "value_field"):
+        decode = _build_decoder(kind.value_field)
+        return lambda value: value and list(map(decode, value))
+    return lambda value: value

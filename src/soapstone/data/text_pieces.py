@@ -34,6 +34,8 @@ class TextPiece(msgspec.Struct, frozen=True):
     ends_document: bool
     # In a chat, the (start, stop) characters of each reply of the assistant.
     target_spans: tuple[tuple[int, int], ...] = ()
+    # What the document lacks of its record, as the end of a sentence about that record.
+    warning: str | None = None
 
     @property
     def starts_document(self) -> bool:

@@ -41,6 +41,8 @@ from soapstone.spec.errors import DataChangedError, InputError, refuse_unwritabl
 DEFAULT_SHARD_TOKENS = 1 << 30
 
 _DEFAULT_TEXT_KEY = "text"
+# A run does not continue from a checkpoint whose chats were converted by other rules.
+_CHAT_VERSION = 2
 _CHECKPOINT_SECONDS = 10.0
 _SHARD_DIRECTORY_NAME = "shards"
 
@@ -124,7 +126,8 @@ def tokenize_files(
         corpus = Corpus(urls)
         encoder = load_encoder(tokenizer, adds_bos, hub_id)
         token_limit = (shard_tokens or DEFAULT_SHARD_TOKENS) if is_directory else math.inf
-        settings = repr((encoder.fingerprint, text_format, text_key, is_chat, token_limit))
+        chat_version = is_chat and _CHAT_VERSION
+        settings = repr((encoder.fingerprint, text_format, text_key, chat_version, token_limit))
         stack.enter_context(refuse_unwritable("output", output))
         staging = stack.enter_context(open_staging(output))
         progress = _load_progress(staging, settings, corpus, skips_invalid)
@@ -211,15 +214,21 @@ def _write_corpus(
     if options.is_chat:
         from soapstone.data.chat import ChatConverter
 
-        converter = ChatConverter(encoder.files, encoder.special_tokens, progress.started_at)
+        converter = ChatConverter(
+            encoder.files, encoder.special_tokens, encoder.added_tokens, progress.started_at
+        )
     progress.shards = writer.shards
     batches = encode_corpus(corpus, progress.position, encoder, converter, options, staging)
     stored_at = time.monotonic()
+    has_warned = False
     with closing(batches):
         for batch in batches:
             writer.write_sequences(batch.sequences)
             if batch.skip_reasons and not progress.skipped_count:
                 warn_user(f"the first skipped document: {batch.skip_reasons[0]}")
+            if batch.first_warning and not has_warned:
+                warn_user(f"{batch.first_warning}; later documents are not reported")
+                has_warned = True
             progress.add_batch(batch)
             if time.monotonic() - stored_at >= _CHECKPOINT_SECONDS:
                 _store_progress(staging, progress, corpus, writer)

@@ -48,7 +48,7 @@ class TextEncoder(NamedTuple):
     """Encoding adds no special tokens. `start_ids` and `end_ids` enclose each document.
 
     `encode_text` starts no thread, so a process may fork after it. `pipeline` is serialized, and
-    `files` and `special_tokens` are what a chat template needs.
+    `files`, `special_tokens` and `added_tokens` are what a chat template needs.
     """
 
     encode_texts: Callable[[Sequence[str]], list[NDArray[np.integer]]]
@@ -61,6 +61,7 @@ class TextEncoder(NamedTuple):
     pipeline: str
     files: Files
     special_tokens: dict[str, Any]
+    added_tokens: list[str]
 
     @property
     def dtype(self) -> str:
@@ -183,6 +184,7 @@ def load_encoder(
             pipeline=BYTES_TOKENIZER,
             files={},
             special_tokens={},
+            added_tokens=[],
         )
     files = read_tokenizer_files(directory)
     if not any(name in files for name in _VOCABULARY_FILES):
@@ -226,6 +228,7 @@ def load_encoder(
         loaded.pipeline,
         files,
         loaded.special_tokens,
+        [token.content for token in tokenizer.get_added_tokens_decoder().values()],
     )
 
 

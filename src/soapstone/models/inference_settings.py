@@ -5,8 +5,6 @@ from contextlib import suppress
 from datetime import datetime
 from typing import Any
 
-from soapstone.data.chat_tokens import ChatEncoder
-from soapstone.data.records import InvalidRecordError
 from soapstone.data.tokenizer import find_special_token_ids
 from soapstone.data.tokenizer_files import PIPELINE_NAME, SETTINGS_NAME, Files
 from soapstone.models.attachments import find_generation_config
@@ -57,7 +55,7 @@ def build_generation_config(
 
 
 def find_end_of_turn_id(files: Files) -> int | None:
-    """Return the special token with which the chat template of `files` ends a reply, if any."""
+    """Return the added token with which the chat template of `files` ends a reply, if any."""
     from tokenizers import Tokenizer
 
     from soapstone.data.chat import ChatConverter
@@ -68,14 +66,15 @@ def find_end_of_turn_id(files: Files) -> int | None:
     special_tokens = {
         key.removesuffix("_id"): tokenizer.id_to_token(n) for key, n in ids.items() if n is not None
     }
+    added_ids = {token.content: n for n, token in tokenizer.get_added_tokens_decoder().items()}
     try:
-        converter = ChatConverter(files, special_tokens, datetime.now())
-        chat = converter.convert_record({"prompt": "question", "completion": "reply"})
-    except (InputError, InvalidRecordError):
+        converter = ChatConverter(files, special_tokens, list(added_ids), datetime.now())
+    except InputError:
         return None
-    ((tokens, mask),) = ChatEncoder(tokenizer).encode_chats([chat])
-    last_id = int(tokens[mask][-1]) if mask.any() else None
-    return last_id if last_id in tokenizer.get_added_tokens_decoder() else None
+    # A template may end the last reply with EOS, which stops generation anyway.
+    terminators = converter.syntaxes["default"].terminators
+    end_ids = [added_ids[text] for text in terminators if text in added_ids]
+    return min(end_ids, key=lambda token_id: token_id == ids[_EOS_KEY], default=None)
 
 
 def extend_config_length(config: dict[str, Any], sequence_length: int) -> dict[str, Any]:
