@@ -87,6 +87,8 @@ def run_rebuild(
             print(f"{reference}: step {result.last_step} is stored again")
         else:
             print(f"{job_id}: {status.state} at step {status.step}/{status.last_step}")
+            if (current := status.recomputation) and current.backup_error:
+                _report(f"starting from step {current.step}, since {current.backup_error}")
 
 
 def run_unquarantine(

@@ -1,23 +1,24 @@
 """Back up the job of `train` periodically, so that it can move to other Slurm machines.
 
 A save is an ordinary backup. After a move to other machines, a rebuild loads the newest one.
+Kept steps are saved in order, before any later save, so that rebuild restores the unsaved ones.
 """
 
 import shutil
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from soapstone.client import Client, ClusterUnavailableError
-from soapstone.controller.job.loss_spikes import RECENT_PREFIX
-from soapstone.controller.replication.retention import BACKUP_PREFIX
+from soapstone.controller.job.loss_spikes import RECENT_PREFIX, SPIKE_PREFIX
+from soapstone.controller.replication.retention import BACKUP_PREFIX, KEPT_PREFIX
 from soapstone.data.urls import get_absolute_url
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.follow import JobFollower
-from soapstone.protocol.api import JobStatus
-from soapstone.spec.checkpoint_steps import get_backup_interval
+from soapstone.protocol.api import BackupList, JobStatus
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
@@ -32,7 +33,7 @@ Report = Callable[[str], object]
 
 def add_save_directory(directory: OutputDirectory, job: Job) -> Job:
     """Return `job` with `directory`'s saves as its `backup_url`, unless it has one."""
-    url = get_absolute_url(str(directory.saves_path))
+    url = _get_save_url(directory)
     if (job.checkpoint.backup_url or "").rstrip("/") == url:
         raise InputError(
             f"checkpoint.backup_url = {url!r}: `train` deletes old saves there; remove the key, "
@@ -43,10 +44,11 @@ def add_save_directory(directory: OutputDirectory, job: Job) -> Job:
 
 
 class Saves:
-    """Saves the first new step, and then one every `interval_seconds`.
+    """Saves each kept step, the first new step, and then one every `interval_seconds`.
 
-    `longest_seconds` is the duration of the slowest save. Those in `directory` are deleted once
-    they are neither among the newest nor of a kept step.
+    `longest_seconds` is the duration of the slowest save, and `pending_count` saves are under way
+    or waiting. Those in `directory` are deleted once they are neither among the newest nor of a
+    pinned step.
     """
 
     def __init__(
@@ -58,15 +60,19 @@ class Saves:
         interval_seconds: float,
     ) -> None:
         self.longest_seconds = 0.0
+        self.pending_count = 0
         self._client = client
         self._job_id = status.job_id
         self._path = directory.saves_path / status.job_id
-        self._backup_interval = get_backup_interval(job)
+        self._is_destination = job.checkpoint.backup_url == _get_save_url(directory)
         self._interval_seconds = interval_seconds
         self._requested_step = status.step
         self._saved_step: int | None = None
         self._rebuilt_step: int | None = None
-        self._requested_at: float | None = None
+        self._reported_error: str | None = None
+        self._is_periodic_save_pending = False
+        self._pending_since: tuple[int, float] | None = None
+        self._handled_state: object = None
         self._due_at = 0.0
 
     def rebuild_finished_job(self, report: Report) -> None:
@@ -81,10 +87,17 @@ class Saves:
     def try_rebuild(self, status: JobStatus, report: Report) -> bool:
         """Begin a rebuild if no connected node has a part of the committed step.
 
-        A rebuild that has failed is not repeated, so the job's pause times out.
+        A rebuild passes over unusable saves by itself. If it fails nonetheless, it is not repeated,
+        so the job's pause times out.
         """
         is_waiting = status.state in ("paused", "finished") and not status.is_held
-        if status.copy_count != 0 or not is_waiting or self._rebuilt_step == status.step:
+        if status.copy_count != 0 or not is_waiting:
+            return False
+        if self._rebuilt_step == status.step:
+            error = status.recomputation.error if status.recomputation else None
+            if error not in (None, self._reported_error):
+                self._reported_error = error
+                report(f"`rebuild` has failed: {error}")
             return False
         try:
             rebuild = self._client.rebuild_job(self._job_id).recomputation
@@ -102,16 +115,40 @@ class Saves:
         return rebuild is not None
 
     def advance(self, status: JobStatus, report: Report) -> None:
-        """Begin or complete a periodic save."""
-        if status.pending_backup_step is not None:
-            self._abandon_lost_backup(status)
-        elif self._requested_at is not None:
-            self._complete_save(status, report)
-        elif status.step > self._requested_step and time.monotonic() >= self._due_at:
-            self._request_save()
+        """Request the saves that are due, and delete the old ones that new ones have replaced."""
+        self._measure_save(status)
+        self._abandon_lost_backup(status)
+        is_due = status.step > self._requested_step and time.monotonic() >= self._due_at
+        is_due &= status.pending_backup_step is None
+        state = (
+            status.step,
+            status.pending_backup_step,
+            status.are_copies_counted,
+            status.kept_copy_counts,
+        )
+        if state == self._handled_state and not is_due:
+            return
+        backups = self._client.list_backups(self._job_id)
+        pending_steps = _list_pending_steps(backups)
+        if self._is_periodic_save_pending and self._requested_step not in pending_steps:
+            self._is_periodic_save_pending = False
+            self._report_save(self._requested_step, backups, report)
+        for step in self._list_unsaved_steps(_list_kept_steps(backups), status, backups):
+            if step not in pending_steps and not _is_reported_lost(step, status):
+                with suppress(InputError):  # A newer kept step may have replaced it.
+                    self._client.back_up_step(self._job_id, step)
+                    pending_steps.add(step)
+        if is_due and not pending_steps:
+            self._request_periodic_save()
+        self.pending_count = len(pending_steps)
+        self._prune_saves(status, backups)
+        self._handled_state = state
 
     def save_all_steps(self, follower: JobFollower, report: Report, timeout_seconds: float) -> bool:
-        """Pause the job, and save its committed and kept steps. Return whether all are saved."""
+        """Pause the job, and save its committed and kept steps.
+
+        Return whether the stores may be deleted. A verification of suspect steps still needs them.
+        """
         deadline = time.monotonic() + timeout_seconds
         status = self._poll_status(follower)
         if not status.is_final:
@@ -119,25 +156,36 @@ class Saves:
             status = self._poll_status(follower)
         if status.step == status.start_step or status.copy_count == 0 or _is_recomputing(status):
             return False
-        steps = self._list_unsaved_steps(status)
-        for step in steps:
-            self._client.back_up_step(self._job_id, step)
+        requested_steps: set[int] = set()
         worked_at = time.monotonic()
-        while (status := self._poll_status(follower)).pending_backup_step is not None:
+        while True:
+            backups = self._client.list_backups(self._job_id)
+            self._report_save(status.step, backups, report)
+            pending_steps = _list_pending_steps(backups)
+            unsaved_steps = self._list_unsaved_steps(_order_final_saves(backups), status, backups)
+            steps = [
+                step
+                for step in unsaved_steps
+                if step in pending_steps
+                or not (step in requested_steps or _is_reported_lost(step, status))
+            ]
+            if steps and steps[0] not in requested_steps:
+                self._client.back_up_step(self._job_id, steps[0], is_urgent=True)
+                requested_steps.add(steps[0])
+            has_work = bool(steps or pending_steps)
             now = time.monotonic()
-            worked_at = now if status.backup_error is None else worked_at
-            if now > min(deadline, worked_at + ERROR_TIMEOUT_SECONDS):
+            worked_at = now if has_work and status.backup_error is None else worked_at
+            is_done = status.are_copies_counted and not has_work
+            if is_done or now > min(deadline, worked_at + ERROR_TIMEOUT_SECONDS):
                 break
             self._abandon_lost_backup(status)
             time.sleep(POLL_SECONDS)
-        unsaved_steps = set(status.missing_backup_steps)
-        if status.pending_backup_step is not None or status.step in unsaved_steps:
-            report(f"step {status.step} is not saved, and stays on this allocation's machines")
-            return False
-        if status.step != self._saved_step:
-            report(f"saved step {status.step}")
-        self._prune_saves()
-        return unsaved_steps.isdisjoint(steps)
+            status = self._poll_status(follower)
+        for step in unsaved_steps:
+            if not _is_lost(step, status):
+                report(f"step {step} is not saved, and stays on this allocation's machines")
+        self._prune_saves(status, backups)
+        return is_done and not unsaved_steps and status.suspect_steps is None
 
     def _poll_status(self, follower: JobFollower) -> JobStatus:
         """Return the job's status, even if the follower's short timeout expires."""
@@ -151,47 +199,99 @@ class Saves:
         An earlier allocation may have left such a backup.
         """
         step = status.pending_backup_step
-        if step and status.kept_copy_counts.get(step) == 0 and not _is_recomputing(status):
+        if step and _is_lost(step, status) and not _is_recomputing(status):
             self._client.unpin_step(self._job_id, f"{BACKUP_PREFIX}{step}")
 
-    def _request_save(self) -> None:
+    def _measure_save(self, status: JobStatus) -> None:
+        """Count the time for which one step is the first pending one as the duration of a save."""
+        step = None if _is_recomputing(status) else status.pending_backup_step
+        now = time.monotonic()
+        if self._pending_since is not None and self._pending_since[0] != step:
+            self.longest_seconds = max(self.longest_seconds, now - self._pending_since[1])
+            self._pending_since = None
+        if self._pending_since is None and step is not None:
+            self._pending_since = step, now
+
+    def _request_periodic_save(self) -> None:
         if (step := self._client.back_up_step(self._job_id).pending_backup_step) is not None:
             self._requested_step = step
-            self._requested_at = time.monotonic()
-            self._due_at = self._requested_at + self._interval_seconds
+            self._is_periodic_save_pending = True
+            self._due_at = time.monotonic() + self._interval_seconds
 
-    def _complete_save(self, status: JobStatus, report: Report) -> None:
-        assert self._requested_at is not None
-        self.longest_seconds = max(self.longest_seconds, time.monotonic() - self._requested_at)
-        self._requested_at = None
-        if self._requested_step not in status.missing_backup_steps:
-            self._saved_step = self._requested_step
-            report(f"saved step {self._saved_step}")
-            self._prune_saves()
+    def _report_save(self, step: int, backups: BackupList, report: Report) -> None:
+        if step != self._saved_step and self._is_saved(step, backups):
+            self._saved_step = step
+            report(f"saved step {step}")
 
-    def _list_kept_steps(self) -> set[int]:
-        """Return the steps that stay stored for the user, of which some may have no copy."""
-        return {
-            item.row.metrics.step
-            for item in self._client.list_checkpoints(self._job_id)
-            if any(not name.startswith((RECENT_PREFIX, BACKUP_PREFIX)) for name in item.pins)
-        }
+    def _is_saved(self, step: int, backups: BackupList) -> bool:
+        """Return whether the record lists a save of `step`, which in `directory` still exists."""
+        is_deleted = self._is_destination and not self._get_path(step).is_dir()
+        return step in backups.written_steps and not is_deleted
 
-    def _list_unsaved_steps(self, status: JobStatus) -> list[int]:
-        interval = self._backup_interval
-        return [
-            step
-            for step in sorted({status.step, *self._list_kept_steps()} - {self._saved_step})
-            if step in status.missing_backup_steps or (step % interval and step < status.last_step)
-        ]
+    def _list_unsaved_steps(
+        self, steps: list[int], status: JobStatus, backups: BackupList
+    ) -> list[int]:
+        """Return those of `steps` that need a save.
 
-    def _prune_saves(self) -> None:
-        kept_steps = self._list_kept_steps()
-        kept_steps.update(self._client.get_status(self._job_id).kept_copy_counts)
+        For a kept step that cannot be saved again, a save at an earlier location suffices, and so
+        does one that an earlier release has not listed in the record.
+        """
+
+        def has_earlier_save(step: int) -> bool:
+            is_stored = status.are_copies_counted and not _is_lost(step, status)
+            may_exist = step in backups.written_steps or self._get_path(step).is_dir()
+            return may_exist and not is_stored and step != status.step
+
+        return [s for s in steps if not (self._is_saved(s, backups) or has_earlier_save(s))]
+
+    def _prune_saves(self, status: JobStatus, backups: BackupList) -> None:
+        """Delete the saves that have no pin and precede the newest `KEPT_SAVE_COUNT` listed ones.
+
+        An earlier step that has lost its last pin never gets another, so `backups` cannot be stale.
+        """
         names = (path.name.removeprefix("step-") for path in self._path.glob("step-*"))
-        for step in sorted(int(name) for name in names if name.isdecimal())[:-KEPT_SAVE_COUNT]:
-            if step not in kept_steps:
-                shutil.rmtree(self._path / f"step-{step}", ignore_errors=True)
+        steps = sorted(int(name) for name in names if name.isdecimal())
+        newest_steps = sorted(set(backups.written_steps).intersection(steps))[-KEPT_SAVE_COUNT:]
+        if len(newest_steps) < KEPT_SAVE_COUNT or _is_recomputing(status):
+            return
+        for step in set(steps).difference(backups.pins.values()):
+            if step < newest_steps[0]:
+                shutil.rmtree(self._get_path(step), ignore_errors=True)
+
+    def _get_path(self, step: int) -> Path:
+        return self._path / f"step-{step}"
+
+
+def _get_save_url(directory: OutputDirectory) -> str:
+    return get_absolute_url(str(directory.saves_path))
+
+
+def _list_pending_steps(backups: BackupList) -> set[int]:
+    return {step for name, step in backups.pins.items() if name.startswith(BACKUP_PREFIX)}
+
+
+def _list_kept_steps(backups: BackupList, excluded_prefixes: tuple[str, ...] = ()) -> list[int]:
+    """Return the steps that stay stored for the user, whether or not they have a copy."""
+    prefixes = (RECENT_PREFIX, BACKUP_PREFIX, *excluded_prefixes)
+    return sorted({step for name, step in backups.pins.items() if not name.startswith(prefixes)})
+
+
+def _order_final_saves(backups: BackupList) -> list[int]:
+    """Return the steps to save before the allocation ends, of which the last may lack the time.
+
+    Only steps that a user has named precede the committed one: after its save, no rebuild would
+    restore them.
+    """
+    named_steps = _list_kept_steps(backups, (KEPT_PREFIX, SPIKE_PREFIX))
+    return list(dict.fromkeys((*named_steps, backups.step, *_list_kept_steps(backups))))
+
+
+def _is_lost(step: int, status: JobStatus) -> bool:
+    return status.kept_copy_counts.get(step) == 0
+
+
+def _is_reported_lost(step: int, status: JobStatus) -> bool:
+    return _is_lost(step, status) and step in status.missing_backup_steps
 
 
 def _is_recomputing(status: JobStatus) -> bool:

@@ -33,7 +33,8 @@ def follow_saved_job(
     """
 
     def check_job(status: JobStatus | None, _: ProgressDisplay) -> None:
-        reason = allocation and allocation.find_stop_reason(saves.longest_seconds)
+        save_count = saves.pending_count
+        reason = allocation and allocation.find_stop_reason(saves.longest_seconds, save_count)
         if reason is not None and not (status and status.is_final):
             raise _StopError(reason)
         if status is not None:
@@ -64,5 +65,5 @@ def follow_saved_job(
         allocation.is_saved = save_job()
         allocation.needs_requeue = not isinstance(error, InputError)
         raise
-    allocation.is_saved = save_job() and status.suspect_steps is None
+    allocation.is_saved = save_job()
     return status

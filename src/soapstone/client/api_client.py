@@ -242,9 +242,15 @@ class Client:
         """Remove the pin `name`, if it exists."""
         self._call_api("DELETE", _get_job_path(job_id, "pins", name), api.JobStatus)
 
-    def back_up_step(self, job_id: str, step: int | None = None) -> api.JobStatus:
-        """Make the backup of the stored `step` (None: the latest) pending, due or not."""
-        request = api.BackupRequest(step)
+    def list_backups(self, job_id: str) -> api.BackupList:
+        """Return the steps that have a backup, and the pinned ones, from one state of the job."""
+        return self._call_api("GET", _get_job_path(job_id, "backups"), api.BackupList)
+
+    def back_up_step(
+        self, job_id: str, step: int | None = None, is_urgent: bool = False
+    ) -> api.JobStatus:
+        """Make the backup of the stored `step` (None: the latest) pending, first if `is_urgent`."""
+        request = api.BackupRequest(step, is_urgent)
         return self._call_api("POST", _get_job_path(job_id, "backups"), api.JobStatus, request)
 
     def share_job(self, job_id: str, users: Sequence[str], is_shared: bool = True) -> api.JobStatus:

@@ -108,10 +108,11 @@ class Allocation:
             time.sleep(REQUEUE_DELAY_SECONDS * math.sqrt(self._task.index))
             self._requeue_job("the controller's task was lost; ")
 
-    def find_stop_reason(self, save_seconds: float) -> StopReason | None:
+    def find_stop_reason(self, save_seconds: float, pending_count: int = 0) -> StopReason | None:
         """Return why the job must be saved now, if a save takes `save_seconds`.
 
-        One more save may be under way. At least half of the allocation's time is for training.
+        `pending_count` saves are due already, and one more may begin. At least half of the
+        allocation's time is for training.
         """
         if self._signals.has_arrived(signal.SIGTERM):
             return StopReason.TERMINATION
@@ -124,7 +125,8 @@ class Allocation:
         if self._end_time is None:
             return None
         max_margin_seconds = (self._end_time - self._started_at) / 2
-        margin_seconds = min(STOP_MARGIN_SECONDS + 2 * save_seconds, max_margin_seconds)
+        total_seconds = (pending_count + 2) * save_seconds
+        margin_seconds = min(STOP_MARGIN_SECONDS + total_seconds, max_margin_seconds)
         return StopReason.TIME_LIMIT if time.time() >= self._end_time - margin_seconds else None
 
     def get_remaining_seconds(self) -> float:

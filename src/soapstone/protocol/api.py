@@ -357,9 +357,25 @@ class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class BackupRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Back up `step` (None: the latest), whether it is due or not."""
+    """Back up `step` (None: the latest), whether it is due or not.
+
+    If it `is_urgent`, it is written before the other pending backups.
+    """
 
     step: int | None = None
+    is_urgent: bool = False
+
+
+class BackupList(msgspec.Struct, frozen=True):
+    """A job's committed `step`, and the step of each pin that does not expire, by name.
+
+    `written_steps` have a backup at the present or an earlier `backup_url`, unless it has been
+    deleted. They are the pinned ones and the newest 1,000 of each location, from version 5 on.
+    """
+
+    step: int
+    pins: dict[str, int]
+    written_steps: tuple[int, ...]
 
 
 class PinnedState(msgspec.Struct, frozen=True):

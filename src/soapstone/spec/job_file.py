@@ -161,8 +161,8 @@ class ResourcesTable(msgspec.Struct, frozen=True):
     priority: Annotated[int, msgspec.Meta(ge=-1000, le=1000)] = 0
     """Among one user's jobs, a higher priority runs first."""
     time_limit: Duration | None = None
-    """Cancel the job after this much training time, such as `"12h"` or `"3 days"`. `resume` renews
-    the limit."""
+    """Cancel the job after this much training time, such as `"12h"` or `"3 days"`. `resume` of an
+    ended job renews the limit."""
 
     def build_resources(self) -> Resources:
         """Return the resolved form."""

@@ -1,13 +1,19 @@
 """Run `verify` and `rebuild` on a simulated cluster."""
 
 from soapstone.controller.commands.recomputation_commands import rebuild_job, verify_job
-from soapstone.protocol.api import VerifyRequest
+from soapstone.protocol.api import BackupDescription, VerifyRequest
 from soapstone.protocol.record import Origin
-from soapstone.spec.job import Checkpoint
+from soapstone.spec.job import Checkpoint, InitialState, InputFile
 from tests.support.simulation.actions import retire_absent_nodes
 from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import build_node
+
+
+def describe_backup(url, step, digest):
+    """Return a backup whose only file is `url`."""
+    files = (InputFile(url, 1, ""),)
+    return BackupDescription(build_job(), step, InitialState(files, files, files, digest), None)
 
 
 def replace_nodes(world, job_id):

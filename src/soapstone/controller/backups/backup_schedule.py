@@ -1,8 +1,9 @@
 """Which steps wait for a backup, and which were due and have none."""
 
-from collections import deque
 from collections.abc import Iterable, Set
 
+from soapstone.controller.backups.step_ranges import append_step, encode_ranges, list_newest_steps
+from soapstone.controller.backups.written_backups import record_backups
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.replication.retention import (
     BACKUP_PREFIX,
@@ -14,7 +15,6 @@ from soapstone.protocol.record import (
     JobRecord,
     MissingBackups,
     Pin,
-    StepRanges,
     StoredCheckpoint,
 )
 from soapstone.spec.checkpoint_steps import get_backup_interval
@@ -77,9 +77,12 @@ def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
     """
     record = writer.desired
     settings = job.checkpoint
+    previous_root = get_backup_root(previous)
+    if previous_root is not None and previous_root != get_backup_root(job):
+        record_backups(writer, previous_root)  # It may have backups that the record does not list.
     if settings.backup_url is None:
         writer.update(missing_backups=MissingBackups())
-    if get_backup_root(job) in (None, get_backup_root(previous)):
+    if get_backup_root(job) in (None, previous_root):
         return
     if previous.checkpoint.backup_url is None and settings.backup_every:
         steps = list_multiples(settings.backup_every, record.start_step, record.step)
@@ -96,7 +99,7 @@ def record_missing_backup(writer: RecordWriter, step: int) -> None:
         return
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
-    _append_step(spans, step)
+    append_step(spans, step)
     writer.update(missing_backups=_build_missing(missing.count + 1, spans))
 
 
@@ -108,22 +111,12 @@ def add_missing_steps(record: JobRecord, steps: Iterable[int]) -> MissingBackups
     new_steps = set(steps) - listed_steps - pending_steps
     spans: list[range] = []
     for step in sorted(listed_steps | new_steps):
-        _append_step(spans, step)
+        append_step(spans, step)
     return _build_missing(missing.count + len(new_steps), spans)
 
 
 def _is_missing(record: JobRecord, step: int) -> bool:
     return any(step in range(*fields) for fields in record.missing_backups.ranges)
-
-
-def _append_step(spans: list[range], step: int) -> None:
-    last = spans[-1] if spans else range(0)
-    if len(last) == 1 and last[0] < step:
-        spans[-1] = range(last[0], step + 1, step - last[0])
-    elif last and step == last[-1] + last.step:
-        spans[-1] = range(last.start, step + 1, last.step)
-    else:
-        spans.append(range(step, step + 1))
 
 
 def list_uncertain_steps(record: JobRecord) -> tuple[int, ...]:
@@ -148,10 +141,16 @@ def correct_missing_backups(
 
 def list_missing_steps(missing: MissingBackups) -> tuple[int, ...]:
     """Return the newest `MAX_LISTED_STEP_COUNT` steps of `missing`, in ascending order."""
-    steps: deque[int] = deque(maxlen=MAX_LISTED_STEP_COUNT)
-    for fields in missing.ranges:
-        steps.extend(range(*fields)[-MAX_LISTED_STEP_COUNT:])
-    return tuple(sorted(steps))
+    return list_newest_steps(missing.ranges, MAX_LISTED_STEP_COUNT)
+
+
+def list_due_steps(record: JobRecord, job: Job, steps: range, max_count: int) -> list[int]:
+    """Return the newest `max_count` of `steps` that were due for a backup, and are not missing."""
+    multiples = list_multiples(get_backup_interval(job), steps.start - 1, steps.stop - 1)
+    due_steps = {*multiples[-MAX_LISTED_STEP_COUNT:], *{job.last_step}.intersection(steps[-1:])}
+    pending_steps = {pin.stored.step for pin in list_backup_pins(record.pins)}
+    due_steps -= pending_steps.union(list_missing_steps(record.missing_backups))
+    return sorted(due_steps)[-max_count:]
 
 
 def list_multiples(interval: int, start_step: int, last_step: int) -> range:
@@ -164,11 +163,13 @@ def _is_due(job: Job, step: int) -> bool:
     return job.checkpoint.backup_url is not None and is_named
 
 
-def pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
-    """Make the backup of `stored` pending, unless it is."""
+def pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint, is_urgent: bool = False) -> None:
+    """Make the backup of `stored` pending, unless it is. If it `is_urgent`, it is the next one."""
     name = f"{BACKUP_PREFIX}{stored.step}"
     if all(pin.name != name for pin in writer.desired.pins):
         writer.update(pins=(*writer.desired.pins, Pin(name, stored)))
+    if is_urgent:
+        writer.update(pins=tuple(sorted(writer.desired.pins, key=lambda pin: pin.name != name)))
     remove_missing_backup(writer, stored.step)
 
 
@@ -189,8 +190,4 @@ def _remove_step(spans: Iterable[range], step: int) -> list[range]:
 
 
 def _build_missing(count: int, spans: Iterable[range]) -> MissingBackups:
-    return MissingBackups(count, _encode_ranges(spans)[-MAX_MISSING_RANGE_COUNT:])
-
-
-def _encode_ranges(spans: Iterable[range]) -> StepRanges:
-    return tuple((span.start, span.stop, span.step) for span in spans if span)
+    return MissingBackups(count, encode_ranges(spans)[-MAX_MISSING_RANGE_COUNT:])

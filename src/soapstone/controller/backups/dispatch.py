@@ -22,6 +22,7 @@ from soapstone.controller.backups.backup_visibility import (
     list_node_ids,
 )
 from soapstone.controller.backups.followers import select_followers
+from soapstone.controller.backups.written_backups import record_backups
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member, abbreviate_list
 from soapstone.controller.records.ancestry import extend_ancestors
@@ -192,10 +193,14 @@ class Backups:
                 abbreviate_list(sorted(hosts)),
             )
             self._unshared_hosts |= hosts
+        written_steps = {pin.stored.step}
         if self._is_checking:
+            written_steps |= visibility.found_steps
             absent_steps = set(self._checked_steps) - visibility.found_steps
             correct_missing_backups(self._context.writer, self._checked_steps, absent_steps)
             self._is_check_due = False
+        assert self._attempted_backup_url is not None
+        record_backups(self._context.writer, self._attempted_backup_url, sorted(written_steps))
         self._remove_pin(pin)
         self._context.record_event("backup_written", self._url, step=pin.stored.step)
         remove_missing_backup(self._context.writer, pin.stored.step)  # A commit may have listed it.

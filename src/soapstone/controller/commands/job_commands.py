@@ -293,7 +293,7 @@ def pin_step(
     machine.pin_timers.renew_pin(name, machine.context.environment.get_time())
 
 
-def back_up_step(machine: JobMachine, step: int | None) -> None:
+def back_up_step(machine: JobMachine, step: int | None, is_urgent: bool = False) -> None:
     """Write the stored `step` (None: the latest) to the job's `backup_url`, due or not."""
     job_id = machine.record.job_id
     step = machine.record.step if step is None else step
@@ -301,7 +301,7 @@ def back_up_step(machine: JobMachine, step: int | None) -> None:
         raise InputError(f"job {job_id} has no checkpoint.backup_url")
     if (stored := machine.record.find_checkpoint(step)) is None:
         raise InputError(f"step {step} of job {job_id} is not stored")
-    pin_for_backup(machine.writer, stored)
+    pin_for_backup(machine.writer, stored, is_urgent)
     limit_waiting_steps(machine.writer)
 
 

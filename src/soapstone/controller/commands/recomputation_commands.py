@@ -1,6 +1,10 @@
 """The commands `rebuild` and `verify`. Like those of `commands`, they are idempotent."""
 
+from msgspec.structs import replace
+
+from soapstone.controller.job.backup_source import BackupSearchResult
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.recovery import BlockedReason, Source
 from soapstone.protocol import api
 from soapstone.protocol.record import PROGRESS_PIN
@@ -27,12 +31,40 @@ def get_max_backup_step(machine: JobMachine, resumes_job: bool) -> int:
     return step if may_train and step == record.step < record.last_step else step - 1
 
 
+def list_rebuild_backup_steps(machine: JobMachine, resumes_job: bool) -> range:
+    """Return the steps whose backups would shorten a rebuild."""
+    source = machine.sources.find_earlier_state(max(list_lost_steps(machine), default=0) - 1)
+    source_step = machine.sources.get_step(source)
+    return range(source_step + 1, get_max_backup_step(machine, resumes_job) + 1)
+
+
+def list_verify_backup_steps(machine: JobMachine, request: api.VerifyRequest) -> range:
+    """Return the steps whose backups would shorten the verification of `request`."""
+    first_step = min(request.from_step or 0, machine.record.step)
+    source = machine.sources.find_earlier_state(first_step - 1)
+    return range(machine.sources.get_step(source) + 1, first_step)
+
+
+def apply_backup_search(machine: JobMachine, result: BackupSearchResult) -> None:
+    """Let the active recomputation continue from the backup of `result`, if that is later."""
+    recomputer = machine.recomputer
+    source_step = machine.sources.find_source_step()
+    backup = result.backup
+    if backup is None or not source_step < backup.step <= recomputer.current.max_backup_step:
+        recomputer.record_backup_search(source_step, result.error)
+        return
+    recomputer.store_backup(backup.step, backup.state)
+    recomputer.record_backup_search(backup.step, result.error)
+    if machine.run is not None:
+        machine.restart("starting", f"continuing from the backup of step {backup.step}")
+
+
 def rebuild_job(
-    machine: JobMachine, resumes_job: bool = True, backup: api.BackupDescription | None = None
+    machine: JobMachine, resumes_job: bool = True, found: BackupSearchResult | None = None
 ) -> None:
     """Recompute the newest stored step that has lost a chunk, from the newest earlier state.
 
-    That state may be `backup`, whose digest must be the history's.
+    That state may be the backup that was `found`, whose digest must be the history's.
     If the lost step is the committed one and the command `resumes_job`, the job trains afterwards.
     """
     record = machine.record
@@ -51,7 +83,9 @@ def rebuild_job(
             f"job {record.job_id} has lost no chunk of its committed step or a kept one"
         )
     step = max(lost_steps)
-    if backup is not None and backup.step > get_max_backup_step(machine, resumes_job):
+    max_backup_step = get_max_backup_step(machine, resumes_job)
+    backup = found.backup if found else None
+    if backup is not None and backup.step > max_backup_step:
         backup = None  # A holder has returned since it was chosen.
     source = None if backup else machine.sources.find_earlier_state(step - 1)
     is_lost = isinstance(source, Source) and source.survey.is_complete and not source.is_available
@@ -63,29 +97,35 @@ def rebuild_job(
         backups = f"a backup in {url.rstrip('/')}/{record.job_id}" if url else "a backup"
         raise InputError(
             f"step {step} of job {record.job_id} cannot be rebuilt: no earlier step is complete, "
-            f"and {source.reason}. Nothing was changed, and the step is usable again as soon as a "
-            f"holder returns. Otherwise start a new job with --resume-from and {backups} or a "
-            "full-state export, or submit the earlier job again and resume from that"
+            f"and {source.reason}{_describe_backup_error(found)}. Nothing was changed, and the "
+            "step is usable again as soon as a holder returns. Otherwise start a new job with "
+            f"--resume-from and {backups} or a full-state export, or submit the earlier job again "
+            "and resume from that"
         )
     machine.forget_faults()
-    source_step = source.stored.step if source else record.start_step
     resumes_job = resumes_job and step == record.step
-    source_step = backup.step if backup else source_step
-    restart = machine.recomputer.start("rebuild", source_step, step, resumes_job)
-    if backup is not None:
-        machine.recomputer.store_backup(backup.step, backup.state)
-    machine.apply_restart(restart)
+    source_step = backup.step if backup else machine.sources.get_step(source)
+    restart = machine.recomputer.start(
+        "rebuild", source_step, step, resumes_job, max_backup_step=max_backup_step
+    )
+    _begin_recomputation(machine, restart, backup, found)
 
 
-def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
-    """Recompute the committed steps of `request`, and stop the job if one has another digest."""
+def verify_job(
+    machine: JobMachine, request: api.VerifyRequest, found: BackupSearchResult | None = None
+) -> None:
+    """Recompute the committed steps of `request`, and stop the job if one has another digest.
+
+    The workers may start from the backup that was `found`, as in `rebuild_job`.
+    """
     record = machine.record
     first_step, last_step = _resolve_steps(machine, request)
     if record.wrong_step is not None:
         last_step = min(last_step, record.wrong_step - 1)
     if first_step > last_step:  # All of them are known to be wrong.
         return
-    source = machine.sources.find_earlier_state(first_step - 1)
+    backup = found.backup if found else None
+    source = None if backup else machine.sources.find_earlier_state(first_step - 1)
     if isinstance(source, BlockedReason):
         steps = sorted({item.step for item in record.list_checkpoints() if item.step < last_step})
         if request.from_step is None and steps:
@@ -99,11 +139,14 @@ def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
     if isinstance(source, BlockedReason):
         raise InputError(
             f"step {first_step} of job {record.job_id} cannot be recomputed: no earlier step is "
-            f"kept, and {source.reason}; kept steps: {steps}"
+            f"kept, and {source.reason}{_describe_backup_error(found)}; kept steps: {steps}"
         )
     machine.forget_faults()
-    source_step = source.stored.step if source else record.start_step
-    machine.apply_restart(machine.recomputer.start("verify", source_step, last_step))
+    source_step = backup.step if backup else machine.sources.get_step(source)
+    restart = machine.recomputer.start(
+        "verify", source_step, last_step, max_backup_step=first_step - 1
+    )
+    _begin_recomputation(machine, restart, backup, found)
 
 
 def cancel_verification(machine: JobMachine) -> None:
@@ -112,6 +155,24 @@ def cancel_verification(machine: JobMachine) -> None:
         if machine.recomputer.current.is_automatic:
             machine.writer.update(is_verification_due=False)
         machine.apply_restart(machine.recomputer.finish("cancelled by a user", is_cancelled=True))
+
+
+def _begin_recomputation(
+    machine: JobMachine,
+    restart: Restart,
+    backup: api.BackupDescription | None,
+    found: BackupSearchResult | None,
+) -> None:
+    recomputer = machine.recomputer
+    if backup is not None:
+        recomputer.store_backup(backup.step, backup.state)
+    if found is not None and found.backup is backup:
+        recomputer.record_backup_search(recomputer.current.step, found.error)
+    machine.apply_restart(replace(restart, reason=recomputer.describe()))
+
+
+def _describe_backup_error(found: BackupSearchResult | None) -> str:
+    return f"; {found.error}" if found and found.error else ""
 
 
 def _resolve_steps(machine: JobMachine, request: api.VerifyRequest) -> tuple[int, int]:

@@ -107,6 +107,7 @@ class Coordinator:
             writer.update(deleted_steps=machine.participation.summarize_steps())
         step = writer.desired.step
         writer.update(is_deleted=True, is_successor_due=False, latest=None, pins=(), plan_id=None)
+        writer.update(written_backups=())  # Their URLs may have credentials.
         machine.context.record_event("deleted", "with its stored steps", step=step)
         self.verdicts.publish_verdict(writer.desired)
         self.verdicts.update_deleted_job(writer.desired)

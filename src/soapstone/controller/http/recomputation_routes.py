@@ -8,7 +8,6 @@ from aiohttp import web
 
 from soapstone.controller.commands import node_commands, recomputation_commands
 from soapstone.controller.http.ordering import apply_job_command, apply_registry_command
-from soapstone.controller.http.rebuild_backup import find_rebuild_backup
 from soapstone.controller.http.routes import Handler, confirm_and_report, find_served_job, read_body
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.term.active import ActiveController
@@ -35,9 +34,10 @@ async def rebuild_job(active: ActiveController, request: web.Request) -> api.Job
     has_body = bool(await request.read())
     body = await read_body(request, api.RebuildRequest) if has_body else api.RebuildRequest()
     machine = await _find_surveyed_job(active, request)
-    backup = await find_rebuild_backup(active, machine, body.resumes_job)
+    steps = recomputation_commands.list_rebuild_backup_steps(machine, body.resumes_job)
+    found = await active.backup_search.await_backup(machine, steps)
     machine = await _find_surveyed_job(active, request)
-    command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job, backup)
+    command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job, found)
     apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
 
@@ -47,7 +47,10 @@ async def verify_job(active: ActiveController, request: web.Request) -> api.JobS
     has_body = bool(await request.read())
     body = await read_body(request, api.VerifyRequest) if has_body else api.VerifyRequest()
     machine = await _find_surveyed_job(active, request)
-    command = partial(recomputation_commands.verify_job, machine, body)
+    steps = recomputation_commands.list_verify_backup_steps(machine, body)
+    found = await active.backup_search.await_backup(machine, steps)
+    machine = await _find_surveyed_job(active, request)
+    command = partial(recomputation_commands.verify_job, machine, body, found)
     apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
 

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from soapstone.controller.backups.written_backups import build_backup_list
 from soapstone.controller.commands import accounts, job_commands
 from soapstone.controller.http.admission import (
     admit_job,
@@ -376,10 +377,14 @@ async def back_up_step(active: ActiveController, request: web.Request) -> api.Jo
     """Back up the step of a `BackupRequest` now, and return the `JobStatus`."""
     body = await read_body(request, api.BackupRequest)
     machine = await find_served_job(active, request)
-    apply_job_command(
-        active, request, machine, partial(job_commands.back_up_step, machine, body.step)
-    )
+    command = partial(job_commands.back_up_step, machine, body.step, body.is_urgent)
+    apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
+
+
+async def list_backups(active: ActiveController, request: web.Request) -> api.BackupList:
+    """Return the job's `BackupList`."""
+    return build_backup_list(get_confirmed_record(await find_served_job(active, request)))
 
 
 def _get_pin_name(active: ActiveController, request: web.Request) -> str:
@@ -423,6 +428,7 @@ ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("PUT", "/jobs/{job_id}/pins/{name}", pin_step),
     ("DELETE", "/jobs/{job_id}/pins/{name}", unpin_step),
     ("POST", "/jobs/{job_id}/{command:" + "|".join(JOB_COMMANDS) + "}", run_command),
+    ("GET", "/jobs/{job_id}/backups", list_backups),
     ("POST", "/jobs/{job_id}/backups", back_up_step),
     ("POST", "/jobs/{job_id}/share", share_job),
     ("GET", "/nodes", list_nodes),

@@ -390,7 +390,7 @@ class JobMachine:
         is_recovering = self.record.state == "starting"
         if not membership.has_started() or not (is_recovering or membership.is_settled()):
             return
-        if not membership.may_start_workers:
+        if not membership.may_start_workers or self.recomputer.is_awaiting_backup:
             return
         if self.context.is_sealed and not self.record.is_recomputing:
             return

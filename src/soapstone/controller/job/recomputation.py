@@ -11,6 +11,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from soapstone.controller.job.backup_source import FILE_FAULT_KINDS, BackupSearchSchedule
 from soapstone.controller.job.commit import build_checkpoint
 from soapstone.controller.job.execution import Execution
 from soapstone.controller.job.fault_kinds import Fault
@@ -40,7 +41,6 @@ VERIFIED_PREFIX = "verified-"
 # Copies that end a rebuild by returning may yet prove corrupt, so its progress stays this long.
 ABANDONED_PROGRESS_SECONDS = 600.0
 MAX_MISMATCH_COUNT = 6
-_FILE_FAULT_KINDS = ("input", "data_unavailable", "data_changed")
 
 
 class Recomputer:
@@ -93,6 +93,11 @@ class Recomputer:
         return self.is_optional or (record.is_recomputing and record.step == record.last_step)
 
     @property
+    def is_awaiting_backup(self) -> bool:
+        """Whether a backup has failed to load, and the search for an earlier one has not ended."""
+        return self._writer.desired.is_recomputing and self.backup_schedule.is_awaited
+
+    @property
     def precedes_training(self) -> bool:
         """Whether the active recomputation verifies suspect steps that the job would train on."""
         return self.current.is_automatic and self.current.previous is None
@@ -102,7 +107,8 @@ class Recomputer:
         current = self.current
         if current.first_step > current.last_step:
             return f"continuing from the backup of step {current.last_step}"
-        return f"{current.purpose}ing steps {current.first_step} to {current.last_step}"
+        text = f"{current.purpose}ing steps {current.first_step} to {current.last_step}"
+        return text if current.backup_error is None else f"{text}; {current.backup_error}"
 
     def is_repeating(self, run: Run) -> bool:
         """Return whether the next step of `run` is a committed one.
@@ -118,8 +124,12 @@ class Recomputer:
         last_step: int,
         resumes_job: bool = False,
         is_automatic: bool = False,
+        max_backup_step: int = 0,
     ) -> Restart:
-        """Begin with the step after `source_step`. If `resumes_job`, the job trains afterwards."""
+        """Begin with the step after `source_step`. If `resumes_job`, the job trains afterwards.
+
+        A backup of a step up to `max_backup_step` may replace that source.
+        """
         record = self._writer.desired
         previous = self.current.previous if record.is_recomputing else None
         if record.is_recomputing and self.current.is_automatic:  # It is repeated if still needed.
@@ -141,6 +151,7 @@ class Recomputer:
             previous=None if resumes_job and record.wrong_step is None else previous,
             previous_plan_id=record.plan_id if purpose == "verify" and not is_automatic else None,
             is_automatic=is_automatic,
+            max_backup_step=max_backup_step,
         )
         self._writer.update(recomputation=recomputation, is_held=False, is_input_error=False)
         self._reset_attempts()
@@ -148,11 +159,18 @@ class Recomputer:
         return Restart("queued", self.describe())
 
     def store_backup(self, step: int, state: InitialState) -> None:
-        """Let the active rebuild load the backup `state` of `step`, or a later stored step."""
+        """Let the workers load the backup `state` of `step`, or a later stored step."""
         self._update(backup_id=self._writer.add_blob(compress_value((step, state))))
 
+    def record_backup_search(self, source_step: int, error: str | None) -> None:
+        """Note that the workers start from `source_step`, and the `error` of a later backup."""
+        self.backup_schedule.record_search(source_step, error)
+        self._update(backup_error=error)
+        if self.current.step < self.current.first_step:  # No step has been recomputed.
+            self._update(first_step=source_step + 1, step=source_step, matched_step=source_step)
+
     def get_backup(self) -> tuple[int, InitialState] | None:
-        """Return the arguments of `store_backup`, until the rebuild ends."""
+        """Return the arguments of `store_backup`, until the recomputation ends."""
         if not self._writer.desired.is_recomputing or self.current.backup_id is None:
             return None
         blob = self._writer.blobs[self.current.backup_id]  # A lost blob is empty.
@@ -221,15 +239,15 @@ class Recomputer:
         return self.finish() if expected else self._extend_to_next_step()
 
     def handle_fault(self, run: Run | None, fault: Fault) -> Restart | None:
-        """End a rebuild whose backup is unreadable or damaged, so that another can be chosen."""
-        if run is None or run.is_running or fault.kind not in _FILE_FAULT_KINDS:
+        """Fall back to an earlier state if the workers could not load the backup."""
+        if run is None or run.is_running or fault.kind not in FILE_FAULT_KINDS:
             return None
         if (backup := self.get_backup()) is None or backup[0] != run.start_step:
             return None
-        return self.finish(
-            f"the backup of step {run.start_step} did not load: {fault.reason}. Repeat `rebuild` "
-            "once it is readable, or move it away to start from an earlier state"
-        )
+        self.backup_schedule.record_load_failure(backup[1], fault)
+        error = f"the backup of step {run.start_step} did not load: {fault.reason}"
+        self._update(backup_id=None, backup_error=error)
+        return Restart("starting", error)
 
     def finish(self, error: str | None = None, is_cancelled: bool = False) -> Restart:
         """End the recomputation, and return the restart into the state that the job had before."""
@@ -280,11 +298,12 @@ class Recomputer:
         return Restart(state, reason)
 
     def resume_afterwards(self) -> None:
-        """Let the job train once the recomputation has ended, with a new time limit."""
+        """Let the job train once the recomputation has ended, as `requeue_job` does."""
         previous = self.current.previous
         if previous is not None and previous.state != "finished":
             self._update(previous=None)
-            self._writer.update(used_seconds=0.0)
+            if previous.state in FINAL_STATES:
+                self._writer.update(used_seconds=0.0)
 
     def select_distrusted_nodes(self, usable: Collection[str], max_count: int) -> list[str]:
         """Return up to `max_count` of the `usable` nodes whose results are being checked.
@@ -316,6 +335,7 @@ class Recomputer:
         return None
 
     def _reset_attempts(self) -> None:
+        self.backup_schedule = BackupSearchSchedule(self._context)
         self._mismatches: list[tuple[int, str]] = []
         self._deviating_nodes: tuple[str, ...] = ()
         self._waiting_since = self._context.environment.get_time()

@@ -1,5 +1,6 @@
 """Chooses the stored state that a job's next run loads."""
 
+from soapstone.controller.job.backup_source import BackupQuery
 from soapstone.controller.job.parent import ParentJob
 from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.recovery import BlockedReason, Source
@@ -23,17 +24,36 @@ class SourceSelector:
         record = self._writer.desired
         if record.is_recomputing:
             current = self._recomputer.current
-            is_verifying = current.purpose == "verify"
             if current.is_automatic:
-                return self.find_expected_state(current.step)
-            max_step = current.step if is_verifying else current.last_step - 1
-            source = self.find_earlier_state(max_step)
+                source = self.find_expected_state(current.step)
+            else:
+                is_verifying = current.purpose == "verify"
+                max_step = current.step if is_verifying else current.last_step - 1
+                source = self.find_earlier_state(max_step)
             backup = self._recomputer.get_backup()
             is_later = backup and isinstance(source, Source) and source.stored.step >= backup[0]
             return source if backup is None or is_later else None
         if record.latest is not None:
             return Source(self._replicas.survey, record.latest)
         return self.find_earlier_state(record.start_step)
+
+    def find_source_step(self) -> int:
+        """Return the step of the state that `find_source` stands for."""
+        source = self.find_source()
+        backup = self._recomputer.get_backup()
+        return backup[0] if source is None and backup else self.get_step(source)
+
+    def get_step(self, source: Source | BlockedReason | None) -> int:
+        """Return the step of `source`, or the job's `start_step` if it is no checkpoint."""
+        return source.stored.step if isinstance(source, Source) else self._writer.desired.start_step
+
+    def find_backup_query(self) -> BackupQuery | None:
+        """Return the search for a later source that is due for the active recomputation, if any."""
+        is_surveyed = self._replicas.is_surveyed and self._replicas.survey.is_complete
+        if not (self._writer.desired.is_recomputing and is_surveyed):
+            return None
+        max_step = self._recomputer.current.max_backup_step
+        return self._recomputer.backup_schedule.find_due_query(self.find_source_step(), max_step)
 
     def find_earlier_state(self, max_step: int) -> Source | BlockedReason | None:
         """Return the newest state up to `max_step` that may be complete, as `find_source` does."""

@@ -78,5 +78,7 @@ def start_due_verification(
         source = sources.find_expected_state(max_step)
         if not isinstance(source, BlockedReason):
             source_step = source.stored.step if source else record.start_step
-            return recomputer.start("verify", source_step, last_step, is_automatic=True)
+            return recomputer.start(
+                "verify", source_step, last_step, is_automatic=True, max_backup_step=first_step - 1
+            )
     return recomputer.stop_at_suspect_steps() if is_active else None

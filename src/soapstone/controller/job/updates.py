@@ -6,7 +6,7 @@ from soapstone.controller.backups.backup_schedule import limit_waiting_steps, re
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.replication import retention
 from soapstone.protocol.api import Specification
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.spec.job import Job
 
 UPDATE_REASON = "the job was updated"
@@ -64,7 +64,9 @@ def requeue_job(machine: JobMachine, reason: str) -> None:
         return
     machine.forget_faults()
     machine.backups.schedule_check()
-    machine.writer.update(is_held=False, is_input_error=False, used_seconds=0.0)
+    machine.writer.update(is_held=False, is_input_error=False)
+    if record.state in FINAL_STATES:  # Under Slurm, every requeue pauses and resumes the job.
+        machine.writer.update(used_seconds=0.0)
     if record.step == record.last_step and not record.is_recomputing:
         machine.restart("finished", None)
     else:

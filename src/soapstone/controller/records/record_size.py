@@ -17,7 +17,9 @@ def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
         bounded["reason"] = _shorten_reason(changes["reason"])
     if recomputation := changes.get("recomputation"):
         bounded["recomputation"] = replace(
-            recomputation, error=_shorten_reason(recomputation.error)
+            recomputation,
+            error=_shorten_reason(recomputation.error),
+            backup_error=_shorten_reason(recomputation.backup_error),
         )
     if "pins" in changes:
         bounded["pins"] = tuple(map(_shorten_pin, changes["pins"]))

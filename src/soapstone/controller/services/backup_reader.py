@@ -23,6 +23,10 @@ MAX_PROCESSES_PER_USER = 4
 TIMEOUT_SECONDS = 3 * PATH_TIMEOUT_SECONDS
 
 
+class ReadTimeoutError(InputError):
+    """A read has not ended within `TIMEOUT_SECONDS`."""
+
+
 class BackupReader:
     """A process counts against its user's limit until it has exited.
 
@@ -31,7 +35,6 @@ class BackupReader:
 
     def __init__(self, roots: Sequence[str]) -> None:
         self.requests = ResumableCalls[BackupDescription]()
-        self.searches = ResumableCalls[BackupDescription | None]()
         self._roots = roots
         self._queued_timeouts = defaultdict[str, set[asyncio.Timeout]](set)
         self._slots = defaultdict[str, asyncio.Semaphore](
@@ -63,7 +66,7 @@ class BackupReader:
                 await self._acquire_slot(user, timeout)
                 output = await self._run_process(request, self._slots[user])
         except TimeoutError:
-            raise InputError(
+            raise ReadTimeoutError(
                 f"the controller could not read {url!r} within {TIMEOUT_SECONDS:g} s"
             ) from None
         for queued in self._queued_timeouts[user]:

@@ -40,6 +40,7 @@ from soapstone.controller.reports.listing import JobListing
 from soapstone.controller.reports.listing_cache import ListingCache
 from soapstone.controller.resident.changes import continue_recoveries, record_registry_change
 from soapstone.controller.services.backup_reader import BackupReader
+from soapstone.controller.services.backup_search import BackupSearch
 from soapstone.controller.services.corpus_hashes import CorpusHashes
 from soapstone.controller.services.entry_reader import EntryReader
 from soapstone.controller.services.maintenance import MetadataMaintenance
@@ -114,6 +115,7 @@ class ActiveController:
         self.request_count_offset = choose_count_offset()
         self.root_checker = RootChecker(options.data_roots)
         self.backup_reader = BackupReader(options.data_roots)
+        self.backup_search = BackupSearch(self.backup_reader, metadata.read_history)
         self.admissions = ResumableCalls[Sizing | None]()
         membership = Membership(
             self, options.timeouts, nodes, options.expected_node_count, is_failover
@@ -171,6 +173,7 @@ class ActiveController:
         self._start_task(self._store_registry_forever())
         self._start_task(self.event_log.store_events_forever(self.wait_for_advance))
         self._start_task(self._continue_recoveries())
+        self._start_task(self.backup_search.search_forever(self.coordinator, self._start_job_task))
         self._start_task(self.estimates.size_deferred_jobs_forever())
         if not self.options.awaits_client:  # `train` hashes the files of its job itself.
             migration = TokenHashMigration(self.coordinator, self.options.data_roots)

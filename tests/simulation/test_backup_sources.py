@@ -1,0 +1,158 @@
+"""A recomputation starts from the job's newest usable backup, and moves on to a later one."""
+
+import pytest
+
+from soapstone.controller.backups.written_backups import build_backup_list
+from soapstone.controller.commands import job_commands, recomputation_commands
+from soapstone.controller.job.backup_source import BackupSearchResult
+from soapstone.controller.job.fault_kinds import Fault
+from soapstone.protocol.api import VerifyRequest
+from soapstone.protocol.messages import WriteBackup
+from soapstone.spec.job import Checkpoint
+from tests.support.simulation import training
+from tests.support.simulation.actions import drop_messages, fail_over
+from tests.support.simulation.agent import Worker
+from tests.support.simulation.jobs import hold_job, start_job, update_checkpoint
+from tests.support.simulation.recomputation import (
+    describe_backup,
+    replace_nodes,
+    wait_for_result,
+)
+from tests.support.simulation.world import World
+
+
+class BackupCluster:
+    """A paused job with a backup of every 20th step. It does the work of `BackupSearch`.
+
+    The backups of `unreadable_steps` are not found, and those of `load_faults` fail to load.
+    """
+
+    def __init__(self, monkeypatch, node_count=2):
+        self.world = World(seed=1, node_count=node_count)
+        self.unreadable_steps, self.load_faults, self.loaded_steps = set(), {}, []
+        settings = Checkpoint(keep_latest=0, backup_url="/backups", backup_every=20)
+        self.job_id = start_job(self.world, min_step=110, last_step=400, checkpoint=settings)
+        hold_job(self.world, self.job_id)
+        load_state = Worker._load_state
+
+        def load_backup(worker):
+            if worker._start.source is None and (step := worker._start.step):
+                self.loaded_steps.append(step)
+                if step in self.load_faults:
+                    return self.machine.run.report_fault(Fault(self.load_faults[step], "bad file"))
+                for number in range(1, step + 1):
+                    values = worker._values.items()
+                    worker._values = {
+                        c: training.update_value(v, worker._job, number) for c, v in values
+                    }
+            return load_state(worker)
+
+        monkeypatch.setattr(Worker, "_load_state", load_backup)
+        self.world.queue.schedule(0.0, self._run_due_search)
+
+    @property
+    def machine(self):
+        return self.world.coordinator.jobs[self.job_id]
+
+    def find_backup(self, steps, load_errors=()):
+        error = None
+        for step in reversed(build_backup_list(self.machine.record).written_steps):
+            url = f"/backups/{self.job_id}/step-{step}"
+            if step in steps and (step in self.unreadable_steps or url in load_errors):
+                error = error or f"step {step} is not usable"
+            elif step in steps:
+                return BackupSearchResult(
+                    describe_backup(url, step, self.world.backups[url]), error
+                )
+        return BackupSearchResult(None, error)
+
+    def start_rebuild(self):
+        replace_nodes(self.world, self.job_id)
+        steps = recomputation_commands.list_rebuild_backup_steps(self.machine, False)
+        found = self.find_backup(steps)
+        self.world.run_command(recomputation_commands.rebuild_job, self.job_id, False, found)
+
+    def _run_due_search(self):
+        self.world.queue.schedule(1.0, self._run_due_search)
+        if self.world.list_serving_controllers() and (
+            query := self.machine.sources.find_backup_query()
+        ):
+            recomputation_commands.apply_backup_search(self.machine, self.find_backup(*query))
+
+
+@pytest.mark.parametrize("kind", ["input", "data_unavailable"])
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_a_rebuild_falls_back_to_the_next_older_backup(monkeypatch, kind, has_failover):
+    cluster = BackupCluster(monkeypatch)
+    cluster.load_faults = {100: kind, 80: kind}
+    cluster.start_rebuild()
+    if has_failover:
+        cluster.world.run_until(lambda: 80 in cluster.loaded_steps)
+        fail_over(cluster.world)
+        cluster.world.wait_for_status(cluster.job_id)
+    cluster.world.run_until(lambda: 60 < cluster.machine.recomputer.current.step < 80)
+    assert "step 100" in cluster.machine.record.reason
+    result = wait_for_result(cluster.world, cluster.job_id).recomputation
+    assert (result.error, result.first_step) == (None, 61)
+    cluster.world.run_until(lambda: cluster.world.get_status(cluster.job_id).copy_count == 2)
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_a_rebuild_moves_on_to_a_backup_that_becomes_readable(monkeypatch, is_loaded):
+    cluster = BackupCluster(monkeypatch)
+    if is_loaded:
+        cluster.load_faults = dict.fromkeys(range(20, 101, 20), "data_unavailable")
+    else:
+        cluster.unreadable_steps = set(range(101))
+    cluster.start_rebuild()
+    cluster.world.run_until(lambda: 0 < cluster.machine.recomputer.current.step < 20)
+    assert "step 100 is not usable" in cluster.machine.record.reason
+    cluster.load_faults, cluster.unreadable_steps = {}, set()
+    result = wait_for_result(cluster.world, cluster.job_id).recomputation
+    assert (result.error, result.backup_error, result.first_step) == (None, None, 101)
+
+
+def test_a_verification_starts_from_the_last_backup_before_its_range(monkeypatch):
+    cluster = BackupCluster(monkeypatch)
+    request = VerifyRequest(80, 105)
+    steps = recomputation_commands.list_verify_backup_steps(cluster.machine, request)
+    found = cluster.find_backup(steps)
+    cluster.world.run_command(recomputation_commands.verify_job, cluster.job_id, request, found)
+    result = wait_for_result(cluster.world, cluster.job_id).recomputation
+    assert (result.error, result.first_step, result.matched_step) == (None, 61, 105)
+
+
+def test_an_automatic_verification_skips_no_suspect_step(monkeypatch):
+    cluster = BackupCluster(monkeypatch, node_count=3)
+    cluster.machine.writer.update(suspect_steps=(80, 105), is_verification_due=True)
+    cluster.world.run_command(job_commands.resume_job, cluster.job_id)
+    cluster.world.run_until(lambda: cluster.machine.record.suspect_steps is None, 200)
+    assert cluster.machine.record.recomputation.first_step == 61
+
+
+def test_the_record_lists_the_backups_of_each_location():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, 12, checkpoint=Checkpoint(backup_url="/old/", backup_every=5))
+    hold_job(world, job_id)
+    update_checkpoint(world, job_id, backup_url="/new")
+    world.run_command(job_commands.resume_job, job_id)
+    world.run_until(lambda: f"/new/{job_id}/step-30" in world.backups)
+    world.queue.run_for(5)
+    assert {
+        f"{location.root}/{job_id}/step-{step}"
+        for location in world.coordinator.jobs[job_id].record.written_backups
+        for fields in location.ranges
+        for step in range(*fields)
+    } == set(world.backups)
+
+
+def test_an_urgent_backup_precedes_a_full_queue():
+    world = World(seed=1, node_count=3)
+    for agent in world.agents.values():
+        drop_messages(agent, WriteBackup)
+    job_id = start_job(world, 13, checkpoint=Checkpoint(backup_url="/backups", backup_every=2))
+    hold_job(world, job_id)
+    world.run_command(job_commands.back_up_step, job_id, None, True)
+    world.queue.run_for(1)
+    status = world.get_status(job_id)
+    assert status.pending_backup_step == status.step
