@@ -175,7 +175,7 @@ _PARTS = build_messages("a", [{"type": "text", "text": "b"}])
         (
             "{{ m.content }}{{ messages[0].content if not loop.first }}<|end|>",
             build_messages("a", "b"),
-            "includes text of message 1",
+            "no end-of-turn token",
         ),
         (
             "{{ messages[0].content }}{{ m.content if not loop.first }}<|end|>",
