@@ -1,17 +1,21 @@
 """A node that gets SIGTERM hands over its work and its copies before it exits."""
 
 import pytest
+from msgspec.structs import replace
 
-from soapstone.spec.job import Checkpoint
+from soapstone.controller.commands.reservations import set_drained
+from soapstone.spec.job import Checkpoint, Resources
+from tests.support.simulation.actions import fail_over
+from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 
 
-def terminate_nodes(world, names):
+def terminate_nodes(world, names, seconds=30):
     for name in names:
         world.agents[name].terminate()
-    world.run_until(lambda: not any(world.agents[name].is_alive for name in names), 30)
+    world.run_until(lambda: not any(world.agents[name].is_alive for name in names), seconds)
 
 
 @pytest.mark.parametrize("snapshot_interval", [1, 4])
@@ -56,3 +60,79 @@ def test_a_step_that_outlasts_the_grace_period_costs_one_recovery():
     world.queue.run_for(2)
     world.agents["node0"].terminate(grace_seconds=1)
     assert finish_job(world, job_id).recovery_count == 1
+
+
+def store_job(world, is_running=False):
+    """Return a job with kept steps, whose chunks are on two nodes, and the names of those."""
+    resources = Resources(min_nodes=2, max_nodes=2)
+    checkpoint = Checkpoint(keep_steps=(1, 2))
+    job_id = start_job(
+        world, 3, 900 if is_running else 6, checkpoint=checkpoint, resources=resources
+    )
+    names = world.get_status(job_id).nodes
+    if not is_running:
+        finish_job(world, job_id)
+    world.checker.has_intact_disks = True
+    return job_id, names
+
+
+def count_staying_copies(world, job_id):
+    """Return the least number of running hosts that hold a chunk of a stored step."""
+    hosts = {agent.node.host for agent in world.agents.values() if agent.is_alive}
+    return min(
+        len(holders & hosts)
+        for stored in world.checker.records[job_id].list_checkpoints()
+        for holders in list_host_sets(world, job_id, stored)
+    )
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("condition", ["healthy", "drained", "avoided", "reconnecting"])
+def test_the_last_host_gets_every_chunk(condition, is_running):
+    world = World(seed=1, node_count=3)
+    job_id, names = store_job(world, is_running)
+    (last_name,) = world.agents.keys() - names
+    if condition == "drained":
+        set_drained(world.coordinator, [last_name], True)
+    elif condition == "avoided":
+        world.coordinator.membership._timeouts = replace(world.timeouts, exclusion_seconds=900)
+        world.coordinator.membership.exclude(last_name, "it is suspected")
+    elif condition == "reconnecting":
+        world.agents[last_name].kill()
+        world.queue.schedule(2 * world.timeouts.silence_seconds, world.restart_node, last_name)
+    terminate_nodes(world, names)
+    assert count_staying_copies(world, job_id) == 1
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_drained_host_takes_the_second_copy_that_no_other_can(is_running):
+    world = World(seed=1, node_count=3)
+    world.run_until(lambda: "node2" in world.coordinator.membership.members)
+    set_drained(world.coordinator, ["node2"], True)
+    job_id, _ = store_job(world, is_running)
+    terminate_nodes(world, ["node0"])
+    assert count_staying_copies(world, job_id) == 2
+
+
+@pytest.mark.parametrize("failover_delay", [-0.1, 0.0, 0.1, 0.3])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_handover_continues_under_the_next_controller(failover_delay, is_running):
+    world = World(seed=1, node_count=4)
+    job_id, names = store_job(world, is_running)
+    if failover_delay < 0:
+        world.controllers[-1].kill()
+        world.queue.run_for(-failover_delay)
+    else:
+        world.queue.schedule(failover_delay, world.controllers[-1].kill)
+    terminate_nodes(world, names)
+    assert count_staying_copies(world, job_id) == 2
+
+
+def test_a_leaving_node_waits_for_its_own_slow_store():
+    world = World(seed=1, node_count=4)
+    job_id, names = store_job(world)
+    for name in names:
+        world.agents[name].fence_seconds = 3 * world.timeouts.silence_seconds
+    fail_over(world)
+    terminate_nodes(world, names, seconds=120)
+    assert count_staying_copies(world, job_id) == 2

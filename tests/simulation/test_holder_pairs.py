@@ -116,6 +116,25 @@ def test_a_rebuild_after_two_lost_disks_starts_from_a_recent_kept_step(names):
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 2
 
 
+@pytest.mark.parametrize("keep_latest", [2, None])
+@pytest.mark.parametrize("racks", ["aaab", "aaaab", "aabc"])
+def test_racks_of_unequal_size_leave_a_kept_step_after_any_two_losses(racks, keep_latest):
+    world = World(seed=1, node_count=0)
+    for index, rack in enumerate(racks):
+        world.add_node(build_node(f"node{index}", rack=rack))
+    world.slow_seconds = 1.0
+    checkpoint = Checkpoint(keep_every=KEPT_INTERVAL, keep_latest=keep_latest)
+    resources = Resources(min_nodes=len(racks))
+    job_id = start_job(world, 3, 6 * KEPT_INTERVAL, checkpoint=checkpoint, resources=resources)
+    for count in range(3, 7):
+        world.wait_for_status(job_id, "running", count * KEPT_INTERVAL - 5, seconds=300)
+        kept = list_kept_steps(world.checker.records[job_id])
+        newest, previous, *older = (set(list_host_sets(world, job_id, item)) for item in kept)
+        assert all(len(hosts) == 3 for hosts in newest & previous)
+        assert all(len(hosts) == 2 for host_sets in older for hosts in host_sets)
+        assert count_racks(world, job_id) == 2
+
+
 @pytest.mark.parametrize("node_count", [2, 3])
 def test_nothing_is_copied_without_another_pair(node_count):
     world = World(seed=1, node_count=node_count)

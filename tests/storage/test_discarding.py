@@ -1,19 +1,28 @@
 """Deletion of surplus copies, and directories that a store must not use or change."""
 
 import errno
+import queue
 import shutil
 import threading
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.messages import Fence
+from soapstone.protocol.messages import DiscardChunks, Fence, Holding
+from soapstone.protocol.ranges import build_ranges, iterate_chunks
+from soapstone.storage import discarding, keepers
+from soapstone.storage.errors import StoreError
+from soapstone.storage.service import StoreService
 from tests.support.store_operations import discard_numbers
 from tests.support.stores import (
     JOB_ID,
+    SECRET,
+    TIMEOUT_SECONDS,
     LoggedTraining,
     assert_readable,
+    build_location,
     build_retain,
     fail_call,
     write_states,
@@ -32,6 +41,58 @@ def test_a_segment_is_rewritten_without_its_surplus_chunks(open_store, states):
     assert_readable([served], KEY, states)
     assert discard_numbers(served, KEY, states) == []
     assert served.list_files() == []
+
+
+@pytest.mark.parametrize("numbers", [[2], [0, 1, 2, 7]])
+@pytest.mark.parametrize("fault", [None, "stopped", "lost_chunk"])
+def test_a_queued_discard_needs_its_keepers_when_it_is_applied(open_store, states, numbers, fault):
+    served, *others = stores = [open_store(name, 1) for name in "xab"]
+    write_states(stores, KEY, states)
+    request = DiscardChunks(
+        job_id=JOB_ID,
+        generation=1,
+        holding=Holding(KEY, build_ranges(numbers)),
+        keepers=build_location(others, KEY, numbers),
+    )
+    replies = queue.SimpleQueue()
+    with closing(StoreService(served.store, SECRET, TIMEOUT_SECONDS)) as service:
+        with service._discard_lock:
+            service.start_discard(request, replies.put)
+            if fault == "stopped":
+                open_store("b")  # It listens on another port.
+            elif fault == "lost_chunk":
+                discard_numbers(others[1], KEY, [2])
+        remaining = replies.get(timeout=TIMEOUT_SECONDS).remaining
+    assert set(iterate_chunks(remaining.chunks)) == states.keys() - ([] if fault else numbers)
+
+
+def test_a_keeper_that_is_lost_during_a_rewrite_saves_the_segment(open_store, states):
+    served = open_store("a", 1)
+    write_states([served], KEY, states)
+
+    def confirm_keepers():
+        if len(served.list_files()) > 1:
+            raise StoreError("the keeper is lost")
+
+    request = DiscardChunks(job_id=JOB_ID, generation=1, holding=Holding(KEY, ((2, 3),)))
+    discarding.discard_chunks(served.store, request, threading.Event(), confirm_keepers)
+    assert_readable([served], KEY, states)
+
+
+def test_queued_discards_wait_only_once_for_an_unreachable_keeper(open_store, monkeypatch):
+    addresses = []
+
+    def time_out(address, *_):
+        addresses.append(address)
+        raise TimeoutError
+
+    monkeypatch.setattr(keepers, "open_connection", time_out)
+    client = keepers.KeeperClient(SECRET, TIMEOUT_SECONDS)
+    location = build_location([open_store("a")], KEY, [2])
+    for requested_at, expected_count in [(-1.0, 1), (-1.0, 1), (float("inf"), 2)]:
+        with pytest.raises(StoreError, match="node a has not confirmed chunks 2"):
+            client.confirm_copies(location, requested_at)
+        assert len(addresses) == expected_count
 
 
 def fill_disk(monkeypatch):

@@ -117,8 +117,11 @@ def main() -> None:
     atexit.register(gc.freeze)  # The collections at exit would traverse every module, for 0.2 s.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # Names may not fit the locale.
+    # A signal is the normal end of a service, also of one that has not installed its handlers yet.
+    is_service = sys.argv[1:2] in (["node"], ["controller"])
+    handler = (lambda *_: os._exit(0)) if is_service else signal.default_int_handler
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.default_int_handler)
+        signal.signal(signal_number, handler)
     warnings.simplefilter("default", InputWarning)
     warnings.formatwarning = lambda message, *_, **__: escape_controls(f"warning: {message}\n")
     try:

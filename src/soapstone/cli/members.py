@@ -264,16 +264,18 @@ def run_node(
         agent.run_node(shares.build_node(0, node_options).options)
         return
     nodes = [shares.build_node(i, _build_indexed_options(node_options, i)) for i in range(count)]
-    failures = []
+    failures: dict[int, str] = {}
 
     def record_failure(event: roles.NodeEvent) -> None:
+        failures.pop(event.index, None)
         if event.exit_code:
-            failures.append(f"{nodes[event.index].options.name} {describe_exit(event.exit_code)}")
-            logging.error(failures[-1])
+            failure = f"{nodes[event.index].options.name} {describe_exit(event.exit_code)}"
+            failures[event.index] = failure
+            logging.error(failure)
 
-    roles.run_local_nodes(nodes, record_failure)
+    roles.run_local_nodes(nodes, record_failure, restarts_nodes=True)
     if failures:
-        raise SoapstoneError("; ".join(failures))
+        raise SoapstoneError("; ".join(failures.values()))
 
 
 def _build_indexed_options(node_options: NodeOptions, index: int) -> NodeOptions:

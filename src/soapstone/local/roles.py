@@ -96,7 +96,9 @@ def configure_logging() -> None:
     logging.basicConfig(level=logging.INFO, handlers=[handler])
 
 
-def run_local_nodes(nodes: Sequence[LocalNode], report: Callable[[NodeEvent], object]) -> None:
+def run_local_nodes(
+    nodes: Sequence[LocalNode], report: Callable[[NodeEvent], object], restarts_nodes: bool = False
+) -> None:
     """Load the kernels once, fork `nodes`, and return when all of them have ended."""
     from soapstone.node.group import run_nodes
 
@@ -105,6 +107,7 @@ def run_local_nodes(nodes: Sequence[LocalNode], report: Callable[[NodeEvent], ob
         on_start=lambda index, pid: report(NodeEvent(index, pid=pid)),
         on_exit=lambda index, exit_code: report(NodeEvent(index, exit_code=exit_code)),
         prepare_child=lambda index: nodes[index].prepare_process(),
+        restarts_nodes=restarts_nodes,
     )
 
 

@@ -1,5 +1,6 @@
 """Random schedules in which nodes leave and copies are deleted, but no fault damages a disk."""
 
+from functools import partial
 from itertools import combinations
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.events import require
 from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.schedules import FINISH_SECONDS, Schedule
+from tests.support.simulation.stored_steps import list_holders
 from tests.support.simulation.training import CHUNK_COUNT, build_job
 from tests.support.simulation.world import World, build_node
 
@@ -34,9 +36,13 @@ class DepartureSchedule(Schedule):
         super().__init__(seed, snapshot_interval)
         self.may_lose_chunks = False
         self.world.checker.has_intact_disks = True
+        self._crashed_agents = []
+        self._is_healed = False
 
     def inject_group_termination(self):
-        agents = [item for item in self.world.agents.values() if not item.is_leaving]
+        agents = [
+            item for item in self.world.agents.values() if item not in self._terminated_agents
+        ]
         for agent in self.random.sample(agents, self.random.randint(0, len(agents))):
             agent.schedule(self.random.choice([0.0, self.queue.draw_delay(0.3)]), agent.terminate)
             self._terminated_agents.append(agent)
@@ -60,26 +66,37 @@ class DepartureSchedule(Schedule):
             agent.discard_seconds = self.queue.draw_delay(4.0)
 
     def inject_keeper_crash(self):
-        """Stop the nodes that a pending deletion relies on, or else any two."""
+        """Stop the nodes that the next slow deletion relies on."""
         controller = self.world.find_current_controller()
         machines = controller.coordinator.jobs.values() if controller else ()
         discards = (item for job in machines for item in job.replicas.survey.discards.values())
-        keepers = next((item.keepers.stores for item in discards if item.keepers), None)
-        for name in keepers or self.random.sample(list(self.world.agents), 2):
-            self._stop_node(self.world.agents[name], 6.0)
+        if keepers := next((item.keepers.stores for item in discards if item.keepers), None):
+            for name in keepers:
+                self._stop_node(self.world.agents[name], 6.0)
+        elif not self._is_healed:
+            self.queue.schedule(0.5, self.inject_keeper_crash)
 
     def inject_retention_update(self):
-        self._send_command(self._pause_and_update)
-        self.queue.schedule(self.queue.draw_delay(1.0), self._send_command, job_commands.resume_job)
+        """The loss of both holders of a chunk may leave only an older step complete."""
+        job_id = self.random.choice(self._job_ids)
+        record = self.world.checker.records.get(job_id)
+        if record and record.latest and self.random.random() < 0.7:
+            for name in list_holders(self.world, job_id, self.random.randrange(CHUNK_COUNT)):
+                self._stop_node(self.world.agents[name], 6.0)
+        update = partial(self._send_command, self._pause_and_update, job_id=job_id)
+        self.queue.schedule(self.queue.draw_delay(0.5), update)
+        self.queue.schedule(self.queue.draw_delay(2.0), self._send_command, job_commands.resume_job)
 
     def _pause_and_update(self, machine):
-        """Change `keep_latest` while the new generation's survey is empty."""
+        """Lower `keep_latest` for a moment, while the new generation's survey is empty."""
         if machine.is_active:
             job_commands.pause_job(machine)
         had_complete_step = self._has_complete_step(machine)
-        checkpoint = replace(machine.job.checkpoint, keep_latest=self.random.choice([0, 1, 3, 3]))
-        job = replace(machine.job, checkpoint=checkpoint)
-        job_commands.update_job(machine, replace(machine.specification, job=job))
+        for count in (self.random.randint(0, 2), 3):
+            job = replace(
+                machine.job, checkpoint=replace(machine.job.checkpoint, keep_latest=count)
+            )
+            job_commands.update_job(machine, replace(machine.specification, job=job))
         is_kept = self._has_complete_step(machine) or not had_complete_step
         require(is_kept, "retention: an update released the only complete step")
 
@@ -94,12 +111,20 @@ class DepartureSchedule(Schedule):
             for key in keys
         )
 
+    def _stop_node(self, agent, mean_seconds):
+        self._crashed_agents.append(agent)
+        super()._stop_node(agent, mean_seconds)
+
     def _watch_departure(self, agent):
         if self.world.agents[agent.name] is not agent:
             return
         if agent.is_alive:
             self.queue.schedule(1.0, self._watch_departure, agent)
             return
+        is_explained = (
+            agent.has_handed_over or not agent.is_leaving or agent in self._crashed_agents
+        )
+        require(is_explained, f"handover: node {agent.name} exited before it had handed over")
         is_wiped = agent.has_handed_over and self.world.checker.is_disk_redundant(agent.name)
         self.fault_counts["wiped_disk"] += is_wiped
         self.world.restart_node(agent.name, is_wiped=is_wiped)
@@ -107,7 +132,7 @@ class DepartureSchedule(Schedule):
     def _build_world(self, seed, snapshot_interval):
         world = World(seed, node_count=0, snapshot_interval=snapshot_interval)
         for host in range(3 + seed % 4):
-            rack = f"rack{world.queue.random.choice([0, 0, 0, seed % 2, seed % 3])}"
+            rack = f"rack{world.queue.random.randint(0, seed % 3) if host < 2 else 0}"
             for index in range(world.queue.random.choice([1, 1, 1, 2])):
                 world.add_node(build_node(f"node{host}-{index}", f"host{host}", rack))
         return world
@@ -130,6 +155,7 @@ class DepartureSchedule(Schedule):
 
     def _heal_faults(self):
         world = self.world
+        self._is_healed = True
         world.store.timeout_rate = 0.0
         for agent in world.agents.values():
             agent.fence_seconds = agent.discard_seconds = 0.0
