@@ -2,6 +2,7 @@
 
 With `--mutants`, it removes each rule of the metadata log in turn, and prints the first seed that
 fails without it. The exit status is 1 if a schedule fails, or if a mutant passes all.
+With `--liveness`, it runs the schedules that require a release after faults that nobody repairs.
 """
 
 import argparse
@@ -14,27 +15,30 @@ from multiprocessing import Pool
 
 import pytest
 
+from tests.support.simulation import liveness_schedule, restore_schedule
 from tests.support.simulation.events import ViolationError
 from tests.support.simulation.mutants import MUTANTS
-from tests.support.simulation.restore_schedule import run_schedule
 
 
-def run_seed(seed: int, mutant_name: str | None = None) -> tuple[int, Counter[str], str | None]:
+def run_seed(
+    seed: int, mutant_name: str | None = None, is_liveness: bool = False
+) -> tuple[int, Counter[str], str | None]:
     """Return `seed`, the counts of its schedule's events, and its failure or None."""
     with pytest.MonkeyPatch.context() as monkeypatch:
         if mutant_name is not None:
             MUTANTS[mutant_name](monkeypatch)
         try:
-            return seed, run_schedule(seed, monkeypatch), None
+            module = liveness_schedule if is_liveness else restore_schedule
+            return seed, module.run_schedule(seed, monkeypatch), None
         except ViolationError as error:
             return seed, Counter(), str(error)[:200]
 
 
-def check_schedules(seeds: range, process_count: int) -> bool:
+def check_schedules(seeds: range, process_count: int, is_liveness: bool) -> bool:
     """Print each failure and the totals, and return whether all `seeds` have passed."""
     totals: Counter[str] = Counter()
     with Pool(process_count) as pool:
-        for seed, counts, failure in pool.imap(run_seed, seeds):
+        for seed, counts, failure in pool.imap(partial(run_seed, is_liveness=is_liveness), seeds):
             totals += counts + Counter(violations=failure is not None)
             if failure is not None:
                 print(f"seed {seed}: {failure}", flush=True)
@@ -61,11 +65,12 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=5000)
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--mutants", nargs="*", choices=MUTANTS, help="default: all of them")
+    parser.add_argument("--liveness", action="store_true")
     arguments = parser.parse_args()
     logging.disable(logging.WARNING)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     if arguments.mutants is None:
-        results = [check_schedules(seeds, arguments.processes)]
+        results = [check_schedules(seeds, arguments.processes, arguments.liveness)]
     else:
         names = arguments.mutants or MUTANTS
         results = [check_mutant(name, seeds, arguments.processes) for name in names]

@@ -26,4 +26,4 @@ LIMITS = {
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="no evidence is reachable")
 @pytest.mark.parametrize("text", list_cases(LIMITS))
 def test_a_restore_without_evidence_undoes_nothing(text, monkeypatch):
-    History(1, monkeypatch).run(f"{text}; wait 10")
+    History(1, monkeypatch).run(f"{text}; wait 20")

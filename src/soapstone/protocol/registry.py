@@ -140,6 +140,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str | None = None
     # By user name, what tells the account from earlier ones with that name, if it has an id.
     account_ids: dict[str, int] = {}
+    # The users whose accounts a restore could not authenticate. Added again, they keep their ids.
+    revoked_users: tuple[str, ...] = ()
     # By node name, the last quarantine that an operator has ended.
     lifted_quarantines: dict[str, Quarantine] = {}
     # By node name, the time of its last clean check, from the `CheckLedger`.
@@ -153,8 +155,10 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     request_count: int = 0
     # The reasons of the last refusals, by a hash of the job id and the request id.
     refused_submissions: dict[str, str] = {}
-    # Further ids that the directories of this cluster may have. Only the migration sets it.
+    # Further ids that the directories of this cluster may have.
     merged_cluster_ids: tuple[str, ...] = ()
+    # True if `cluster_id` is that of a new directory, and only stands in for a lost one.
+    has_lost_cluster_id: bool = False
     # The id of each timeline that `recover --accept-loss` has begun, oldest first.
     timelines: tuple[int, ...] = ()
     # True if the migration has converted this metadata from an earlier version.

@@ -14,7 +14,7 @@ from soapstone.controller.reports.listing import JobListing
 from soapstone.protocol import messages
 from soapstone.spec.cluster import Cluster
 from tests.support.simulation import training
-from tests.support.simulation.events import Process
+from tests.support.simulation.events import Process, require
 from tests.support.simulation.log_driver import LogDriver
 
 TICK_SECONDS = 0.4
@@ -35,6 +35,7 @@ class SimulatedController(Process):
         self.metadata = Metadata(self.driver)
         self.coordinator = self.stored_registry = None
         self.pulse_resumes_at = 0.0
+        self.may_fail_tasks = False
         self._world = world
         self._sessions = {}
         self._ended_sessions = set()
@@ -217,6 +218,7 @@ class SimulatedController(Process):
         membership.log_problem = self.log.get_status().problem
         membership.needed_witnesses = self.log.list_needed_nodes()
         coordinator.advance()
+        require(self.may_fail_tasks or not coordinator.task_errors, f"{coordinator.task_errors}")
         self._world.checker.check_allocation(coordinator)
         registry = coordinator.queue.registry
         is_stored = registry is self.stored_registry and membership.known == self._stored_nodes

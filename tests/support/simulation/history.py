@@ -180,6 +180,20 @@ class History:
         for agent in self._list_agents(nodes):
             agent.witness.is_hung = True
 
+    def handle_slow(self, *nodes, seconds):
+        for agent in self._list_agents(nodes):
+            agent.witness.fsync_seconds = seconds
+
+    def handle_terminate(self, *nodes):
+        for agent in self._list_agents(nodes):
+            agent.terminate()
+
+    def handle_wait_for_exit(self, *nodes):
+        agents = self._list_agents(nodes)
+        self.world.run_until(
+            lambda: not any(agent.is_alive for agent in agents), 30, "no exit", 0.001
+        )
+
     def handle_lose_append(self, node):
         (agent,) = self._list_agents([node])
         append_indices = itertools.count()
@@ -241,9 +255,13 @@ class History:
         self._snapshots[name] = dict(self.world.store.entries)
 
     def handle_restore(self, *words):
-        """Restore a snapshot. Only witnesses show an `unmarked` one, or one under a `live` term."""
+        """Restore a snapshot. Only witnesses show an `unmarked` one, or one under a `live` term.
+
+        The new controller waits for all witnesses as after a restart, or else as after a `reboot`.
+        """
         name = next((word for word in words if word in self._snapshots), "first")
         is_marked = "unmarked" not in words and "live" not in words
+        self.world.has_rebooted = "reboot" in words
         self.world.restore_metadata(self._snapshots[name], is_marked, is_live="live" in words)
 
     def handle_take_over(self):
@@ -434,6 +452,9 @@ class History:
         self._answer_seconds = seconds
         getattr(self, f"handle_{name}")(*words, **options)
         self._expects_acknowledgement, self._answer_seconds = defaults
+
+    def handle_acknowledged(self, *words, **options):
+        self.handle_attempt(*words, is_acknowledged=True, **options)
 
     def handle_unacknowledged(self, *words, **options):
         self.handle_attempt(*words, is_acknowledged=False, **options)

@@ -3,6 +3,7 @@
 import contextlib
 
 from greenlet import getcurrent, greenlet
+from msgspec.structs import replace
 
 from soapstone.controller.log.machine import MetadataLog
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
@@ -52,6 +53,10 @@ class LogDriver:
     def close_sessions(self):
         for session in list(self._sessions.values()):
             self.handle_close(session)
+
+    def list_hellos(self):
+        """Return what `WitnessSessions.hellos` would have."""
+        return [replace(peer.hello, status=peer.status) for peer in self.log.peers.values()]
 
     def send_heartbeats(self):
         for name in self._sessions:

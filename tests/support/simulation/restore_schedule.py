@@ -109,8 +109,6 @@ class RestoreSchedule(ProcessFaults):
         self.queue.run_for(FAULT_SECONDS + 3)
         self._heal_faults()
         self._recover_service()
-        if self.counts["overrides"]:
-            self._adopt_directories()
         check_outcome(world, self.client, self._may_lose_chunks)
         self._check_exports()
         self.counts["verdicts"] = sum(bool(r.wrong_step) for r in world.checker.records.values())
@@ -398,14 +396,6 @@ class RestoreSchedule(ProcessFaults):
             if "restore the snapshot again" in (problem or ""):
                 world.restore_metadata({}, has_directories=True)
             self._override()
-
-    def _adopt_directories(self):
-        """Remove the nodes' cluster files whose id an override without metadata has changed."""
-        self.queue.run_for(3)
-        cluster_id = wait_for_service(self.world).coordinator.membership.cluster_id
-        for agent in self.world.agents.values():
-            disk = agent.store.disk
-            disk.has_cluster_file &= disk.cluster_id == cluster_id
 
     def _check_exports(self):
         """An export of a step that its timeline has proved wrong, or has lost, is never clean."""

@@ -1,7 +1,9 @@
 """A node's real replica of the metadata, in memory, and its sessions with all controllers."""
 
+import copy
 import math
 import sqlite3
+from collections import deque
 
 from msgspec.structs import replace
 
@@ -42,12 +44,15 @@ class ReplicaFile:
 class WitnessService:
     """Lives as long as its agent. While `is_hung`, it keeps its sessions and answers nothing.
 
-    `may_handle(session, request)` can drop a request, or keep it for a later `handle_request`.
+    `may_handle(session, request)` can drop a request, or keep it for a later `handle_request`. With
+    `fsync_seconds`, requests wait in one queue, and each that writes takes that long.
     """
 
     def __init__(self, agent):
         self.is_hung = False
         self.may_handle = lambda session, request: True
+        self.fsync_seconds = 0.0
+        self._requests = deque()
         self._agent = agent
         self._disk = agent.store.disk
         self._network = agent.world.network
@@ -65,7 +70,7 @@ class WitnessService:
             if controller not in self._sessions and controller.is_responsive and is_reachable:
                 session = self._sessions[controller] = Session(agent, controller)
                 self._deadlines[controller] = agent.queue.now + agent.world.timeouts.silence_seconds
-                self._send(session, self._build_hello())
+                self._send(session, self.build_hello())
 
     def close_sessions(self):
         for session in list(self._sessions.values()):
@@ -84,7 +89,13 @@ class WitnessService:
             timeout_seconds = request.timeout_seconds
         deadline = math.inf if self.is_hung else self._agent.queue.now + timeout_seconds
         self._deadlines[controller] = deadline
-        if not self.is_hung and self.may_handle(session, request):
+        if self.is_hung or not self.may_handle(session, request):
+            return
+        if self.fsync_seconds or self._requests:
+            self._requests.append((session, request))
+            if len(self._requests) == 1:
+                self._begin_request()
+        else:
             self.handle_request(session, request)
 
     def handle_request(self, session, request):
@@ -100,13 +111,26 @@ class WitnessService:
             checker = self._agent.world.checker.log
             checker.check_replica_write(previous, replica_file.status, is_set_aside)
 
+    def _begin_request(self):
+        """A copy of the replica shows whether the request writes."""
+        replica = copy.deepcopy(self._disk.replica_file).replica
+        write_count = replica.write_count
+        replica.handle_request(self._requests[0][1])
+        has_written = replica.write_count > write_count
+        self._agent.schedule(self.fsync_seconds * has_written, self._end_request)
+
+    def _end_request(self):
+        self.handle_request(*self._requests.popleft())
+        if self._requests:
+            self._begin_request()
+
     def _get_status(self):
         disk = self._disk
         status = disk.replica_file.status
         is_failing = disk.is_failing and not disk.is_only_full
         return replace(status, error="the disk is failing") if is_failing else status
 
-    def _build_hello(self):
+    def build_hello(self):
         node = self._agent.node
         return WitnessHello(
             versions=VERSIONS,

@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 
 from soapstone.controller.commands import job_commands
+from soapstone.controller.log.state_file import get_cold_start_seconds
 from soapstone.controller.log.takeover import Evidence
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError
@@ -53,6 +54,7 @@ class World:
         self.store = MemoryStore(self.queue, self.checker.check_transaction)
         self.evidence = Evidence(store_id=self.store.store_id)
         self.has_log_clock = True
+        self.has_rebooted = False
         self.sequence = itertools.count()
         self.controllers = []
         self.agents = {}
@@ -151,7 +153,12 @@ class World:
         if is_marked:
             self.store.store_id = f"store{next(self.sequence)}"
         last_state = self.evidence.last_state if has_directories else None
-        self.evidence = Evidence(last_state, self.store.store_id, is_marked or None)
+        wait_seconds = (
+            0.0 if has_directories else get_cold_start_seconds(self.timeouts, self.has_rebooted)
+        )
+        self.evidence = Evidence(
+            last_state, self.store.store_id, is_marked or None, wait_seconds=wait_seconds
+        )
         self.checker.log.check_restore()
         if not is_live:
             self.start_controller()
@@ -163,7 +170,7 @@ class World:
         self.checker.log.check_release(log.state)
         known = self.evidence.last_state
         if known is None or log.state.position >= known.position or known.is_provisional:
-            self.evidence = dataclasses.replace(self.evidence, last_state=log.state)
+            self.evidence = dataclasses.replace(self.evidence, last_state=log.state, wait_seconds=0)
 
     def record_promises(self, peers):
         """Pass the epochs of `peers` to the next term, since real sessions outlast a term."""

@@ -36,13 +36,17 @@ def is_operator(registry: Registry, user: str) -> bool:
 
 
 def add_account(coordinator: Coordinator, name: str, account: Account) -> None:
-    """Create the user `name`, who inherits nothing from a removed user of that name."""
+    """Create the user `name`, who inherits nothing from a removed user of that name.
+
+    One of the registry's `revoked_users` gets its jobs back.
+    """
     accounts = coordinator.queue.registry.accounts
     if name == OPERATOR or accounts.get(name, account) != account:
         raise InputError(f"user {name} exists")
     check_new_entry("user", name, accounts, MAX_ACCOUNT_COUNT)
     if name not in accounts:
-        _forget_user(coordinator, name)  # Metadata version 1 kept these after a removal.
+        if name not in coordinator.queue.registry.revoked_users:
+            _forget_user(coordinator, name)  # Metadata version 1 kept these after a removal.
         _store_account(coordinator, name, account)
 
 
@@ -70,7 +74,7 @@ def remove_account(coordinator: Coordinator, name: str) -> None:
                     "`verify` or `rebuild`"
                 )
             raise InputError(f"job {job_id} of user {name} has not ended; cancel it first")
-    if name in coordinator.queue.registry.accounts:
+    if name in (*coordinator.queue.registry.accounts, *coordinator.queue.registry.revoked_users):
         _store_account(coordinator, name, None)
         _forget_user(coordinator, name)
 
@@ -91,13 +95,16 @@ def _store_account(coordinator: Coordinator, name: str, account: Account | None)
             raise InputError("another account has the same token")
         accounts[name] = account
     account_ids = registry.account_ids
-    if name not in registry.accounts:
+    if account is None:
+        account_ids = {key: value for key, value in account_ids.items() if key != name}
+    elif name not in registry.accounts and name not in registry.revoked_users:
         # A time differs from the ids of removed accounts, and from those of a lost timeline.
         unix_microseconds = int(coordinator.environment.get_unix_time() * 1e6)
         account_ids = account_ids | {name: unix_microseconds + registry.sequence}
     coordinator.queue.update_registry(
         accounts=accounts,
-        account_ids={key: value for key, value in account_ids.items() if key in accounts},
+        account_ids=account_ids,
+        revoked_users=tuple(user for user in registry.revoked_users if user != name),
     )
 
 

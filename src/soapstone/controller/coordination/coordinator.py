@@ -1,5 +1,9 @@
 """The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
 
+import logging
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from msgspec.structs import replace
 
 from soapstone.controller.archive.archiver import Archiver
@@ -19,6 +23,7 @@ from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.nodes.node_identity import (
     build_foreign_refusal,
     build_legacy_refusal,
+    derive_identity_changes,
     is_foreign_directory,
     remove_foreign_files,
 )
@@ -40,6 +45,8 @@ from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Cluster
+
+logger = logging.getLogger(__name__)
 
 
 class Coordinator:
@@ -78,6 +85,7 @@ class Coordinator:
             environment, membership, self.table, self.queue, self.verdicts
         )
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
+        self.task_errors: dict[str, str] = {}  # The last one of each task of `advance`.
         self._log_id = log_id
         self._data_roots = data_roots
         self._network = network
@@ -163,8 +171,8 @@ class Coordinator:
             join = replace(join, worker=None)
         self.membership.add_member(join)
         self.table.missing_workers.handle_join(name)
-        if self.queue.registry.cluster_id is None and join.cluster_id is not None:
-            self.queue.update_registry(cluster_id=join.cluster_id)
+        if changes := derive_identity_changes(join, self.queue.registry):
+            self.queue.update_registry(**changes)
         welcome = messages.Welcome(
             cluster_id=self.queue.registry.cluster_id,
             log_id=self._log_id,
@@ -275,34 +283,51 @@ class Coordinator:
             record_log_pause(self.membership, self.jobs.values())
         self._was_log_blocked = self.membership.log_problem is not None
         self.membership.end_exclusions()
-        self.table.missing_workers.advance()
-        request_link_measurements(self.environment, self.membership)
+        with self._isolate_task("the check of the nodes"):
+            self.table.missing_workers.advance()
+            request_link_measurements(self.environment, self.membership)
         while self._joined_reports:
             self.quarantines.handle_miscomputation(*self._joined_reports.popitem())
         self.quarantines.store_clean_times()
         self.verdicts.advance()
-        if self.queue.is_decision_due():
-            self.queue.grant_nodes(
-                self.jobs.values(), self.archive.count_stored_bytes(self.queue.registry)
-            )
-            self.table.rotation.wake_jobs(
-                key for key, grant in self.queue.grants.items() if grant.nodes
-            )
+        with self._isolate_task("the queue"):
+            if self.queue.is_decision_due():
+                self.queue.grant_nodes(
+                    self.jobs.values(), self.archive.count_stored_bytes(self.queue.registry)
+                )
+                self.table.rotation.wake_jobs(
+                    key for key, grant in self.queue.grants.items() if grant.nodes
+                )
         jobs = self.table.rotation.select_jobs(self.jobs, self.environment.get_time())
         for job in jobs:
             if job.context.is_sealed:
                 with job.isolate_errors():
                     self.succession.advance_sealed_job(job)
-            if not job.record.is_successor_due:
-                release_origins(self.table, self.archive.index, job)
-            if load_parent(self.archive, job):
-                with job.isolate_errors():
+            with job.isolate_errors():
+                if not job.record.is_successor_due:
+                    release_origins(self.table, self.archive.index, job)
+                if load_parent(self.archive, job):
                     job.advance()
             self.verdicts.update_job(job)
             job.writer.flush()
-        self.archive.advance(jobs)
+        with self._isolate_task("the archive"):
+            self.archive.advance(jobs)
         self._running_jobs = [job for job in jobs if job.run is not None]
-        self._answer_departure_requests()
+        with self._isolate_task("the handovers"):
+            self._answer_departure_requests()
+
+    @contextmanager
+    def _isolate_task(self, name: str) -> Iterator[None]:
+        """Let jobs and commands continue if the task `name` raises, as it would in every term.
+
+        Use this only for a task that the next `advance` repeats, and whose omission loses nothing.
+        """
+        try:
+            yield
+        except Exception as error:
+            if self.task_errors.get(name) != repr(error):
+                self.task_errors[name] = repr(error)
+                logger.exception("%s has failed, and will be repeated", name)
 
     def _answer_departure_requests(self) -> None:
         requests = self._departure_requests & self.membership.leaving

@@ -24,13 +24,14 @@ def sign_registry(puts: dict[str, bytes], token: str) -> dict[str, bytes]:
 def renew_signature(store: MetadataStore, token: str, is_restored: bool) -> dict[str, bytes]:
     """Return the puts that give the registry a valid signature, or none if it has one.
 
-    A registry that `is_restored` from a node loses its accounts unless it has one.
+    A registry that `is_restored` from a node loses its tokens and limits unless it has one.
     """
     values = dict(store.read_prefixes(["registry"]))
     if "registry" not in values or sign_registry(values, token) == values:
         return {}
     if not is_restored:
         return {"registry": values["registry"]}
-    logger.error("the restored registry was not signed with this token; its accounts are removed")
+    logger.error("the restored registry was not signed with this token; add its users again")
     registry = decode_stored(values["registry"], Registry)
-    return {"registry": encode_stored(replace(registry, accounts={}))}
+    revoked_users = tuple(sorted({*registry.revoked_users, *registry.accounts}))
+    return {"registry": encode_stored(replace(registry, accounts={}, revoked_users=revoked_users))}

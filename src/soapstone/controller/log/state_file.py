@@ -51,14 +51,11 @@ class StateFile:
             self._load_file()
 
     def get_wait_seconds(self, timeouts: Timeouts) -> float:
-        """Return how long a takeover waits for all witnesses, in case `state` is outdated.
-
-        A disk snapshot needs a reboot, after which the nodes' machines may be booting too.
-        """
+        """Return how long a takeover waits for all witnesses, in case `state` is outdated."""
         if time.monotonic() - self._confirmed_at < MAX_CURRENT_SECONDS:
             return 0.0
         has_rebooted = self._origin is not None and self._origin.boot_id != self._boot_id
-        return timeouts.startup_seconds if has_rebooted else 3 * timeouts.silence_seconds
+        return get_cold_start_seconds(timeouts, has_rebooted)
 
     def record_state(self, state: LogState | None, is_latest: bool = False) -> None:
         """Store `state`, unless the stored one is evidence against it.
@@ -96,6 +93,11 @@ class StateFile:
                 os.write(descriptor, b"".join(lines))
             finally:
                 os.close(descriptor)
+
+
+def get_cold_start_seconds(timeouts: Timeouts, has_rebooted: bool) -> float:
+    """Return the wait for all witnesses. After a reboot, the nodes' machines may be booting too."""
+    return timeouts.startup_seconds if has_rebooted else 3 * timeouts.silence_seconds
 
 
 def _supersedes(state: LogState, seen: LogState) -> bool:

@@ -7,6 +7,7 @@ therefore compressed: each pin repeats its job's skipped steps, and reservations
 import zlib
 from typing import TypeVar
 
+from msgspec import MsgspecError
 from msgspec.msgpack import decode, encode
 
 from soapstone.controller.metadata.store import MAX_TRANSACTION_BYTES, WriteRefusedError
@@ -27,12 +28,16 @@ def encode_stored(value: JobRecord | Registry) -> bytes:
     return data if len(data) <= MAX_UNCOMPRESSED_BYTES else zlib.compress(data, level=1)
 
 
-def encode_bounded(value: JobRecord | Registry) -> bytes:
-    """Like `encode_stored`, but refuse a `value` that no later transaction could replace."""
-    if len(data := encode_stored(value)) > MAX_STORED_BYTES:
-        raise WriteRefusedError(
-            f"its {type(value).__name__} has {len(data)} bytes, and the limit is {MAX_STORED_BYTES}"
-        )
+def encode_bounded(value: T) -> bytes:
+    """Like `encode_stored`, but refuse a `value` that no later term could load or replace."""
+    name = type(value).__name__
+    try:
+        data = encode_stored(value)
+        decode_stored(data, type(value))
+    except (MsgspecError, TypeError, ValueError, OverflowError) as error:
+        raise WriteRefusedError(f"its {name} is invalid: {error!a}") from error
+    if len(data) > MAX_STORED_BYTES:
+        raise WriteRefusedError(f"its {name} has {len(data)} bytes, above {MAX_STORED_BYTES}")
     return data
 
 

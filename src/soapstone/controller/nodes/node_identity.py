@@ -16,7 +16,26 @@ def is_foreign_directory(join: Join, registry: Registry) -> bool:
         return False
     if registry.cluster_id is None:
         return join.has_other_secret
-    return join.cluster_id not in (registry.cluster_id, *registry.merged_cluster_ids)
+    is_known = join.cluster_id in (registry.cluster_id, *registry.merged_cluster_ids)
+    return not is_known and (join.has_other_secret or not registry.has_lost_cluster_id)
+
+
+def derive_identity_changes(join: Join, registry: Registry) -> dict[str, object]:
+    """Return the changes of `registry` by which the cluster takes its id from the accepted `join`.
+
+    After an accepted loss of all metadata, the id of a new directory yields to that of an old one.
+    """
+    if registry.cluster_id is None and join.cluster_id is not None:
+        is_lost = bool(registry.timelines) and not join.has_cluster_file
+        return {"cluster_id": join.cluster_id, "has_lost_cluster_id": is_lost}
+    has_other_id = join.has_cluster_file and join.cluster_id != registry.cluster_id
+    if registry.has_lost_cluster_id and has_other_id:
+        return {
+            "cluster_id": join.cluster_id,
+            "merged_cluster_ids": (*registry.merged_cluster_ids, registry.cluster_id),
+            "has_lost_cluster_id": False,
+        }
+    return {}
 
 
 def build_foreign_refusal(join: Join) -> Refusal:

@@ -1,5 +1,6 @@
 """The jobs that have a state machine, and the tombstones that are not archived yet."""
 
+import logging
 from collections import Counter
 from collections.abc import Mapping
 from itertools import count
@@ -26,6 +27,8 @@ from soapstone.protocol import messages
 from soapstone.protocol.identity import get_timeline
 from soapstone.protocol.ranges import count_chunks
 from soapstone.protocol.record import FINAL_STATES, JobRecord
+
+logger = logging.getLogger(__name__)
 
 
 class JobTable:
@@ -92,19 +95,19 @@ class JobTable:
             self._copy_ids,
             is_sealed=get_timeline(record.job_id) != self.timeline,
         )
+        machine = self._create_machine(context)
         later = []
         while (
             self.jobs
             and next(reversed(self.jobs.values())).record.submitted_at > record.submitted_at
         ):
             later.append(self.jobs.popitem())
-        self.jobs[record.job_id] = JobMachine(
-            context, self._controller_name, self.jobs.get, self._paused_steps
-        )
-        if context.is_sealed:
-            seal_job(self.jobs[record.job_id])
-        if record.state == "running":
-            self.missing_workers.add_job(self.jobs[record.job_id])
+        self.jobs[record.job_id] = machine
+        with machine.isolate_errors():
+            if context.is_sealed:
+                seal_job(machine)
+            if record.state == "running":
+                self.missing_workers.add_job(machine)
         self.jobs.update(reversed(later))
         self.listing_version += not is_new
         self.rotation.wake_jobs([record.job_id])
@@ -119,6 +122,19 @@ class JobTable:
         """Have the nodes `names` delete the files of `job_id`, if its tombstone is confirmed."""
         if job_id in self.deleted and self.deleted[job_id].is_idle:
             self._environment.send(names, messages.DeleteJob(job_id=job_id))
+
+    def _create_machine(self, context: JobContext) -> JobMachine:
+        """Fail a stored job whose machine cannot start, which would stop every controller."""
+        arguments = (context, self._controller_name, self.jobs.get, self._paused_steps)
+        try:
+            return JobMachine(*arguments)
+        except Exception as error:
+            if context.writer.confirmed is None:
+                raise
+            logger.exception("job %s cannot be taken over", context.job_id)
+            reason = f"the controller cannot take over this job: {error!a}"
+            context.writer.update(state="failed", reason=reason)
+            return JobMachine(*arguments)
 
     def _estimate_paused_steps(self) -> dict[str, Counter[str]]:
         """Return the space of the next step of each unfinished job with a commit and no run."""

@@ -53,7 +53,7 @@ class LostSteps:
         resolved = list(ancestors)
         suspicion = None
         is_pending = False
-        for ancestor in [item for item in resolved if self._is_lost(item, registry.cluster_id)]:
+        for ancestor in [item for item in resolved if self._is_lost(item, registry)]:
             is_pending |= not self._index.is_complete
             for job_id in list_later_ids(registry.timelines, ancestor.job_id):
                 successor = self._find_job(job_id)
@@ -75,14 +75,15 @@ class LostSteps:
             digests = {row.metrics.step: row.digest for row in rows}
             self._digests[request.job_id, request.steps[0]] = digests.get(request.steps[0])
 
-    def _is_lost(self, ancestor: Ancestor, cluster_id: str | None) -> bool:
+    def _is_lost(self, ancestor: Ancestor, registry: Registry) -> bool:
         """Return whether `ancestor` is of an earlier timeline of this cluster, and unknown."""
         if self._table.timeline in (0, get_timeline(ancestor.job_id)):
             return False
         job = self._find_job(ancestor.job_id)
         if job and is_same_submission(ancestor.submitted_at or job.submitted_at, job.submitted_at):
             return ancestor.step > job.step
-        return ancestor.cluster_id is not None and (ancestor.cluster_id == cluster_id)
+        cluster_ids = (registry.cluster_id, *registry.merged_cluster_ids)
+        return ancestor.cluster_id is not None and ancestor.cluster_id in cluster_ids
 
     def _find_job(self, job_id: str) -> _KnownJob | None:
         if writer := self._table.get_writer(job_id):

@@ -1,0 +1,61 @@
+"""The log releases writes while two witnesses work, and needs no `drain` for that."""
+
+from collections import Counter
+
+import pytest
+
+from tests.support.simulation.history import History, list_cases
+from tests.support.simulation.liveness_schedule import BURST_COUNT, run_schedule
+
+SCHEDULE_COUNT = 60
+BATCH_SIZE = 20
+RELEASE = "acknowledged add_account last seconds=10"
+REPEATED_COMMANDS = "; ".join(f"add_account user{index}" for index in range(60))
+
+HISTORIES = {
+    "reboot_beside_a_dead_host": (
+        "nodes 3; submit last_step=200; train 3; kill 0; wait 10; terminate 1; hang 1; wait 6; "
+        f"kill 1; wait 5; start 1; {RELEASE}"
+    ),
+    "one_sibling_returns": (
+        f"nodes 4 per_host=2; (kill 2 3|terminate 2 3|kill 2; wait 8; kill 3); wait 10; "
+        f"start (2|3); {RELEASE}"
+    ),
+    "one_host_stays_down_after_all_got_sigterm": (
+        f"nodes 5; terminate all; wait_for_exit all; start (1 2 3 4|0 2 3 4|0 1 2 3|0 4); {RELEASE}"
+    ),
+    "new_hosts_come_and_go_while_the_log_is_blocked": (
+        f"nodes 3; kill 0 1; start 3 4 5; wait 10; kill 3 4 5; (failover|wait 0); start 0; "
+        f"{RELEASE}"
+    ),
+    "proposed_witnesses_fail": (
+        f"nodes 3; drain 0 1 2; wait 3; start 3 4 5; wait_for_proposal; kill 3 4 5; {RELEASE}"
+    ),
+    "sigterm_beside_a_drained_host": (
+        f"nodes 3; drain 2; wait 10; (slow 2 seconds=0.8|wait 0); terminate 0; wait_for_exit 0; "
+        f"{RELEASE}"
+    ),
+    "slow_witness_becomes_necessary": (
+        f"nodes 3; slow 2 seconds=(0.5|0.9); {REPEATED_COMMANDS}; kill 0; {RELEASE}"
+    ),
+    "slow_disks_everywhere": (
+        f"nodes (2|3|7); slow all seconds=(1.5|2.5); {REPEATED_COMMANDS}; {RELEASE}"
+    ),
+    "new_disk_fails_before_its_copy": (
+        "nodes 2; kill 1; wait 5; wipe 1; hang 1; wait (0.2|3); kill 1; wait 20; "
+        f"unacknowledged add_account ada; (start 1|retire 1|start 2); {RELEASE}"
+    ),
+}
+
+
+@pytest.mark.parametrize("text", list_cases(HISTORIES))
+def test_two_working_witnesses_release_a_command(text, monkeypatch):
+    history = History(1, monkeypatch)
+    history.run_events(text)
+    history.world.close()
+
+
+@pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, BATCH_SIZE))
+def test_random_faults_leave_the_log_live(first_seed):
+    counts = sum(map(run_schedule, range(first_seed, first_seed + BATCH_SIZE)), Counter())
+    assert counts["releases"] >= BATCH_SIZE * BURST_COUNT // 2
