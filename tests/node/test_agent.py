@@ -149,6 +149,77 @@ def test_workers_go_on_after_sigterm_to_all_processes_of_their_node(controller, 
     assert processes[0].wait(TIMEOUT_SECONDS / 2) == 0
 
 
+def test_one_sigterm_to_each_process_of_a_group_begins_one_handover(controller):
+    parent = controller.start_nodes("a", "b", store_only=True)
+    sessions = [controller.accept_session() for _ in "ab"]
+    for session in sessions:
+        session.receive(messages.Heartbeat)
+    parent.terminate()
+    for session in sessions:
+        session.receive(messages.Heartbeat, lambda h: h.is_leaving)
+    for agent in parent.children():
+        agent.terminate()
+    for session in sessions:
+        session.connection.close()
+    assert all(controller.accept_session().join.is_leaving for _ in sessions)
+    parent.terminate()
+    assert parent.wait(TIMEOUT_SECONDS / 2) == 0
+
+
+def test_a_handover_ends_once_no_controller_answers(controller):
+    prelude = "from soapstone.node import handover; handover.CONTROLLER_TIMEOUT_SECONDS = 0.1"
+    process = controller.start_nodes("a", store_only=True, prelude=prelude)
+    session = controller.accept_session()
+    session.receive(messages.Heartbeat)
+    process.terminate()
+    session.receive(messages.Heartbeat, lambda h: h.is_leaving)
+    controller.stop_serving()
+    assert process.wait(TIMEOUT_SECONDS / 2) == 0
+
+
+def test_sigterm_during_the_fork_of_the_zygote_ends_the_node(controller):
+    prelude = (
+        "import os, signal\n"
+        "signal.signal(signal.SIGTERM, signal.default_int_handler)\n"
+        "os.register_at_fork(after_in_parent=lambda: signal.raise_signal(signal.SIGTERM))"
+    )
+    assert controller.start_nodes("a", prelude=prelude).wait(TIMEOUT_SECONDS / 10) == 0
+
+
+def test_a_group_restarts_a_node_that_has_died(controller):
+    prelude = (
+        "import functools; from soapstone.node import group; group.RESTART_SECONDS = 0.01\n"
+        "run_nodes = functools.partial(run_nodes, restarts_nodes=True)"
+    )
+    parent = controller.start_nodes("a", "b", store_only=True, prelude=prelude)
+    disk_ids = {controller.accept_session().join.disk_id for _ in "ab"}
+    killed, other = parent.children()
+    killed.kill()
+    assert controller.accept_session().join.disk_id in disk_ids and not has_ended(other)
+    parent.send_signal(signal.SIGINT)
+    assert parent.wait(TIMEOUT_SECONDS / 2) == 0
+
+
+def test_a_failed_fork_of_a_worker_is_a_fault_of_its_run(controller, job):
+    prelude = (
+        "import errno, itertools, os\n"
+        "calls = itertools.count()\n"
+        "def fork(original=os.fork):\n"
+        "    if next(calls) == 1:\n"
+        "        raise OSError(errno.ENOMEM, 'injected')\n"
+        "    return original()\n"
+        "os.fork = fork"
+    )
+    _, sessions = start_pair(controller, prelude=prelude)
+    Generation(sessions, job, 1).send_starts()
+    failure = sessions[0].receive(messages.WorkerFailed)
+    assert failure.kind == "system" and "Cannot allocate memory" in failure.reason
+    sessions[1].receive(messages.WorkerListening)
+    generation = Generation(sessions, job, 2)
+    generation.run_workers()
+    assert generation.collect_step() == run_reference(job)[0]
+
+
 def test_a_node_exits_while_it_measures_its_links_and_its_speed(controller):
     """The measurement of the links ends after the event loop's tasks, which the probe needs."""
     prelude = (

@@ -55,3 +55,13 @@ def test_a_blocked_node_exits(tmp_path, blocking_function, signal_numbers):
             assert process.wait(TIMEOUT_SECONDS) == 0
         finally:
             process.kill()
+
+
+@pytest.mark.parametrize("command", ["node", "controller"])
+def test_a_service_that_is_still_starting_exits_with_0(command):
+    script = (
+        "import signal; from soapstone.cli import main\n"
+        "main.app = lambda **_: signal.raise_signal(signal.SIGTERM)\n"
+        "main.main()"
+    )
+    assert subprocess.run([sys.executable, "-c", script, command]).returncode == 0

@@ -56,12 +56,15 @@ def test_a_queued_discard_needs_its_keepers_when_it_is_applied(open_store, state
     )
     replies = queue.SimpleQueue()
     with closing(StoreService(served.store, SECRET, TIMEOUT_SECONDS)) as service:
-        with service._discard_lock:
-            service.start_discard(request, replies.put)
-            if fault == "stopped":
-                open_store("b")  # It listens on another port.
-            elif fault == "lost_chunk":
-                discard_numbers(others[1], KEY, [2])
+        is_released = threading.Event()
+        empty = DiscardChunks(job_id=JOB_ID, generation=1, holding=Holding(KEY, ()))
+        service.start_discard(empty, lambda reply: is_released.wait(TIMEOUT_SECONDS))
+        service.start_discard(request, replies.put)
+        if fault == "stopped":
+            others[1].server.close()
+        elif fault == "lost_chunk":
+            discard_numbers(others[1], KEY, [2])
+        is_released.set()
         remaining = replies.get(timeout=TIMEOUT_SECONDS).remaining
     assert set(iterate_chunks(remaining.chunks)) == states.keys() - ([] if fault else numbers)
 

@@ -1,5 +1,6 @@
 """Neither silent peers nor copies exhaust a store's threads or disk."""
 
+import queue
 import shutil
 import socket
 import threading
@@ -9,13 +10,13 @@ import pytest
 
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import CopyChunks
-from soapstone.storage import server
+from soapstone.storage import server, service
 from soapstone.storage.copying import copy_chunks
 from soapstone.storage.errors import CopySpaceError
 from soapstone.storage.messages import STORE_LABEL
 from soapstone.storage.segment import SegmentWriter
 from soapstone.transport.handshake import CHALLENGE_BYTES, ClientHandshake
-from tests.support.stores import SECRET, build_copy, build_location, write_states
+from tests.support.stores import SECRET, TIMEOUT_SECONDS, build_copy, build_location, write_states
 
 
 def test_a_handshake_above_the_limit_ends_only_the_oldest(open_store, monkeypatch):
@@ -73,3 +74,35 @@ def test_a_copy_counts_the_unwritten_bytes_of_a_concurrent_one(open_store, state
     for request in requests:
         copy_chunks(target.store, request, SECRET, threading.Event())
     assert len(target.get_holdings()) == 2
+
+
+def test_copies_need_no_new_thread(open_store, states, monkeypatch):
+    replies = queue.SimpleQueue()
+    request = build_copy([], StateKey(1, 1), states)
+
+    def refuse_thread(thread):
+        raise RuntimeError("can't start new thread")
+
+    with closing(service.StoreService(open_store("a").store, SECRET, TIMEOUT_SECONDS)) as running:
+        monkeypatch.setattr(threading.Thread, "start", refuse_thread)
+        for _ in range(20):
+            running.start_copy(lambda *arguments: 0, request, replies.put)
+        assert all(replies.get(timeout=TIMEOUT_SECONDS) for _ in range(20))
+        with pytest.raises(OSError, match="cannot start the thread probe"):
+            service.start_daemon("probe", print)
+
+
+@pytest.mark.parametrize("task", ["check_health", "verify_chunk"])
+def test_a_permanent_thread_outlives_an_exception(open_store, states, monkeypatch, task):
+    served = open_store("a", 1)
+    write_states([served], StateKey(1, 1), states)
+    calls = threading.Semaphore(0)
+
+    def fail(*arguments):
+        calls.release()
+        raise MemoryError
+
+    monkeypatch.setattr(service, "HEALTH_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(served.store if task == "check_health" else served.store.reader, task, fail)
+    with closing(service.StoreService(served.store, SECRET, TIMEOUT_SECONDS)):
+        assert all(calls.acquire(timeout=TIMEOUT_SECONDS) for _ in states)

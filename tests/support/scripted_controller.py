@@ -129,6 +129,10 @@ class ScriptedController:
             with suppress(psutil.NoSuchProcess):
                 process.kill()
             process.wait()
+        self.stop_serving()
+
+    def stop_serving(self):
+        """Close every connection and port."""
         for connection in self._connections:
             connection.close()
         self._http_server.shutdown()

@@ -90,8 +90,9 @@ async def _find_controller(
 async def _poll_controller(url: str, ca_file: Path | None, accepts_standby: bool) -> Address:
     delays = generate_delays()
     while True:
-        if address := await asyncio.to_thread(
-            find_channel_address, [url], ca_file, CONNECT_TIMEOUT_SECONDS, accepts_standby
-        ):
-            return address
+        with suppress(RuntimeError):  # The system has refused a thread.
+            if address := await asyncio.to_thread(
+                find_channel_address, [url], ca_file, CONNECT_TIMEOUT_SECONDS, accepts_standby
+            ):
+                return address
         await asyncio.sleep(next(delays))

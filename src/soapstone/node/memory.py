@@ -78,9 +78,9 @@ class MemoryMeter:
 
 
 def _read_sizes(process_id: int, file_name: str) -> Counter[str]:
-    """Return the sizes in a file of /proc in bytes. Those of a process that has ended are 0."""
+    """Return the sizes in a file of /proc in bytes. They are 0 if it cannot be read."""
     sizes: Counter[str] = Counter()
-    with suppress(ProcessLookupError, FileNotFoundError):
+    with suppress(OSError):
         for line in Path(f"/proc/{process_id}/{file_name}").read_text().splitlines():
             if line.endswith(" kB"):
                 name, kibibytes, _ = line.split()

@@ -4,6 +4,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 
 from soapstone.storage.service import start_daemon
 
@@ -29,7 +30,8 @@ def start_exit_timer() -> None:
     """End this process after `EXIT_TIMEOUT_SECONDS`, whatever its other threads are blocked on."""
     timer = threading.Timer(EXIT_TIMEOUT_SECONDS, os._exit, [0])
     timer.daemon = True
-    timer.start()
+    with suppress(RuntimeError):  # The system has refused a thread. The exit goes on without it.
+        timer.start()
 
 
 def watch_stop_signals(handle_signal: Callable[[bool], object]) -> None:

@@ -211,11 +211,12 @@ class Supervisor:
         async with self._zygote_lock:
             if worker is not self._worker:
                 return
-            agent_socket, worker_socket = socket.socketpair()
-            channel = Channel(*await asyncio.open_connection(sock=agent_socket), _FromWorker)
+            try:
+                channel = await self._fork_worker(self._zygote, worker)
+            except OSError as error:
+                self._fail_worker(worker, "system", f"cannot start the worker: {error}")
+                return
             with closing(channel):
-                with worker_socket:
-                    worker.process_id = await self._zygote.fork_worker(worker_socket)
                 channel.send(settings)
                 worker.channel = channel
                 worker.send_start()
@@ -229,6 +230,18 @@ class Supervisor:
             self._fail_worker(worker, "corruption", "a frame to the worker had a wrong checksum")
         else:
             self._fail_worker(worker, "crash", f"the worker {describe_exit(exit_code)}")
+
+    async def _fork_worker(self, zygote: Zygote, worker: _Worker) -> Channel:
+        """Start the process of `worker`, and return the channel to it."""
+        agent_socket, worker_socket = socket.socketpair()
+        with worker_socket:
+            channel = Channel(*await asyncio.open_connection(sock=agent_socket), _FromWorker)
+            try:
+                worker.process_id = await zygote.fork_worker(worker_socket)
+            except BaseException:
+                channel.close()
+                raise
+        return channel
 
     async def _relay_messages(self, worker: _Worker, channel: Channel) -> None:
         while worker is self._worker:

@@ -25,7 +25,7 @@ from soapstone.storage.cluster_identity import ClusterIdentityFile
 from soapstone.storage.errors import DiskError
 from soapstone.storage.legacy_files import LegacyFiles
 from soapstone.storage.replica_files import REPLICA_DIRECTORY_NAME, ReplicaFiles
-from soapstone.storage.service import start_daemon
+from soapstone.storage.service import log_errors, start_daemon
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.channel import Channel
 
@@ -123,7 +123,7 @@ class WitnessService:
                 except Exception as error:
                     future.set_exception(error)
             if time.monotonic() - maintained_at >= MAINTENANCE_INTERVAL_SECONDS:
-                with self._store.disk.track_call():
+                with log_errors("replica maintenance"), self._store.disk.track_call():
                     self._maintain_files()
                 maintained_at = time.monotonic()
 

@@ -6,6 +6,7 @@ replayer, which thus shares the kernels' memory.
 """
 
 import asyncio
+import errno
 import functools
 import gc
 import os
@@ -94,10 +95,15 @@ class Zygote:
         return ComputeSpeed(**await self._replies.get())
 
     async def fork_worker(self, worker_socket: socket.socket) -> int:
-        """Start a worker that talks to the agent over `worker_socket`, and return its id."""
+        """Start a worker that talks to the agent over `worker_socket`, and return its id.
+
+        Raises OSError if the fork fails.
+        """
         with suppress(ConnectionError):  # `receive_replies` reports it.
             socket.send_fds(self._socket, [b"fork"], [worker_socket.fileno()])
-        return int(await self._replies.get())
+        if (result := int(await self._replies.get())) < 0:
+            raise OSError(-result, os.strerror(-result))
+        return result
 
     async def reap_worker(self) -> int:
         """Wait for the worker to end, and return its exit code."""
@@ -161,7 +167,11 @@ def _run_zygote(agent_socket: socket.socket) -> None:
             reap_replayers()
         else:
             with socket.socket(fileno=descriptors[0]) as worker_socket:
-                worker_id = fork_child(functools.partial(_run_worker, agent_socket, worker_socket))
+                run_worker = functools.partial(_run_worker, agent_socket, worker_socket)
+                try:
+                    worker_id = fork_child(run_worker)
+                except OSError as error:
+                    worker_id = -(error.errno or errno.EAGAIN)
             send_reply(worker_id)
 
 

@@ -1,12 +1,13 @@
 """A running chunk store: its server and its background threads, behind calls that never block."""
 
+import errno
 import logging
 import queue
 import socket
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from soapstone.protocol.messages import (
@@ -42,6 +43,7 @@ MAX_CONCURRENT_COPIES = 4
 MAX_DELETION_SECONDS = 1.0  # For one request, because the commits of all jobs wait behind it.
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
+TaskQueue = queue.SimpleQueue[Callable[[], None] | None]
 OrderedRequest = Fence | Retain | DeleteJob
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
@@ -49,8 +51,23 @@ that it added to the store."""
 
 
 def start_daemon(name: str, target: Callable[[], object]) -> None:
-    """Call `target` on a thread that cannot keep the process alive."""
-    threading.Thread(target=target, name=name, daemon=True).start()
+    """Call `target` on a thread that cannot keep the process alive.
+
+    Raises OSError if the system refuses the thread, which ends a session and not the node.
+    """
+    try:
+        threading.Thread(target=target, name=name, daemon=True).start()
+    except RuntimeError as error:
+        raise OSError(errno.EAGAIN, f"cannot start the thread {name}: {error}") from error
+
+
+@contextmanager
+def log_errors(task_name: str) -> Iterator[None]:
+    """Log any exception of the body, so that a permanent thread continues with its next task."""
+    try:
+        yield
+    except Exception:
+        logger.exception("the task %s failed", task_name)
 
 
 def run_transfer(
@@ -77,10 +94,20 @@ def run_transfer(
     )
 
 
+def _run_tasks(tasks: TaskQueue) -> None:
+    """Call `tasks` in order until None, which stays in the queue for its other threads."""
+    for task in iter(tasks.get, None):
+        with log_errors(task.__name__):
+            task()
+        del task  # It refers to its session.
+    tasks.put(None)
+
+
 class StoreService:
     """Runs the controller's requests on `store`, and checks its disk and chunks periodically.
 
-    All threads are daemons, so a stuck disk cannot keep the process alive.
+    All threads are daemons, so a stuck disk cannot keep the process alive. Copies and deletions
+    wait in queues, so their number does not raise that of the threads.
     """
 
     def __init__(self, store: ChunkStore, secret: str, scrub_interval_seconds: float) -> None:
@@ -92,12 +119,15 @@ class StoreService:
         self._latest_retains: dict[str, Retain] = {}
         self._failed_retains: dict[str, Retain] = {}
         self._stuck_job_ids: set[str] = set()
-        self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
-        self._discard_lock = threading.Lock()
+        self._copies: TaskQueue = queue.SimpleQueue()
+        self._discards: TaskQueue = queue.SimpleQueue()
         self._keepers = KeeperClient(secret, store.disk.timeout_seconds)
         self._are_copies_cancelled = threading.Event()
         self._is_closed = threading.Event()
         start_daemon("requests", self._apply_requests)
+        for _ in range(MAX_CONCURRENT_COPIES):
+            start_daemon("copy", partial(_run_tasks, self._copies))
+        start_daemon("discard", partial(_run_tasks, self._discards))
         self._next_listing_time = 0.0
         start_daemon("scrub", self._scrub_chunks)
         check_reads = ReadMonitor(store).check_reads
@@ -134,17 +164,13 @@ class StoreService:
             self._requests.put((request, reply))
 
     def start_copy(self, function: CopyFunction, request: CopyChunks, reply: Reply) -> None:
-        """Run `function` for `request` on a thread of its own, which replies with the result."""
-        is_cancelled = self._are_copies_cancelled
-
-        def run_copy() -> int:
-            with self._copy_slots:
-                return function(self.store, request, self._secret, is_cancelled)
+        """Queue `function` for `request`. `reply` gets the result on another thread."""
+        run_copy = partial(function, self.store, request, self._secret, self._are_copies_cancelled)
 
         def answer_copy() -> None:
             replies.send_copy_result(self.store, request, run_transfer(request, run_copy), reply)
 
-        start_daemon("copy", answer_copy)
+        self._copies.put(answer_copy)
 
     def start_discard(self, request: DiscardChunks, reply: Reply) -> None:
         """Like `start_copy`, for a deletion that may have to rewrite segments."""
@@ -152,11 +178,10 @@ class StoreService:
         confirm_keepers = partial(self._keepers.confirm_copies, request.keepers, time.monotonic())
 
         def run_discard() -> None:
-            with self._discard_lock:
-                result = discard_chunks(self.store, request, is_cancelled, confirm_keepers)
-                replies.send_discard_result(self.store, result, reply)
+            result = discard_chunks(self.store, request, is_cancelled, confirm_keepers)
+            replies.send_discard_result(self.store, result, reply)
 
-        start_daemon("discard", run_discard)
+        self._discards.put(run_discard)
 
     def start_inventory(self, request: ReadInventories, reply: Reply) -> None:
         """Answer `request` on a thread of its own, so that it delays no fence."""
@@ -176,6 +201,8 @@ class StoreService:
         """Stop serving and unlock the directory, without waiting for the disk."""
         self._is_closed.set()
         self._requests.put(None)
+        self._copies.put(None)
+        self._discards.put(None)
         self.cancel_copies()
         if self._server is not None:
             self._server.close()
@@ -192,7 +219,11 @@ class StoreService:
 
         if fence.job_id not in self._stuck_job_ids:
             self._stuck_job_ids.add(fence.job_id)
-            start_daemon("inventory", answer_fence)
+            try:
+                start_daemon("inventory", answer_fence)
+            except OSError:
+                self._stuck_job_ids.remove(fence.job_id)
+                raise
 
     def _apply_retain(self, retain: Retain) -> None:
         is_latest = retain is self._latest_retains[retain.job_id]
@@ -235,21 +266,28 @@ class StoreService:
 
     def _repeat_check(self, check: Callable[[], None]) -> None:
         while not self._is_closed.wait(HEALTH_INTERVAL_SECONDS):
-            check()
+            with log_errors(check.__name__):
+                check()
 
     def _scrub_chunks(self) -> None:
         """Verify all chunks at a limited rate: at start-up, then after every interval."""
         resting_chains = RestingChains(self.store)
         while True:
-            for job_id in self.store.list_job_ids():
-                with suppress(DiskError):
-                    self.store.reader.restore_indexes(job_id)
-            for chunk in self.store.list_chunks():
-                if self.store.contains_chunk(chunk):
-                    if self._is_closed.wait(chunk.entry.byte_count / SCRUB_BYTES_PER_SECOND):
-                        return
-                    self.store.reader.verify_chunk(chunk)
-            resting_chains.replay_chains(self._is_closed)
+            with log_errors("scrub"):
+                self._verify_chunks()
+            with log_errors("replay"):
+                resting_chains.replay_chains(self._is_closed)
             self.store.disk.release_buffers()  # Else the rare peak of concurrent use would stay.
             if self._is_closed.wait(self._scrub_interval_seconds):
                 return
+
+    def _verify_chunks(self) -> None:
+        for job_id in self.store.list_job_ids():
+            with log_errors("restore_indexes"), suppress(DiskError):
+                self.store.reader.restore_indexes(job_id)
+        for chunk in self.store.list_chunks():
+            if self.store.contains_chunk(chunk):
+                if self._is_closed.wait(chunk.entry.byte_count / SCRUB_BYTES_PER_SECOND):
+                    return
+                with log_errors("verify_chunk"):
+                    self.store.reader.verify_chunk(chunk)
