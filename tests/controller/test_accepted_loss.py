@@ -8,12 +8,13 @@ import pytest
 import requests
 from msgspec.structs import replace
 
+from soapstone.client import Client
 from soapstone.controller.log.service import LogService
 from soapstone.operations.doctor import examine_cluster
 from soapstone.protocol import api
 from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.protocol.request_order import REQUEST_COUNT_HEADER, REQUEST_ID_HEADER
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Ancestor
 from tests.support.commands import wait_until
 from tests.support.controllers import TOKEN
@@ -150,13 +151,69 @@ def test_an_override_gets_witnesses_after_the_clock_was_set_back(tmp_path, monke
     monkeypatch.setattr(LogService, "get_unix_time", lambda _: time.time() + 10**6)
     with WitnessedCluster(tmp_path) as cluster:
         cluster.client.submit_job(WAITING_JOB)
-        cluster.stop_controller()
+        lose_controller_directory(cluster)
         monkeypatch.undo()
-        for path in filter(Path.is_file, tmp_path.iterdir()):
-            path.unlink()
         cluster.start_controller([], is_embedded=True, has_stored_replicas=True)
         cluster.wait_for_problem("witness")
         cluster.client.accept_loss()
         cluster.connect_nodes(cluster.nodes)
         wait_until(lambda: sum(w.is_current for w in cluster.read_log_status().witnesses) == 3)
         assert cluster.client.submit_job(WAITING_JOB)
+
+
+def lose_controller_directory(cluster):
+    cluster.stop_controller()
+    for path in filter(Path.is_file, cluster.database_path.parent.iterdir()):
+        path.unlink()
+
+
+def test_an_empty_store_answers_nothing_until_a_node_has_connected(cluster):
+    job_id = cluster.client.submit_job(WAITING_JOB)
+    lose_controller_directory(cluster)
+    cluster.start_controller([], has_stored_replicas=None)
+    wait_until(lambda: cluster.controller.controller.active)
+    submission = msgspec.json.encode(api.Submission(api.Specification(WAITING_JOB), "key"))
+    for request in (("POST", "/jobs", submission), ("GET", f"/jobs/{job_id}"), ("GET", "/jobs")):
+        status, response = cluster.controller.send_request(*request)
+        assert (status, b"start the nodes" in response) == (503, True)
+    assert cluster.client.list_nodes() == []
+    cluster.connect_nodes(cluster.nodes)
+    assert [item.job_id for item in cluster.client.list_jobs()] == [job_id]
+
+
+def test_users_who_are_added_again_after_a_restore_keep_their_jobs(cluster):
+    def connect_user(token):
+        return Client(cluster.controller.address, token, 120)
+
+    old_tokens = {name: cluster.client.add_user(name) for name in ("ada", "bob")}
+    job_ids = {n: connect_user(token).submit_job(WAITING_JOB) for n, token in old_tokens.items()}
+    cluster.client.cancel_job(job_ids["bob"])
+    lose_controller_directory(cluster)
+    cluster.start_controller(token="new", has_stored_replicas=True)
+    operator = connect_user("new")
+    assert not operator.list_users()
+    assert cluster.controller.send_request("GET", "/jobs", token=old_tokens["ada"])[0] == 401
+    operator.add_user("carol")
+    operator.remove_user("bob")
+    assert connect_user(operator.add_user("ada")).pause_job(job_ids["ada"]).is_held
+    with pytest.raises(SoapstoneError, match="removed account"):
+        connect_user(operator.add_user("bob")).resume_job(job_ids["bob"])
+
+
+def test_a_new_disk_that_joins_first_locks_out_no_old_node(cluster):
+    cluster.client.submit_job(WAITING_JOB)
+    lost_id = cluster.nodes["node1"].cluster_id
+    lose_controller_directory(cluster)
+    for name in ("node0", "node1"):
+        cluster.wipe_node(name)
+    cluster.nodes["node1"].cluster_id = lost_id
+    cluster.start_controller(["node0"], has_stored_replicas=True)
+    cluster.wait_for_problem("witness")
+    cluster.client.accept_loss()
+    cluster.wait_for_witnesses(["node0"])
+    cluster.connect_nodes(["node1"])
+    cluster.wait_for_witnesses(["node0", "node1"])
+    cluster.restart_controller(["node0", "node1"])
+    wait_until(lambda: sum(node.is_connected for node in cluster.client.list_nodes()) == 2)
+    wait_until(lambda: cluster.nodes["node0"].cluster_id == cluster.nodes["node1"].cluster_id)
+    assert cluster.nodes["node0"].cluster_id == lost_id

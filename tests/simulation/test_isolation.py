@@ -1,14 +1,20 @@
 """An exception in the handling of one job fails that job alone."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.commands import job_commands
+from soapstone.controller.job import machine
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.run import Run
 from soapstone.controller.replication.replicas import Replicas
+from soapstone.controller.resident.job_queue import JobQueue
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import Checkpoint, Resources
+from tests.support.simulation.actions import fail_over
 from tests.support.simulation.jobs import finish_job
 from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.world import World
@@ -78,3 +84,33 @@ def test_a_blob_that_cannot_be_decoded_stops_no_takeover(field):
     finish_job(world, other)
     assert world.get_status(failing).state == "failed"
     check_stored_steps(world, failing)
+
+
+def test_a_machine_that_cannot_start_stops_no_takeover(monkeypatch):
+    world = World(seed=1)
+    failing, other = start_two_jobs(world)
+    may_adopt_run = machine.may_adopt_run
+
+    def raise_for_one_job(context):
+        if context.job_id == failing and context.writer.desired.state == "running":
+            raise RecursionError("injected")
+        return may_adopt_run(context)
+
+    monkeypatch.setattr(machine, "may_adopt_run", raise_for_one_job)
+    fail_over(world)
+    assert "RecursionError" in world.wait_for_status(failing, "failed").reason
+    finish_job(world, other)
+    check_stored_steps(world, failing)
+    world.run_command(job_commands.resume_job, failing)
+    finish_job(world, failing)
+
+
+@pytest.mark.parametrize(("owner", "name"), [(JobQueue, "grant_nodes"), (Archiver, "advance")])
+def test_an_exception_outside_all_jobs_stops_no_running_job(monkeypatch, caplog, owner, name):
+    world = World(seed=1)
+    job_ids = start_two_jobs(world)
+    world.controllers[-1].may_fail_tasks = True
+    monkeypatch.setattr(owner, name, Mock(side_effect=RecursionError("injected")))
+    for job_id in job_ids:
+        world.wait_for_status(job_id, "finished")
+    assert caplog.text.count("Traceback") == 1

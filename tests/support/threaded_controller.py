@@ -42,14 +42,14 @@ class GatedStore(SqliteStore):
 class ThreadedController:
     """A context manager. `options` override fields of `ControllerOptions`."""
 
-    def __init__(self, directory, store=None, awaits_service=True, **options):
+    def __init__(self, directory, store=None, awaits_service=True, name="controller", **options):
         self._awaits_service = awaits_service
         self._loop = None
         defaults = {"secret": SECRET, "token": TOKEN, "timeouts": TIMEOUTS}
         defaults["has_stored_replicas"] = False  # Commands need no node.
         self.options = ControllerOptions(directory=directory, **defaults | options)
         self.store = store or GatedStore(directory / "metadata.sqlite")
-        self.controller = Controller("controller", self.options, Metadata(self.store), None)
+        self.controller = Controller(name, self.options, Metadata(self.store), None)
 
     def __enter__(self):
         listener = open_listener("127.0.0.1", 0)

@@ -7,7 +7,7 @@ from soapstone.controller.log.witness_sets import NodeRoles
 from soapstone.controller.metadata.store import DeposedError
 from soapstone.controller.metadata.values import decode_stored, encode_stored
 from soapstone.protocol.registry import Account, Registry
-from soapstone.protocol.witness import MAX_PAGE_BYTES, Append
+from soapstone.protocol.witness import EPOCH_END_COUNT, MAX_PAGE_BYTES, Append
 from tests.support.metadata_log import LogCluster, create_replica
 
 
@@ -217,3 +217,38 @@ def test_concurrent_copies_read_each_page_once(cluster):
         wait_for_replica(cluster, name)
     cursors = [after for prefix, after, _ in reads if prefix == ""]
     assert len(cursors) == len(set(cursors)) > 2
+
+
+def test_a_rollback_during_a_restore_ends_the_term(cluster):
+    expected = select_entries(cluster.read_store())
+    cluster.store.entries = {}
+    cluster.take_over()
+    cluster.run_until(lambda: "blobs/0" in cluster.store.entries)
+    snapshot = dict(cluster.store.entries)
+    cluster.run_until(lambda: "blobs/5" in cluster.store.entries)
+    cluster.store.entries = snapshot
+    with pytest.raises(DeposedError):
+        wait_for_service(cluster)
+    cluster.take_over()
+    wait_for_service(cluster)
+    assert select_entries(cluster.read_store()) == expected
+
+
+@pytest.mark.parametrize("takeover_count", [0, 3 * EPOCH_END_COUNT])
+@pytest.mark.parametrize("lost_count", [0, 1, 2])
+def test_a_witness_with_a_lost_transaction_is_reported(cluster, lost_count, takeover_count):
+    cluster.disconnect_node("node2")
+    for index in range(lost_count):
+        cluster.write_entries({"jobs/a": b"%d" % index})
+    cluster.store.entries = {}
+    cluster.connected_names = {"node2"}
+    cluster.take_over()
+    cluster.run_for(1)
+    cluster.log.override()
+    for _ in range(takeover_count):
+        wait_for_service(cluster)
+        cluster.take_over()
+    wait_for_service(cluster)
+    cluster.connect_node("node0")
+    cluster.run_for(1)
+    assert cluster.log.get_status().diverged_nodes == (("node0",) if lost_count else ())

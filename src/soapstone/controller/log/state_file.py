@@ -18,6 +18,7 @@ from soapstone.protocol.boot_id import read_boot_id
 from soapstone.protocol.witness import LogState
 
 MAX_WRITE_SECONDS = 0.1
+MAX_CHANGE_DELAY_SECONDS = 1.0
 MAX_CURRENT_SECONDS = 60.0
 """A state that was the latest this recently shows any rollback but that of its last moments."""
 
@@ -79,11 +80,12 @@ class StateFile:
         if data := verify_checksum(b"", state_line):
             self.state = msgspec.json.decode(data, type=LogState)
         if self.state and (data := verify_checksum(b"", rest.partition(b"\n")[0])):
-            self._origin = origin = msgspec.json.decode(data, type=_Origin | None)
-            # No tool can copy a file's change time.
-            is_original = origin and abs(self._path.stat().st_ctime - origin.unix_time) < 1
-            if origin and is_original and origin.boot_id == self._boot_id:
-                self._confirmed_at = time.monotonic() - abs(time.time() - origin.unix_time)
+            self._origin = msgspec.json.decode(data, type=_Origin | None)
+        if self._origin is not None and self._origin.boot_id == self._boot_id:
+            written_at = self._origin.unix_time
+            # A file that was copied back has a later change time, which no tool can set.
+            if abs(self._path.stat().st_ctime - written_at) < MAX_CHANGE_DELAY_SECONDS:
+                self._confirmed_at = time.monotonic() - abs(time.time() - written_at)
 
     def _write_file(self, *values: object) -> None:
         lines = (append_checksum(b"", msgspec.json.encode(value)) + b"\n" for value in values)
