@@ -24,3 +24,17 @@ def test_a_job_without_hashes_is_compared_by_versions(tmp_path, monkeypatch):
     os.utime(tmp_path / "tokens.bin", (1, 1))
     with pytest.raises(InputError, match="other files"):
         check_repetition(Submission(Specification(resolve_job(path)), "key"), record, stored)
+
+
+@pytest.mark.parametrize("includes_plan", [True, False], ids=["present", "earlier release"])
+def test_a_repetition_with_another_plan_table_is_refused(tmp_path, includes_plan):
+    path = write_job_file(tmp_path)
+    first, second = (
+        Submission(Specification(resolve_job(path, [f"plan.stages={count}"])), "key")
+        for count in (1, 2)
+    )
+    submission_hash = hash_submission(first, includes_plan=includes_plan)
+    record = Mock(job_id="job", origin=None, submission_hash=submission_hash)
+    check_repetition(first, record, first.specification.job)
+    with pytest.raises(InputError, match=r"\[plan\]"):
+        check_repetition(second, record, first.specification.job)

@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
+from soapstone.data.file_status import ABSENT_NAME_PREFIX
 from soapstone.data.files import read_file
 from soapstone.data.fingerprints import Check, freeze_file
 from soapstone.data.tokenize import tokenize_files
@@ -30,7 +31,10 @@ def server(tmp_path):
 def redirect_requests(server, indices, target="/page.html"):
     counter = itertools.count()
     server.override_answer = lambda request: (
-        request.path != target and next(counter) in indices and (302, b"", {"Location": target})
+        request.path != target
+        and ABSENT_NAME_PREFIX not in request.path
+        and next(counter) in indices
+        and (302, b"", {"Location": target})
     )
 
 
@@ -56,6 +60,16 @@ def test_an_html_file_and_a_redirected_text_are_tokenized(tmp_path, server):
     redirect_requests(server, ())
     result = tokenize_files([f"{server.url}/page.html"], "bytes", tmp_path / "b.bin")
     assert result.token_count == len(PAGE) + 1
+
+
+@pytest.mark.parametrize("is_redirected", [False, True])
+def test_a_plain_text_page_for_every_name_is_refused(tmp_path, server, is_redirected):
+    page = 200, b"Down for maintenance", {"Content-Type": "text/plain"}
+    redirect = 302, b"", {"Location": "/down.txt"}
+    server.get_headers = dict
+    server.override_answer = lambda r: redirect if is_redirected and r.path != "/down.txt" else page
+    with pytest.raises(InputError, match="same 20 bytes for a file that does not exist"):
+        tokenize_files([f"{server.url}/long.txt"], "bytes", tmp_path / "a.bin")
 
 
 def test_a_page_is_no_tokenizer_file(server):
@@ -114,6 +128,8 @@ def read_response(request, tmp_path):
 
     def read_text(requested_path, served_path, media_type, text):
         def build_response(http_request):
+            if ABSENT_NAME_PREFIX in http_request.path:
+                return 404, b"", {}
             if http_request.path != served_path:
                 return 302, b"", {"Location": served_path}
             return 200, text.encode(), {"Content-Type": media_type}

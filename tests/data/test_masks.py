@@ -4,13 +4,16 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from soapstone.data.reader import SampleReader
 from soapstone.jobs.compare import list_changes
 from soapstone.jobs.resolve import resolve_job
-from soapstone.spec.errors import DataChangedError, InputError
+from soapstone.spec.errors import DataChangedError, InputError, InputWarning
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from tests.support.commands import write_job_file
+from tests.support.file_server import serve_directory
+from tests.support.token_files import write_megatron
 
 TOKENS = np.arange(200, dtype="uint16") % 50
 
@@ -76,4 +79,60 @@ def test_an_edited_mask_is_another_job_and_stops_a_reader():
 def test_a_job_that_started_without_masks_gains_none():
     write_pair()
     job = resolve("data.loss_masks=false")
-    assert not list_changes(job, resolve(previous=job))
+    assert not list_changes(job, resolve("data.loss_masks=false", previous=job))
+    assert ("data.loss_masks", False, True) in list_changes(job, resolve(previous=job))
+    unrecorded = replace(job, data=replace(job.data, unmasked_parts=None))
+    with pytest.warns(InputWarning, match=r"does not use .*a\.bin\.loss"):
+        assert resolve(previous=unrecorded) == unrecorded
+
+
+def test_a_resume_refuses_a_file_that_has_lost_its_mask():
+    write_pair()
+    origin = resolve("steps=9"), 2
+    Path("data/a.bin").rename("moved.bin")
+    with pytest.raises(InputError, match=r"moved\.bin has no loss mask.*a\.bin\.loss"):
+        resolve("data.paths=moved.bin", origin=origin)
+    assert not resolve(
+        "data.paths=moved.bin", "data.loss_masks=false", origin=origin
+    ).data.has_masks
+
+
+@pytest.fixture
+def server():
+    write_megatron(Path("data/a.bin"), [TOKENS])
+    write_pair()
+    with serve_directory("data") as server:
+        yield server
+
+
+def test_a_signature_of_a_directory_opens_the_mask_and_the_index(server):
+    server.override_answer = lambda r: None if r.path.endswith("?sig=a") else (403, b"", {})
+    setting = f"data.paths={server.url}/a.bin?sig=a"
+    job = resolve(setting)
+    assert compute_job_fingerprint(job) == compute_job_fingerprint(resolve("data.paths=data/a.bin"))
+    assert list(SampleReader(job.data).read_mask(0)) == list(
+        SampleReader(resolve().data).read_mask(0)
+    )
+    bare_file = replace(job.data.files[0], index=None, mask=None)
+    stored = replace(job, data=replace(job.data, files=(bare_file,), unmasked_parts=None))
+    with pytest.warns(InputWarning, match="started without loss masks"):
+        assert resolve(setting, previous=stored) == stored
+    Path("data/a.bin.loss").unlink()
+    assert not resolve(setting).data.has_masks
+
+
+@pytest.mark.parametrize("status", [400, 401, 403])
+def test_a_signature_of_one_file_does_not_show_that_it_has_no_mask(server, status):
+    server.override_answer = lambda r: None if r.path == "/a.bin?sig=a" else (status, b"", {})
+    setting = f"data.paths={server.url}/a.bin?sig=a"
+    with pytest.raises(
+        InputError, match=r"denies the request for the loss mask.*loss_masks = false"
+    ):
+        resolve(setting)
+    assert not resolve(setting, "data.loss_masks=false").data.has_masks
+
+
+def test_a_server_that_denies_absent_files_may_hide_a_mask(server):
+    server.override_answer = lambda r: None if r.path == "/a.bin" else (403, b"", {})
+    with pytest.warns(InputWarning, match="denies the request for a loss mask"):
+        resolve(f"data.paths={server.url}/a.bin")

@@ -46,7 +46,7 @@ def server():
 
 
 def check_readable(url):
-    assert read_samples(freeze_paths(url, dtype="uint16")) == [list(range(9))]
+    assert read_samples(freeze_paths(url, dtype="uint16", uses_masks=False)) == [list(range(9))]
     assert read_file(url) == CONTENT
 
 

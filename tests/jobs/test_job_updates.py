@@ -197,3 +197,19 @@ def test_a_field_that_the_controller_sets_causes_no_conflict(tmp_path):
     stored = replace(specification, job=replace(specification.job, irregular_kept_count=3))
     history.record_values(stored)
     assert history.prepare_update(rename_job(specification, "a"))(stored) == rename_job(stored, "a")
+
+
+@pytest.mark.parametrize("copy_value", [lambda value: value, copy.deepcopy])
+def test_a_value_from_a_stale_read_is_refused_after_a_later_read(tmp_path, copy_value):
+    def extend_name(specification):
+        return rename_job(copy_value(specification), f"{specification.job.name}+")
+
+    with ThreadedController(tmp_path) as controller:
+        client = controller.client
+        job_id = client.submit_job(build_tiny_job(tmp_path))
+        stale = client.get_specification(job_id)
+        Client(controller.address, TOKEN).modify_job(job_id, lambda old: rename_job(old, "other"))
+        current = client.get_specification(job_id)
+        with pytest.raises(UpdateConflictError, match=r"job\.name"):
+            client.update_job(job_id, extend_name(stale))
+        assert client.update_job(job_id, extend_name(current)).name == "other+"

@@ -91,14 +91,20 @@ def test_a_job_of_an_earlier_release_passes_on_what_the_file_does_not_set(tmp_pa
     path = write_job_file(tmp_path, steps=9, config=config)
     stored = resolve_job(path, [*OVERRIDES, "optimizer.learning_rate=0.1"])
     stored = replace(stored, invocation=Invocation(), gradient_version=1)
-    job = resolve_job(path, origin=(stored, 2))
+    with pytest.raises(InputError, match=r"learning_rate \(was 0.1, now 0.003\). State each"):
+        resolve_job(path, origin=(stored, 2))
+    stated = ["optimizer.learning_rate=0.003"]
+    job = resolve_job(path, stated, origin=(stored, 2))
     assert get_values(job) == (1e6, 0.5, 0.1)
     assert list_changed_lines(job, stored) == [
         "changed: optimizer.learning_rate (was 0.1, now 0.003)",
         "changed: gradient_version (was 1, now 2)",
     ]
     write_job_file(tmp_path, steps=9, config=config, model={"overrides": {"rope_theta": 2e6}})
-    assert get_values(resolve_job(path, origin=(stored, 2))) == (2e6, 0.5, 0.1)
+    with pytest.raises(InputError, match=r"model\.overrides\.rope"):
+        resolve_job(path, stated, origin=(stored, 2))
+    stated.append("model.overrides.rope_theta=2e6")
+    assert get_values(resolve_job(path, stated, origin=(stored, 2))) == (2e6, 0.5, 0.1)
 
 
 def test_an_error_names_the_kept_keys(tmp_path):

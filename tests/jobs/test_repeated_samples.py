@@ -100,8 +100,9 @@ def test_a_lost_file_and_an_unknown_one_in_one_epoch_need_an_option(corpus, reci
     [
         ["a", "ab", "abc"],
         ["abc", "ab", "a", "abc"],
-        ["ab", "ae", "abe"],
-        ["abc", "be"],
+        ["ab", "ae", "ace"],
+        ["abc", "e"],
+        ["x:ab", "x:ab y:b"],
         ["ab", "abc", "ab"],
         ["ab", "ac!", "c"],
         ["x:a y:b", "z:e", "z:e x:a"],
@@ -111,6 +112,15 @@ def test_added_removed_renamed_and_copied_files_need_no_option(corpus, recipes):
     corpus.write_file("b", 2000, "e")
     job, _ = resolve_chain(corpus, recipes)
     assert (job.start_step, job.mixture.epoch) == (2 * len(recipes) - 2, 0)
+
+
+@pytest.mark.parametrize(
+    "recipes", [["ab", "ae", "abe"], ["abc", "be"], ["ab", "abe!"], ["x:b", "x:b y:e"]]
+)
+def test_a_copy_of_a_begun_file_is_no_new_data(corpus, recipes):
+    corpus.write_file("b", 2000, "e")
+    with pytest.raises(InputError, match=r"has the content of the begun file .*--new-epoch"):
+        resolve_chain(corpus, recipes)
 
 
 def test_an_added_file_is_known_in_later_epochs(corpus):

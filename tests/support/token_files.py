@@ -66,10 +66,13 @@ def freeze_paths(
     eos_token_id=None,
     vocabulary_size=100,
     full_hash=False,
+    **options,
 ):
     """Freeze the files that the patterns `paths` select, with defaults."""
     urls = select_files([str(path) for path in paths], []).training
-    return freeze_dataset(urls, dtype, length, packing, eos_token_id, vocabulary_size, full_hash)
+    return freeze_dataset(
+        urls, dtype, length, packing, eos_token_id, vocabulary_size, full_hash, **options
+    )
 
 
 def read_samples(dataset):

@@ -56,7 +56,18 @@ def run_eval(
     ] = None,
     sample_count: Annotated[
         int | None,
-        typer.Option("--samples", min=1, help="Evaluate only this many evenly spaced samples."),
+        typer.Option(
+            "--samples",
+            min=1,
+            help="Evaluate only this many evenly spaced samples of each source. Default: all, "
+            "or the job's `validation_samples` on its validation files.",
+        ),
+    ] = None,
+    uses_masks: Annotated[
+        bool | None,
+        typer.Option(
+            "--loss-masks/--no-loss-masks", help="Use the files' masks. Default: as the job does."
+        ),
     ] = None,
     as_json: options.AsJson = False,
     address: options.Address = None,
@@ -73,7 +84,7 @@ def run_eval(
 
     patterns = [*data_patterns, *(further_patterns or ())]
     data = evaluation.EvaluationData(
-        patterns, sequence_length, packing, dtype, eos_token_id, sample_count
+        patterns, sequence_length, packing, dtype, eos_token_id, sample_count, uses_masks
     )
     load_weights: WeightLoader
     with ExitStack() as stack:
@@ -95,13 +106,18 @@ def run_eval(
             memory_bytes=read_available_bytes(),
             load_weights=load_weights,
         )
-    totals = trainer.compute_validation_totals(step or 0, StepScale(), 0)
-    if totals.has_overflow or not totals.target_tokens:
-        problem = "is not finite" if totals.has_overflow else "has no target"
+    part_totals = [
+        trainer.compute_validation_totals(step or 0, StepScale(), index)
+        for index in range(len(job.data.list_parts()))
+    ]
+    has_overflow = any(totals.has_overflow for totals in part_totals)
+    target_tokens = sum(totals.target_tokens for totals in part_totals)
+    if has_overflow or not target_tokens:
+        problem = "is not finite" if has_overflow else "has no target"
         raise InputError(f"the loss of {reference} on {', '.join(patterns)} {problem}")
-    loss = get_mean_loss(totals.loss_sum, totals.target_tokens)
+    loss = get_mean_loss(sum(totals.loss_sum for totals in part_totals), target_tokens)
     perplexity = math.exp(min(loss, _MAX_EXPONENT))
-    result = Evaluation(loss, perplexity, totals.target_tokens, job.data.sequence_length, step)
+    result = Evaluation(loss, perplexity, target_tokens, job.data.sequence_length, step)
     if as_json:
         options.print_json(result)
     else:

@@ -64,6 +64,8 @@ class Client:
         With `origin`, the job starts from that job's kept step, which must be `job.start_step`.
         Pass that job and step to `resolve_job` too, which continues its sample order.
         """
+        if idempotency_key == "":
+            raise InputError("idempotency_key is empty, so a repetition would create another job")
         if not (is_stored := self._store_attachments(job)):
             # Blocks that were lost earlier must not prevent a resume, or a repeated submission.
             is_repeated = idempotency_key and self.find_submission(idempotency_key)
@@ -139,8 +141,7 @@ class Client:
     def get_specification(self, job_id: str) -> api.Specification:
         """Return the job and its planning options."""
         specification, _ = self._read_specification(job_id)
-        self._histories[job_id].record_values(specification)
-        return specification
+        return self._histories[job_id].record_values(specification)
 
     def get_job(self, job_id: str) -> Job:
         """Return the resolved job."""

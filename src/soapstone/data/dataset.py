@@ -50,25 +50,14 @@ def freeze_dataset(
     full_hash: bool = False,
     checks_content: bool = True,
     uses_masks: bool = True,
-    known_files: KnownFiles | None = NO_KNOWN_FILES,
 ) -> Dataset:
     """Return the dataset of the files at `urls`, which are absolute paths or URLs.
 
     With `full_hash`, every byte is hashed whatever the size of the corpus. With `checks_content`,
     files that are known not to hold tokens are refused. `uses_masks` finds their loss masks.
-    `known_files` need not be hashed again.
     """
-    sources = [SourceFiles("", urls, dtype, packing, eos_token_id)]
-    dataset = freeze_sources(
-        sources,
-        sequence_length,
-        vocabulary_size,
-        full_hash,
-        checks_content,
-        uses_masks,
-        known_files,
-    )
-    return dataset.apply_layout(dataset.parts[0])
+    sources = [SourceFiles("", urls, dtype, packing, eos_token_id, uses_masks)]
+    return freeze_sources(sources, sequence_length, vocabulary_size, full_hash, checks_content)
 
 
 def freeze_sources(
@@ -77,12 +66,12 @@ def freeze_sources(
     vocabulary_size: int,
     full_hash: bool = False,
     checks_content: bool = True,
-    uses_masks: bool = True,
     known_files: KnownFiles | None = NO_KNOWN_FILES,
 ) -> Dataset:
     """Return the dataset with one part for each of `sources`, as `freeze_dataset` checks them.
 
     The size of all sources together decides how much is read, and how much the job stores.
+    `known_files` need not be hashed again. A single source without a name gives no parts.
     """
     for source in sources:
         with source.prefix_source_errors():
@@ -94,7 +83,7 @@ def freeze_sources(
         total_bytes = sum(status.size_bytes for status in map_files(read_status, urls, urls, 0))
         is_small = total_bytes <= FULL_SCAN_BYTES
         check = Check.FULL if is_small else choose_check(total_bytes, full_hash)
-        freezer = CorpusFreezer(total_bytes, check, vocabulary_size, checks_content, uses_masks)
+        freezer = CorpusFreezer(total_bytes, check, vocabulary_size, checks_content)
         files = freezer.freeze_files(file_sources, known_files)
         if is_small:
             _check_targets(files, vocabulary_size)
@@ -116,7 +105,7 @@ def freeze_sources(
     sample_counts = [part.sample_count for part in parts]
     max_sample_tokens = max(part.max_sample_tokens for part in parts)
     mean_sample_tokens = fmean([part.mean_sample_tokens for part in parts], sample_counts)
-    return Dataset(
+    dataset = Dataset(
         files=tuple(files),
         sequence_length=sequence_length,
         packing="document" if packed_files else "concatenate",
@@ -128,6 +117,7 @@ def freeze_sources(
         checked_at_ns=checked_at_ns,
         parts=tuple(parts),
     )
+    return dataset if len(parts) > 1 or parts[0].name else dataset.apply_layout(parts[0])
 
 
 def _check_settings(source: SourceFiles, vocabulary_size: int) -> None:

@@ -5,6 +5,7 @@ import mimetypes
 import os
 import stat
 from collections.abc import Sequence
+from enum import Enum, auto
 from http import HTTPStatus
 from typing import Any, NamedTuple
 
@@ -19,35 +20,55 @@ from soapstone.spec.job import FileStamp
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
 _MAX_ERROR_MESSAGE_BYTES = 4096
 _ABSENT_STATUSES = (400, 404, 410)
+_WRONG_SIGNATURE_STATUSES = (400, 401)
 ABSENT_NAME_PREFIX = "soapstone-absent-"
 
 
-@retry_transient_errors
+class Presence(Enum):
+    """Whether a file exists. A server that answers DENIED does so for absent files too."""
+
+    PRESENT = auto()
+    ABSENT = auto()
+    DENIED = auto()
+
+
 def exists(url: str) -> bool:
     """Return whether `url` is a file. Unlike fsspec's `isfile`, raise on other failures."""
+    return _read_presence(url) is Presence.PRESENT
+
+
+@retry_transient_errors
+def _read_presence(url: str) -> Presence:
     with refuse_unreadable_files(), open_filesystem(url) as (filesystem, path):
         try:
-            return _is_file(filesystem, path)
+            return Presence.PRESENT if _is_file(filesystem, path) else Presence.ABSENT
         except PermissionError:
             # A bucket that may not be listed answers 403 for every absent file.
             if is_url(url) and _denies_absent_sibling(filesystem, path):
-                return False
+                return Presence.DENIED
             raise
 
 
 def list_existing_files(urls: Sequence[str], known_url: str | None = None) -> list[str]:
-    """Return those of the optional files `urls` that exist next to the file `known_url`.
+    """Return those of the optional files `urls` that `read_presences` finds."""
+    presences = read_presences(urls, known_url)
+    return [url for url in urls if presences[url] is Presence.PRESENT]
+
+
+def read_presences(urls: Sequence[str], known_url: str | None = None) -> dict[str, Presence]:
+    """Return whether each of the optional files `urls` exists next to the file `known_url`.
 
     While a server denies every request, or a directory is missing, every file seems absent. So an
     absent file is requested again after a successful request for `known_url`, which by default is
     the first file found.
     """
-    found_urls = [url for url in urls if exists(url)]
+    presences = {url: _read_presence(url) for url in urls}
+    found_urls = [url for url, presence in presences.items() if presence is Presence.PRESENT]
     known_url = known_url or next(iter(found_urls), None)
-    if known_url is None or len(found_urls) == len(urls):
-        return found_urls
+    if known_url is None or len(found_urls) == len(presences):
+        return presences
     check_readable(known_url)
-    return [url for url in urls if url in found_urls or exists(url)]
+    return presences | {url: _read_presence(url) for url in presences if url not in found_urls}
 
 
 def check_readable(url: str) -> None:
@@ -62,17 +83,23 @@ def _is_file(filesystem: Any, path: str) -> bool:
     except (FileNotFoundError, NotADirectoryError) as error:
         # The HTTP backend raises FileNotFoundError for every failure.
         status = getattr(error.__cause__, "status", None)
-        if status == HTTPStatus.FORBIDDEN:
+        has_query = remove_query(path) != path
+        if status == HTTPStatus.FORBIDDEN or (has_query and status in _WRONG_SIGNATURE_STATUSES):
             raise PermissionError(path) from error.__cause__
         if is_http_url(path) and status not in _ABSENT_STATUSES:
             raise
         return False
 
 
+def get_absent_sibling(url: str) -> str:
+    """Return the URL of a file that does not exist, in the directory of `url`."""
+    index = remove_query(url).rfind("/") + 1
+    return url[:index] + ABSENT_NAME_PREFIX + url[index:]
+
+
 def _denies_absent_sibling(filesystem: Any, path: str) -> bool:
-    index = remove_query(path).rfind("/") + 1
     try:
-        _is_file(filesystem, path[:index] + ABSENT_NAME_PREFIX + path[index:])
+        _is_file(filesystem, get_absent_sibling(path))
     except PermissionError:
         return True
     return False

@@ -9,10 +9,11 @@ from collections.abc import Callable
 import numpy as np
 
 from soapstone.data.content_types import describe_non_token_file
-from soapstone.data.file_status import list_existing_files, read_status
+from soapstone.data.file_status import read_status
 from soapstone.data.files import read_range
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import MegatronIndex, get_megatron_index_url, open_index
+from soapstone.data.sidecars import find_sidecar
 from soapstone.data.urls import remove_query
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
@@ -26,7 +27,11 @@ _MIN_WIDE_TOKEN_COUNT = 8
 
 
 def freeze_token_file(
-    url: str, dtype: str | None, freeze_file: Callable[[str], FrozenFile], checks_content: bool
+    url: str,
+    dtype: str | None,
+    freeze_file: Callable[[str], FrozenFile],
+    checks_content: bool,
+    finds_index: bool = True,
 ) -> TokenFile:
     """Describe the token file at `url`. `dtype` applies if its format does not state one.
 
@@ -35,7 +40,7 @@ def freeze_token_file(
     """
     reader = freeze_file(url)
     file = reader.frozen
-    if (index_url := find_index_url(url)) is None:
+    if not finds_index or (index_url := find_index_url(url)) is None:
         token_file = _describe_unindexed(file, dtype, checks_content)
     else:
         token_file = _describe_indexed(file, freeze_file(index_url).frozen, dtype)
@@ -57,10 +62,14 @@ def freeze_token_file(
 
 
 def find_index_url(url: str) -> str | None:
-    """Return the URL of the document index of the token file `url`, if it has one."""
-    candidates = [get_megatron_index_url(url)] if remove_query(url) == url else []
-    candidates += [f"{url}.index"] if url.endswith(".ds") else []
-    return next((item for item in candidates if list_existing_files([item], url)), None)
+    """Return the URL of the document index of the token file `url`, if one can be read.
+
+    Without one, the job file must state the dtype and the end of a document, if it needs them.
+    """
+    location = remove_query(url)
+    candidates = [get_megatron_index_url(location)]
+    candidates += [f"{location}.index"] if location.endswith(".ds") else []
+    return next(filter(None, (find_sidecar(url, [item]).url for item in candidates)), None)
 
 
 def _describe_indexed(file: InputFile, index_file: InputFile, dtype: str | None) -> TokenFile:

@@ -1,6 +1,6 @@
 """Describe, check and hash the token files of a corpus, reusing cached results."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple
 
@@ -19,10 +19,12 @@ from soapstone.data.file_status import FileStatus, read_status
 from soapstone.data.files import read_range
 from soapstone.data.fingerprints import MAX_HASHED_BYTES, Check, FrozenFile, freeze_file
 from soapstone.data.formats import find_index_url, freeze_token_file
-from soapstone.data.masks import check_mask, find_mask_url
+from soapstone.data.masks import check_mask, find_mask
 from soapstone.data.parallel import map_files
+from soapstone.data.selection import format_urls
+from soapstone.data.sidecars import Sidecar
 from soapstone.data.token_source import TokenSource
-from soapstone.data.urls import is_http_url
+from soapstone.data.urls import is_http_url, remove_query
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import InputFile, Packing, TokenFile
 from soapstone.spec.units import format_bytes
@@ -41,13 +43,18 @@ class LongReadError(Exception):
 
 
 class SourceFiles(NamedTuple):
-    """The files of one source, and how to read them. `data.paths` has an empty `name`."""
+    """The files of one source, and how to read them. `data.paths` has an empty `name`.
+
+    The jobs of earlier releases read the URLs `bare_urls` without their indexes and masks.
+    """
 
     name: str
     urls: Sequence[str]
     dtype: str | None
     packing: Packing
     eos_token_id: int | None
+    uses_masks: bool = True
+    bare_urls: Container[str] = ()
 
     def prefix_source_errors(self) -> AbstractContextManager[None]:
         """Return a context that prefixes the message of any InputError with the source's name."""
@@ -72,13 +79,11 @@ class CorpusFreezer:
         check: Check,
         vocabulary_size: int,
         checks_content: bool,
-        uses_masks: bool,
     ) -> None:
         self._check = check
         self._block_bytes = choose_block_bytes(total_bytes)
         self._vocabulary_size = vocabulary_size
         self._checks_content = checks_content
-        self._uses_masks = uses_masks
         self._uses_cache = total_bytes >= MIN_CACHED_CORPUS_BYTES and check is not Check.VERSION
         self._known_files: KnownFiles = {}
 
@@ -87,7 +92,17 @@ class CorpusFreezer:
     ) -> list[TokenFile]:
         """Return the file of each of `sources`, which have one URL each."""
         urls = [source.urls[0] for source in sources]
-        results = map_files(self._find_description, sources, urls, 0)
+        described = map_files(self._describe_cheaply, sources, urls, 0)
+        denied_urls = [
+            url for url, (mask, _) in zip(urls, described, strict=True) if mask.is_denied
+        ]
+        if denied_urls and self._checks_content:
+            warn_user(
+                f"{format_urls(denied_urls)}: the server denies the request for a loss mask, as it "
+                "does for absent files, so every token counts; data.loss_masks = false states "
+                "that there are no masks"
+            )
+        results = [result for _, result in described]
         pending = [item for item in results if isinstance(item, _PendingFile)]
         if known_files is None and sum(item.unhashed_bytes for item in pending) > MAX_HASHED_BYTES:
             raise LongReadError
@@ -106,14 +121,30 @@ class CorpusFreezer:
         files = iter(map_files(self._describe_file, pending, urls, read_bytes))
         return [item if isinstance(item, TokenFile) else next(files) for item in results]
 
-    def _find_description(self, source: SourceFiles) -> TokenFile | _PendingFile:
+    def _describe_cheaply(self, source: SourceFiles) -> tuple[Sidecar, TokenFile | _PendingFile]:
+        (url,) = source.urls
+        with source.prefix_source_errors():
+            uses_mask = source.uses_masks and url not in source.bare_urls
+            mask = find_mask(url) if uses_mask else Sidecar()
+            # A signature that opens the index would open the mask too.
+            if mask.is_denied and remove_query(url) != url and find_index_url(url) is None:
+                raise InputError(
+                    f"the server denies the request for the loss mask of {url}, whose signature "
+                    "may be valid for that file alone. Use a signature for its directory, or "
+                    "s3://. If the file has no mask, set loss_masks = false"
+                )
+        return mask, self._find_description(source, mask.url)
+
+    def _find_description(
+        self, source: SourceFiles, mask_url: str | None
+    ) -> TokenFile | _PendingFile:
         (url,) = source.urls
         settings = source.dtype, self._check.name, self._block_bytes, self._vocabulary_size
         with source.prefix_source_errors():
-            mask_url = find_mask_url(url) if self._uses_masks else None
             if not self._uses_cache:
                 return _PendingFile(source, mask_url, CacheEntry(url, TokenFile, (), [None]), 0)
-            urls = [item for item in (url, find_index_url(url), mask_url) if item]
+            index_url = None if url in source.bare_urls else find_index_url(url)
+            urls = [item for item in (url, index_url, mask_url) if item]
             statuses = list(map(read_status, urls))
         entry = CacheEntry(
             url, TokenFile, (*settings, bool(mask_url)), list(map(get_state, statuses))
@@ -126,8 +157,9 @@ class CorpusFreezer:
     def _describe_file(self, item: _PendingFile) -> TokenFile:
         url = item.entry.url
         with item.source.prefix_source_errors():
+            finds_index = url not in item.source.bare_urls
             file = freeze_token_file(
-                url, item.source.dtype, self._freeze_part, self._checks_content
+                url, item.source.dtype, self._freeze_part, self._checks_content, finds_index
             )
             self._check_tokens(file)
             if item.mask_url is not None:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.data.fingerprints import FrozenFile
+from soapstone.data.urls import remove_query
 from soapstone.spec.errors import InputError
 
 Offsets = NDArray[np.int64]
@@ -111,7 +112,7 @@ class DatatroveIndex:
 
 def open_index(file: FrozenFile) -> MegatronIndex | DatatroveIndex:
     """Parse the header of an index, in the format that its extension names."""
-    return MegatronIndex(file) if file.url.endswith(".idx") else DatatroveIndex(file)
+    return MegatronIndex(file) if remove_query(file.url).endswith(".idx") else DatatroveIndex(file)
 
 
 def find_boundaries(index: MegatronIndex | DatatroveIndex, start: int, stop: int) -> Offsets:

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import xxhash
 
-from soapstone.data.file_status import FileStatus, read_status
+from soapstone.data.file_status import FileStatus, get_absent_sibling, read_status
 from soapstone.data.files import read_range
 from soapstone.data.roots import is_url
 from soapstone.data.urls import is_http_url
@@ -26,6 +26,7 @@ STANDARD_INPUT = "-"
 
 _READ_BYTES = 1 << 20
 _HEAD_BYTES = 4096
+_MAX_PAGE_BYTES = 1 << 16
 
 
 def _open_zstandard(stream: Any) -> Any:
@@ -163,7 +164,24 @@ def read_input_status(url: str) -> FileStatus | None:
     with suppress(OSError, ValueError):  # `read_status` reports the failure.
         if url == STANDARD_INPUT or (not is_url(url) and stat.S_ISFIFO(Path(url).stat().st_mode)):
             return None
-    return read_status(url)
+    status = read_status(url)
+    if is_http_url(url) and status.size_bytes <= _MAX_PAGE_BYTES:
+        _refuse_catch_all_page(url, status)
+    return status
+
+
+def _refuse_catch_all_page(url: str, status: FileStatus) -> None:
+    """Raise DataUnavailableError if the server gives the response to `url` for any name."""
+    try:
+        sibling = read_status(get_absent_sibling(url))
+    except Exception:  # Each fsspec backend raises its own client's exceptions.
+        return
+    if sibling.size_bytes == status.size_bytes:
+        raise DataUnavailableError(
+            f"cannot read {url}: the server gives the same {status.size_bytes} bytes for a file "
+            "that does not exist, as it may during maintenance; if they are the file, download it "
+            "first"
+        )
 
 
 @contextmanager

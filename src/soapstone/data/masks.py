@@ -5,8 +5,8 @@ import math
 
 import numpy as np
 
-from soapstone.data.file_status import list_existing_files
 from soapstone.data.files import read_range
+from soapstone.data.sidecars import Sidecar, find_sidecar
 from soapstone.data.urls import remove_query
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
@@ -18,16 +18,12 @@ _OLMO_NAME_PARTS = {"input_ids": "label_mask", "token_ids": "labels_mask"}
 _PROBE_BYTES = 4096
 
 
-def find_mask_url(url: str) -> str | None:
-    """Return the URL of the mask beside the token file `url`, if there is one."""
-    directory, _, name = url.rpartition("/")
-    candidates = [url + MASK_SUFFIX] + [
-        f"{directory}/{name.replace(part, mask_part)}"
-        for part, mask_part in _OLMO_NAME_PARTS.items()
-        if part in name
-    ]
-    found_urls = list_existing_files(candidates, url) if remove_query(url) == url else []
-    return next(iter(found_urls), None)
+def find_mask(url: str) -> Sidecar:
+    """Return the mask beside the token file `url`."""
+    directory, _, name = remove_query(url).rpartition("/")
+    names = [name + MASK_SUFFIX]
+    names += [name.replace(*pair) for pair in _OLMO_NAME_PARTS.items() if pair[0] in name]
+    return find_sidecar(url, [f"{directory}/{item}" for item in names])
 
 
 def check_mask(mask: InputFile, tokens: TokenFile) -> None:

@@ -9,7 +9,9 @@ from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from typing import ParamSpec, TypeVar
 
-RETRY_DELAYS_SECONDS = (0.1, 0.2, 0.4, 0.8, 1.6)
+RETRY_DELAYS_SECONDS = (0.1, 0.2, 0.4, 0.8, *[1.6] * 6)
+"""Even if each is halved, they fill the window."""
+
 RETRY_WINDOW_SECONDS = 5.0
 """No retry starts later after the first failure, so that an outage does not look like a stall."""
 
@@ -33,7 +35,7 @@ def retry_transient_errors(function: Callable[Parameters, Result]) -> Callable[P
                 return function(*args, **kwargs)
             except Exception as error:  # Each fsspec backend raises its own client's exceptions.
                 deadline = min(deadline, time.monotonic() + RETRY_WINDOW_SECONDS)
-                if time.monotonic() + delay_seconds > deadline:
+                if (remaining_seconds := deadline - time.monotonic()) <= 0:
                     raise
                 causes = list(_iterate_causes(error))
                 # Expired credentials have this status, and the answer to HEAD has no further code.
@@ -41,7 +43,7 @@ def retry_transient_errors(function: Callable[Parameters, Result]) -> Callable[P
                     sys.modules["s3fs"].S3FileSystem.clear_instance_cache()
                 elif not any(map(_is_transient, causes)):
                     raise
-            time.sleep(delay_seconds * random.uniform(0.5, 1))
+            time.sleep(min(delay_seconds * random.uniform(0.5, 1), remaining_seconds))
         return function(*args, **kwargs)
 
     return call_with_retries

@@ -215,6 +215,7 @@ def _get_part_values(data: Dataset, part: DatasetPart, paths_key: str) -> dict[s
     return {
         f"{table}.{paths_key}": _describe_files(data.list_input_files()),
         f"{table}.dtype": ", ".join(sorted({file.dtype for file in data.files})),
+        f"{table}.loss_masks": data.has_masks,
         **_get_layout_values(data, table),
     }
 

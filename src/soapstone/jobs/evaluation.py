@@ -1,13 +1,23 @@
-"""Describe the evaluation of a model on token files as a job that only validates."""
+"""Describe the evaluation of a model on token files as a job that only validates.
 
-from collections.abc import Sequence
+A file that a job has is read as that job read it, so its validation files give the logged loss.
+"""
+
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from soapstone.data.dataset import freeze_dataset
-from soapstone.data.selection import select_table_files
+from soapstone.data.dataset import freeze_sources
+from soapstone.data.file_status import read_status
+from soapstone.data.filesystems import refuse_unreadable_files
+from soapstone.data.fingerprints import compute_fingerprint, has_full_fingerprint
+from soapstone.data.freezing import SourceFiles
+from soapstone.data.parallel import map_files
+from soapstone.data.selection import format_urls, select_table_files
+from soapstone.jobs.datasets import find_bare_urls
+from soapstone.jobs.lost_masks import refuse_lost_masks
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import (
     freeze_model,
@@ -16,7 +26,11 @@ from soapstone.models.config import (
     locate_sources,
 )
 from soapstone.models.registry import parse_architecture
-from soapstone.spec.job import Dataset, Job, Packing
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job, Packing, TokenFile
+from soapstone.spec.job_checks import check_document_ends
+
+T = TypeVar("T")
 
 MAX_DEFAULT_SEQUENCE_LENGTH = 2048
 
@@ -32,30 +46,118 @@ class EvaluationData(NamedTuple):
     dtype: str | None
     eos_token_id: int | None
     sample_count: int | None
+    uses_masks: bool | None = None
 
 
 def resolve_job_evaluation(source: Job, data: EvaluationData) -> Job:
-    """Return the evaluation of `source`. Unset fields of `data` default to those of its dataset."""
-    default = source.validation or source.data
-    part = default.list_parts()[0]
-    first_file = default.files[0]
-    states_dtype = first_file.index is not None or first_file.header_bytes > 0
-    completed = data._replace(
-        sequence_length=data.sequence_length or default.sequence_length,
-        packing=data.packing or part.packing,
-        dtype=data.dtype or (None if states_dtype else first_file.dtype),
-        eos_token_id=part.eos_token_id if data.eos_token_id is None else data.eos_token_id,
-    )
-    dataset = _freeze_data(completed, default.vocabulary_size)
-    return replace(
+    """Return the evaluation of `source`, with one part for each of its sources that `data` names.
+
+    Unset fields of `data` default to the settings of that source.
+    """
+    urls = _select_urls(data)
+    stored_files = [*(source.validation.files if source.validation else ()), *source.data.files]
+    with refuse_unreadable_files():
+        originals = _find_originals(urls, stored_files)
+    groups, is_validation = _group_files(source, urls, originals)
+    sources = [_build_source(source, name, groups[name], originals, data) for name in groups]
+    sequence_length = data.sequence_length or source.data.sequence_length
+    dataset = freeze_sources(sources, sequence_length, source.data.vocabulary_size)
+    if data.uses_masks is None:
+        maskless_urls = {url for url, original in originals.items() if not original.mask}
+        files = (replace(f, mask=None) if f.file.url in maskless_urls else f for f in dataset.files)
+        dataset = replace(dataset, files=tuple(files))
+        refuse_lost_masks(list(originals.values()), dataset, (), "pass --no-loss-masks")
+    job = replace(
         source,
         data=dataset,
         validation=dataset,
-        validation_samples=data.sample_count,
+        validation_samples=data.sample_count
+        or (source.validation_samples if is_validation else None),
         mixture=None,
         start_position=0,
         stop_position=None,
     )
+    check_document_ends(job)
+    return job
+
+
+def _find_originals(urls: Sequence[str], stored_files: Sequence[TokenFile]) -> dict[str, TokenFile]:
+    """Map `urls` to the first of `stored_files` at the same location, or with the same content."""
+    by_url = {item.file.url: item for item in reversed(stored_files)}
+    by_content = {(f.file.size_bytes, f.file.fingerprint): f for f in reversed(stored_files)}
+    kinds = {(item.file.size_bytes, has_full_fingerprint(item.file)) for item in stored_files}
+
+    def find_original(url: str) -> TokenFile | None:
+        if url in by_url:
+            return by_url[url]
+        size = read_status(url).size_bytes
+        fingerprints = [
+            compute_fingerprint(url, size, k) for k in (False, True) if (size, k) in kinds
+        ]
+        return next(filter(None, (by_content.get((size, item)) for item in fingerprints)), None)
+
+    pairs = zip(urls, map_files(find_original, urls, urls, 0), strict=True)
+    return {url: original for url, original in pairs if original is not None}
+
+
+def _group_files(
+    source: Job, urls: Sequence[str], originals: Mapping[str, TokenFile]
+) -> tuple[dict[str, list[str]], bool]:
+    """Return `urls` by the name of their source, and whether all are its whole validation data.
+
+    The name is empty for the files that none of several sources has.
+    """
+    locations = {original.file.url: url for url, original in originals.items()}
+    names: dict[str, str] = {}
+    groups: dict[str, list[str]] = {}
+    for dataset in filter(None, (source.validation, source.data)):
+        for part in dataset.list_parts():
+            stored_urls = [dataset.files[index].file.url for index in part.file_indices]
+            names = dict.fromkeys(stored_urls, part.name) | names
+            if dataset is source.validation and locations.keys() >= set(stored_urls):
+                groups[part.name] = [locations[url] for url in stored_urls]
+    validation_urls = {url for group in groups.values() for url in group}
+    other_urls = [url for url in urls if url not in validation_urls]
+    parts = source.data.list_parts()
+    default_name = parts[0].name if len(parts) == 1 else ""
+    for url in other_urls:
+        name = names[originals[url].file.url] if url in originals else default_name
+        groups.setdefault(name, []).append(url)
+    return groups, not other_urls
+
+
+def _build_source(
+    job: Job, name: str, urls: list[str], originals: Mapping[str, TokenFile], data: EvaluationData
+) -> SourceFiles:
+    """Return `urls` with the settings of the source `name`, or those that all sources share."""
+    datasets = list(filter(None, (job.data, job.validation)))
+    parts = [(dataset, part) for dataset in datasets for part in dataset.list_parts()]
+    parts = [pair for pair in parts if pair[1].name == name] or parts
+    packings = {part.packing for _, part in parts}
+    if data.packing is None and len(packings) > 1:
+        raise InputError(
+            f"the job's sources differ in their packing, and none has {format_urls(urls)}; pass "
+            "--packing"
+        )
+    files = [dataset.files[index] for dataset, part in parts for index in part.file_indices]
+    dtypes = {item.dtype for item in files if item.index is None and not item.header_bytes}
+    eos_token_ids = {part.eos_token_id for _, part in parts} - {None}
+    has_masks_on = any(part.name not in (job.data.unmasked_parts or ()) for _, part in parts)
+    needs_masks = any(originals[url].mask if url in originals else has_masks_on for url in urls)
+    is_unrecorded = job.data.unmasked_parts is None and data.uses_masks is None
+    return SourceFiles(
+        name,
+        urls,
+        data.dtype or _get_only_value(dtypes),
+        data.packing or packings.pop(),
+        _get_only_value(eos_token_ids) if data.eos_token_id is None else data.eos_token_id,
+        needs_masks if data.uses_masks is None else data.uses_masks,
+        find_bare_urls(urls, files) if is_unrecorded else (),
+    )
+
+
+def _get_only_value(values: set[T]) -> T | None:
+    return next(iter(values)) if len(values) == 1 else None
 
 
 def resolve_model_evaluation(name: str, data: EvaluationData) -> Job:
@@ -66,8 +168,9 @@ def resolve_model_evaluation(name: str, data: EvaluationData) -> Job:
     default_length = min(stated_length or MAX_DEFAULT_SEQUENCE_LENGTH, MAX_DEFAULT_SEQUENCE_LENGTH)
     sequence_length = data.sequence_length or default_length
     token_block, feature_block = get_default_blocks(model.config, sequence_length)
-    completed = data._replace(sequence_length=sequence_length)
-    dataset = _freeze_data(completed, get_vocabulary_size(model.config))
+    layout = data.dtype, data.packing or "concatenate", data.eos_token_id
+    files = SourceFiles("", _select_urls(data), *layout, data.uses_masks is not False)
+    dataset = freeze_sources([files], sequence_length, get_vocabulary_size(model.config))
     return Job(
         name=name,
         seed=0,
@@ -83,13 +186,5 @@ def resolve_model_evaluation(name: str, data: EvaluationData) -> Job:
     )
 
 
-def _freeze_data(data: EvaluationData, vocabulary_size: int) -> Dataset:
-    assert data.sequence_length is not None
-    return freeze_dataset(
-        select_table_files({"data": (data.patterns, ())})["data"].training,
-        data.dtype,
-        data.sequence_length,
-        data.packing or "concatenate",
-        data.eos_token_id,
-        vocabulary_size,
-    )
+def _select_urls(data: EvaluationData) -> list[str]:
+    return select_table_files({"data": (data.patterns, ())})["data"].training

@@ -5,6 +5,7 @@ only hashes of the file's values, which may be long or hold credentials.
 """
 
 import json
+import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from typing import Any
@@ -12,6 +13,7 @@ from typing import Any
 import xxhash
 from msgspec.structs import asdict, replace
 
+from soapstone.jobs.compare import format_changes, list_resume_changes
 from soapstone.models.overrides import SPELLINGS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Invocation, Job, Optimizer
@@ -21,6 +23,10 @@ from soapstone.spec.settings import find_value, get_override_key
 _EXCLUSIVE_KEYS = (LENGTH_KEYS, ("data.paths", "data.sources"), ("model.config", "model.init_from"))
 _SPELLING_KEYS = [tuple(f"model.overrides.{path}" for path in paths) for paths in SPELLINGS]
 _ROTARY_PREFIXES = ("model.overrides.rope_", "model.overrides.rotary_emb_base")
+_TRAINING_KEY = re.compile(
+    r"seed|optimizer\..*|model\.overrides\..*|data\.(sequence_length|document_attention)"
+    r"|training\.(global_batch_size|precision|z_loss)"
+)
 _POSITIONS_KEY = "model.overrides.max_position_embeddings"
 
 
@@ -54,6 +60,29 @@ def add_overrides(job: Job, overrides: Sequence[str]) -> Job:
     """Return `job` with a record of the `overrides` that an update has applied to it."""
     recorded = _remove_replaced((*job.invocation.overrides, *overrides))
     return replace(job, invocation=replace(job.invocation, overrides=recorded))
+
+
+def refuse_unrecorded_changes(origin: Job, job: Job) -> None:
+    """Raise InputError if `origin` has no recorded job file, and only that of `job` changes it.
+
+    Such a change is either an edit of the file, or the loss of a `--set` value of `origin`.
+    """
+    if origin.invocation.file_hashes:
+        return
+    changes = []
+    for change in list_resume_changes(origin, job):
+        key = change.key.replace("model.config.", "model.overrides.")
+        keys = _ROTARY_PREFIXES if key.startswith(_ROTARY_PREFIXES) else (key,)
+        is_stated = any(item.startswith(keys) for item in job.invocation.overrides)
+        is_stated |= _is_replaced(f"{key}=value", job.invocation.overrides)
+        if _TRAINING_KEY.fullmatch(key) and not is_stated:
+            changes.append(change._replace(key=key))
+    if changes:
+        raise InputError(
+            "--resume-from names a job of an earlier release, which has not recorded its --set "
+            f"values, and the job file has other settings: {format_changes(changes)}. State each "
+            "value that you want with --set"
+        )
 
 
 def _get_source_invocation(table: dict[str, Any], origin: Job, step: int) -> Invocation:

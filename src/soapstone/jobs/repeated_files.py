@@ -1,13 +1,14 @@
 """Keep a resumed job from training samples of the current epoch a second time.
 
 A file is *lost* if the current epoch of its group has begun it, and the group no longer lists it.
-No other group may gain a lost file in that epoch. While any file is lost, an *unconfirmed* file
-may hold its tokens: one whose content the epoch did not start with. See journal/resume-rules.md.
+No group may gain a copy of a begun file in that epoch, whether it is lost or not. While any file is
+lost, an *unconfirmed* file may hold its tokens: one whose content the epoch did not start with.
+See journal/resume-rules.md.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from soapstone.data.sources import has_started, is_subset, list_sample_ranges, list_token_files
 from soapstone.jobs.file_identity import find_copies, match_files, remove_segments
@@ -38,7 +39,7 @@ class FileChanges:
         self._groups = groups
         self._old = old
         self._new = new
-        self._lost, self._gained = _compare_groups(groups, old, new, new_layout_names)
+        self._lost, self._kept, self._gained = _compare_groups(groups, old, new, new_layout_names)
         self._lost.sort(key=lambda item: groups[item.name].epoch)
         self._allowed_origins = _find_allowed_origins(groups, new, new_layout_names)
 
@@ -51,18 +52,21 @@ class FileChanges:
         return first_epochs
 
     def refuse_moved_files(self) -> None:
-        """Raise InputError if a group gains a lost file, and starts no new epoch by itself."""
+        """Raise InputError if a group gains a begun file, and starts no new epoch by itself."""
         gained_by_origins = defaultdict(list)
         for item in self._gained:
             gained_by_origins[self._allowed_origins[item.name]].append(item)
         for names, items in gained_by_origins.items():
             lost = [item for item in self._lost if item.name not in names]
             if pairs := _pair_copies(lost, items):
-                raise InputError(
-                    f"--resume-from: {_describe_move(*pairs[0])}, so samples that this epoch has "
-                    "trained would be trained again in it. Undo that, or pass --new-epoch to "
-                    "start a new epoch on the present files"
-                )
+                _refuse_repetition(_describe_move(*pairs[0]))
+            kept = [item for item in self._kept if item.name not in names]
+            # To name the same file again is the way to give it more weight, as in a new job.
+            kept_urls = {item.file.file.url for item in self._kept}
+            others = [item for item in items if item.file.file.url not in kept_urls]
+            if pairs := _pair_copies(kept, others):
+                begun_url, url = (item.file.file.url for item in pairs[0])
+                _refuse_repetition(f"{url} has the content of the begun file {begun_url}")
 
     def check_unconfirmed_files(self) -> set[int]:
         """Return the indices of the unconfirmed files, or raise InputError if a file is lost."""
@@ -95,10 +99,14 @@ def _pair_copies(
 
 def _compare_groups(
     groups: Mapping[str, Mixture], old: Dataset, new: Dataset, new_layout_names: Collection[str]
-) -> tuple[list[_GroupFile], list[_GroupFile]]:
-    """Return the files that `groups` lose in `new`, and those that they gain."""
+) -> tuple[list[_GroupFile], list[_GroupFile], list[_GroupFile]]:
+    """Return the begun files that `groups` lose in `new`, those that they keep, and gained files.
+
+    A group with a new layout keeps none, because its epoch ends.
+    """
     part_files = {p.name: new.files[p.start_file : p.stop_file] for p in new.list_parts()}
     lost = []
+    continued = []
     gained = []
     for name in {**groups, **part_files}:
         sources = groups[name].sources if name in groups else ()
@@ -120,8 +128,10 @@ def _compare_groups(
             for n, file in enumerate(old_files)
             if is_started[n] and n not in matches
         ]
+        if name not in new_layout_names:
+            continued += [_GroupFile(name, new_files[matches[n]]) for n in matches if is_started[n]]
         gained += [_GroupFile(name, file) for n, file in enumerate(new_files) if n not in kept]
-    return lost, gained
+    return lost, continued, gained
 
 
 def _iterate_started_flags(data: Dataset, source: SampleSource) -> Iterator[bool]:
@@ -162,6 +172,13 @@ def _describe_move(lost: _GroupFile, gained: _GroupFile) -> str:
         return f"{url} has the content of a begun file, with another dtype or index"
     names = (f"source {name!r}" if name else "data.paths" for name in (lost.name, gained.name))
     return f"{url} has moved from {' to '.join(names)}"
+
+
+def _refuse_repetition(change: str) -> NoReturn:
+    raise InputError(
+        f"--resume-from: {change}, so samples that this epoch has trained would be trained again "
+        "in it. Undo that, or pass --new-epoch to start a new epoch on the present files"
+    )
 
 
 def _describe_replacement(lost: TokenFile, gained: TokenFile) -> str:

@@ -23,9 +23,10 @@ from soapstone.jobs.ineffective_keys import (
     warn_of_replaced_settings,
     warn_of_unused_weights,
 )
-from soapstone.jobs.invocation import build_invocation
+from soapstone.jobs.invocation import build_invocation, refuse_unrecorded_changes
 from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.length import apply_length
+from soapstone.jobs.lost_masks import refuse_lost_masks
 from soapstone.jobs.model_sources import resolve_model
 from soapstone.jobs.phases import apply_phases
 from soapstone.kernels.constants import ARITHMETIC_VERSION
@@ -104,6 +105,7 @@ def resolve_job(
             job = _restore_start(job, file, previous)
         elif origin is not None:
             job = apply_length(_continue_from(job, file, *origin, continues_epoch), file)
+            refuse_unrecorded_changes(origin[0], job)
         else:
             job = apply_length(apply_phases(job, file.list_phases()), file)
             if reads_data:
@@ -202,6 +204,8 @@ def _build_job(
 def _continue_from(job: Job, file: JobFile, origin: Job, step: int, continues_epoch: bool) -> Job:
     if changes := list_model_changes(origin, job):
         raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
+    unmasked_parts = job.data.unmasked_parts or ()
+    refuse_lost_masks(origin.data.files, job.data, unmasked_parts, "set loss_masks = false")
     warn_of_overridden_changes(file, origin, step)
     warn_of_unused_weights(job, origin)
     warmup_steps = job.optimizer.warmup_steps

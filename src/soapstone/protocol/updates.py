@@ -1,4 +1,8 @@
-"""Reduce an update of a job to the keys that its caller has changed."""
+"""Reduce an update of a job to the keys that its caller has changed.
+
+A key is written only if nobody else has changed it since the read that the update was made from.
+That read is recognized by its `Optimizer` object, which no update can change and every copy keeps.
+"""
 
 import threading
 from collections.abc import Callable
@@ -11,7 +15,7 @@ from msgspec.structs import replace
 
 from soapstone.protocol.api import Planning, Specification
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Checkpoint, Job, PlanConstraints, Resources
+from soapstone.spec.job import Checkpoint, Job, Optimizer, PlanConstraints, Resources
 
 _TABLE_TYPES = (Specification, Planning, Job, Checkpoint, Resources, PlanConstraints)
 """Each field of these is a key of its own."""
@@ -35,6 +39,8 @@ class _KeyHistory:
     writer_id: int | None = None
     # The values that `writer_id` has replaced since anyone else last wrote.
     replaced: set[int] = field(default_factory=set)
+    # The number of the last change by each thread, or by other clients under None.
+    change_numbers: dict[int | None, int] = field(default_factory=dict)
 
 
 class ReadHistory:
@@ -42,11 +48,19 @@ class ReadHistory:
 
     def __init__(self) -> None:
         self._keys: dict[_Key, _KeyHistory] = {}
-        self._lock = threading.Lock()
+        self._change_count = 0
+        # The object that identifies the reads after each number of changes.
+        self._optimizers: dict[int, Optimizer] = {}
+        self._lock = threading.RLock()
 
-    def record_values(self, specification: Specification) -> None:
-        """Record a `specification` that the client has read."""
-        self._record_hashes(_hash_values(_list_values(specification)), None)
+    def record_values(self, specification: Specification) -> Specification:
+        """Record a `specification` that the client has read, and return it for the caller."""
+        hashes = _hash_values(_list_values(specification))
+        job = specification.job
+        with self._lock:
+            self._record_hashes(hashes, None)
+            optimizer = self._optimizers.setdefault(self._change_count, replace(job.optimizer))
+        return replace(specification, job=replace(job, optimizer=optimizer))
 
     def record_update(self, stored: Specification, written: Specification) -> None:
         """Record that this thread has replaced `stored` by `written`."""
@@ -64,12 +78,21 @@ class ReadHistory:
         with self._lock:
             if not self._keys:
                 return lambda _: edited
+            reads = (n for n, item in self._optimizers.items() if item is edited.job.optimizer)
+            read_number = next(reads, self._change_count)
+            thread_id = threading.get_native_id()
             for key, history in self._keys.items():
                 if hashes[key] != history.latest:
                     read_hashes[key] = history.latest
-                    is_own = history.writer_id == threading.get_native_id()
-                    undoes_own_update = is_own and hashes[key] in history.replaced
-                    if hashes[key] in history.earlier and not undoes_own_update:
+                    is_stale = any(
+                        number > read_number and writer_id != thread_id
+                        for writer_id, number in history.change_numbers.items()
+                    )
+                    # A value may also come from another read than the job that has it.
+                    is_undone = hashes[key] in history.earlier and not (
+                        history.writer_id == thread_id and hashes[key] in history.replaced
+                    )
+                    if is_stale or is_undone:
                         raise _build_conflict(key)
 
         def apply_changes(stored: Specification) -> Specification:
@@ -93,6 +116,8 @@ class ReadHistory:
                     history.earlier.add(history.latest)
                     history.latest = value
                     history.writer_id = writer_id
+                    self._change_count += 1
+                    history.change_numbers[writer_id] = self._change_count
 
 
 def _list_values(table: msgspec.Struct, prefix: _Key = ()) -> dict[_Key, object]:

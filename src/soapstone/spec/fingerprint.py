@@ -43,7 +43,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "restated_keys",
         "has_exact_pipeline",
     },
-    Dataset: {"checked_at_ns", "patterns_hash"},
+    Dataset: {"checked_at_ns", "patterns_hash", "unmasked_parts"},
     InitialState: {"ancestors"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
     EpochOrder: {"is_unconfirmed"},

@@ -155,7 +155,8 @@ class Dataset(msgspec.Struct, frozen=True):
     If local files have no hash, `checked_at_ns` is the Unix time after which no copy may change.
     With `parts`, each has its own layout, and the dataset's fields describe all together:
     `packing` is `document` if any sample can be shorter than `sequence_length`.
-    `patterns_hash` identifies the patterns that selected the job's files.
+    `patterns_hash` identifies the patterns that selected the job's files. `unmasked_parts` names
+    the parts with `loss_masks = false`. It is None for the jobs of earlier releases.
     """
 
     files: tuple[TokenFile, ...]
@@ -169,6 +170,7 @@ class Dataset(msgspec.Struct, frozen=True):
     checked_at_ns: int | None = None
     parts: tuple[DatasetPart, ...] = ()
     patterns_hash: str | None = None
+    unmasked_parts: tuple[str, ...] | None = None
 
     def list_parts(self) -> tuple[DatasetPart, ...]:
         """Return `parts`, or else one part without a name that has all files."""
@@ -396,6 +398,9 @@ class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     decay_steps: PositiveInt | None = None
     """The length of the decay. Default: all steps after the warm-up, or a fifth of all steps for
     `wsd`."""
+
+    def __deepcopy__(self, memo: object) -> "Optimizer":
+        return self  # It is immutable, and `protocol/updates.py` recognizes a read by it.
 
 
 class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

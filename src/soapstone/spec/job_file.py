@@ -76,6 +76,8 @@ class SourceTable(msgspec.Struct, frozen=True):
     """Default: `data.eos_token_id`."""
     validation_paths: list[Text] = []
     """Token files for this source's own validation loss."""
+    loss_masks: bool | None = None
+    """Default: `data.loss_masks`."""
 
 
 class DataTable(msgspec.Struct, frozen=True):

@@ -9,10 +9,12 @@ from soapstone.protocol.record import JobRecord
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.input_files import iterate_input_files
-from soapstone.spec.job import Job
+from soapstone.spec.job import Job, PlanConstraints
 
 
-def hash_submission(submission: Submission, stored: Job | None = None) -> str:
+def hash_submission(
+    submission: Submission, stored: Job | None = None, includes_plan: bool = True
+) -> str:
     """Return a hash of the job and its origin, without the locations of its files.
 
     A file counts by its version unless it has a hash, also in `stored`, which has the same files.
@@ -29,6 +31,7 @@ def hash_submission(submission: Submission, stored: Job | None = None) -> str:
         job.checkpoint,
         job.resources,
         submission.origin,
+        *([job.plan] if includes_plan else []),
     )
     return hash_bytes(msgspec.json.encode(values, order="sorted"))
 
@@ -45,13 +48,10 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
     has_same_origin = is_successor or submission.origin == record.origin
     if fingerprint != compute_job_fingerprint(job) or not has_same_origin:
         difference = "another model, data, starting point or training settings"
-    elif record.submission_hash not in (
-        None,
-        hash_submission(submission),
-        hash_submission(submission, job),
-    ):
+    elif record.submission_hash not in (None, *_list_hashes(submission, job)):
         difference = (
-            "other files or skip_steps, or another tokenizer, name, [resources] or [checkpoint]"
+            "other files or skip_steps, or another tokenizer, name, [resources], [checkpoint] or "
+            "[plan]"
         )
     else:
         return
@@ -59,3 +59,16 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
         f"idempotency_key {submission.idempotency_key!r} already belongs to job {record.job_id}, "
         f"which was submitted with {difference}; use a new key for a new job"
     )
+
+
+def _list_hashes(submission: Submission, job: Job) -> list[str]:
+    """Return the hashes that `submission` has if it created the stored `job`.
+
+    Earlier releases left `plan` out, so it must be the job's, or the default before an update.
+    """
+    has_same_plan = submission.specification.job.plan in (job.plan, PlanConstraints())
+    return [
+        hash_submission(submission, stored, includes_plan)
+        for stored in (None, job)
+        for includes_plan in {True, not has_same_plan}
+    ]

@@ -38,6 +38,15 @@ class ParentJob:
         if parent is not None and parent.writer.desired.find_checkpoint(record.start_step):
             digest = record.origin_digest
             if origin := parent.writer.desired.find_checkpoint(record.start_step, digest):
+                # A job of an earlier release may have no digest. Its own steps would verify one.
+                is_unverified = digest is None and record.step == record.start_step
+                if is_unverified and origin.checkpoint.row.committed_at > record.submitted_at:
+                    reason = (
+                        f"step {record.start_step} of job {record.origin.job_id} was trained again "
+                        "after this job's submission, and may have other weights; "
+                        "`submit --resume-from` starts a job from them"
+                    )
+                    return BlockedReason("failed", reason)
                 return Source(parent.replicas.survey, origin)
             reason = describe_other_digest(record.origin.job_id, record.start_step, digest)
             return BlockedReason("failed", reason)

@@ -1,0 +1,27 @@
+"""Refuse a copy of a job's token file that has lost its loss mask."""
+
+from collections.abc import Collection, Sequence
+
+from soapstone.jobs.file_identity import find_copies
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Dataset, TokenFile
+
+
+def refuse_lost_masks(
+    old_files: Sequence[TokenFile], new: Dataset, unmasked_names: Collection[str], remedy: str
+) -> None:
+    """Raise InputError if a file of `new` has no mask, but each copy in `old_files` has one.
+
+    The parts of `unmasked_names` use no masks on purpose.
+    """
+    if not (masked_files := [item for item in old_files if item.mask]):
+        return
+    parts = [part for part in new.list_parts() if part.name not in unmasked_names]
+    files = [new.files[n] for part in parts for n in part.file_indices if not new.files[n].mask]
+    unchanged = find_copies([item for item in old_files if not item.mask], files)
+    for index, old_index in find_copies(masked_files, files).items():
+        if index not in unchanged and (mask := masked_files[old_index].mask):
+            raise InputError(
+                f"{files[index].file.url} has no loss mask, but the job read it with {mask.url}; "
+                f"put that mask beside it, or {remedy} to count every token"
+            )
