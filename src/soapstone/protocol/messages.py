@@ -302,11 +302,13 @@ class Fence(JobMessage, frozen=True, kw_only=True):
 
     A store that has a newer generation keeps it, and still answers. `job_hash` is that of the job's
     checkpoints, if it has any. A store first moves aside a job with this id and another hash,
-    or whose history contradicts the record's `latest` checkpoint.
+    or whose history contradicts the record's `latest` checkpoint. The store keeps the record's
+    `wrong_step` and reports it in each `Inventory`, so that it outlasts a loss of the metadata.
     """
 
     job_hash: str | None = None
     latest: CheckpointMetadata | None = None
+    wrong_step: int | None = None
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -329,6 +331,7 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     confirmed: CheckpointMetadata | None = None
     holdings: tuple[Holding, ...] = ()
     is_compacting: bool = False
+    wrong_step: int | None = None
 
 
 class ReadInventories(Message, frozen=True, kw_only=True):

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from soapstone.protocol.api import JobStatus
+from soapstone.protocol.identity import get_timeline
 from soapstone.protocol.record import InheritedSuspicion, JobRecord
 
 MAX_NAMED_STEP_COUNT = 30
@@ -41,9 +42,10 @@ def describe_quarantines(status: JobStatus) -> str:
         for name, quarantine in status.quarantines.items()
     ]
     if status.inherited_suspicion is not None:
-        notes.append(describe_inherited_suspicion(status.inherited_suspicion))
+        timeline = get_timeline(status.job_id)
+        notes.append(describe_inherited_suspicion(status.inherited_suspicion, timeline))
     elif status.suspect_steps is not None:
-        notes.append(describe_suspect_steps(status.suspect_steps, status.is_awaiting_verification))
+        notes.append(_describe_own_steps(status, status.suspect_steps))
     elif notes and status.wrong_step is None:
         notes.append("no step of this job is suspect any more")
     return "; ".join(notes)
@@ -54,30 +56,38 @@ def describe_doubt(record: JobRecord, step: int) -> str | None:
     if record.wrong_step is not None and record.wrong_step <= step:
         return record.stop_reason or f"the first wrong step is step {record.wrong_step}"
     if record.inherited_suspicion is not None:
-        return describe_inherited_suspicion(record.inherited_suspicion)
+        return describe_inherited_suspicion(record.inherited_suspicion, get_timeline(record.job_id))
     if record.suspect_steps is not None and record.suspect_steps[0] <= step:
-        return describe_suspect_steps(record.suspect_steps, record.is_awaiting_verification)
+        return _describe_own_steps(record, record.suspect_steps)
     return None
 
 
-def describe_inherited_suspicion(suspicion: InheritedSuspicion) -> str:
+def _describe_own_steps(job: JobStatus | JobRecord, steps: tuple[int, int]) -> str:
+    is_sealed = job.successor_job_id is not None
+    return describe_suspect_steps(steps, job.is_awaiting_verification, is_sealed)
+
+
+def describe_inherited_suspicion(suspicion: InheritedSuspicion, timeline: int) -> str:
+    """Name the suspect steps from which a job of `timeline` descends."""
     if suspicion.is_lost:
         return (
             f"it descends from step {suspicion.steps[1]} of job {suspicion.job_id}, which `recover "
             "--accept-loss` has lost, and which no job has committed again with the same digest"
         )
+    is_sealed = get_timeline(suspicion.job_id) != timeline
     steps = describe_suspect_steps(
-        suspicion.steps, suspicion.is_awaiting_verification, suspicion.job_id
+        suspicion.steps, suspicion.is_awaiting_verification, is_sealed, suspicion.job_id
     )
     return f"it descends from job {suspicion.job_id}, whose {steps}"
 
 
 def describe_suspect_steps(
-    steps: tuple[int, int], is_awaiting_verification: bool, job_id: str = "JOB"
+    steps: tuple[int, int], is_awaiting_verification: bool, is_sealed: bool, job_id: str = "JOB"
 ) -> str:
     """Name the inclusive range `steps`, and what will check it."""
     first_step, last_step = steps
-    text = f"steps {first_step} to {last_step} may be wrong, because a node miscomputed"
+    cause = "`recover --accept-loss` may have lost a verdict, or " if is_sealed else ""
+    text = f"steps {first_step} to {last_step} may be wrong, because {cause}a node miscomputed"
     if is_awaiting_verification:
         return f"{text}; they are being verified"
     return (

@@ -22,6 +22,7 @@ class StoreRecord(msgspec.Struct, frozen=True):
 
     generation: int = 0
     confirmed: CheckpointMetadata | None = None
+    wrong_step: int | None = None
 
 
 class SegmentId(NamedTuple):
@@ -79,7 +80,8 @@ class Ledger:
         """Return the record to fsync before answering `fence`, or None if `fence` is stale."""
         if fence.generation < self.record.generation:
             return None
-        return replace(self.record, generation=fence.generation)
+        wrong_step = fence.wrong_step or self.record.wrong_step
+        return replace(self.record, generation=fence.generation, wrong_step=wrong_step)
 
     def decide_retain(self, retain: Retain) -> StoreRecord | None:
         """Return the record to fsync before deleting for `retain`, or None to ignore `retain`."""
@@ -87,7 +89,7 @@ class Ledger:
         is_stale = confirmed is not None and retain.confirmed.key < confirmed.key
         if is_stale or not self.accepts_generation(retain.generation):
             return None
-        return StoreRecord(retain.generation, retain.confirmed)
+        return replace(self.record, confirmed=retain.confirmed)
 
     def add_segment(
         self,
@@ -211,6 +213,7 @@ class Ledger:
             store_generation=self.record.generation,
             confirmed=self.record.confirmed,
             holdings=self.list_holdings(),
+            wrong_step=self.record.wrong_step,
         )
 
     def _get_previous_key(self, key: StateKey) -> StateKey:

@@ -217,6 +217,7 @@ class SimulatedController(Process):
         self.log.update_nodes(describe_roles(membership))
         membership.log_problem = self.log.get_status().problem
         membership.needed_witnesses = self.log.list_needed_nodes()
+        membership.witness_sessions = self.log.list_session_names()
         coordinator.advance()
         require(self.may_fail_tasks or not coordinator.task_errors, f"{coordinator.task_errors}")
         self._world.checker.check_allocation(coordinator)

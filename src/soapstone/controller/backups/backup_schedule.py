@@ -42,6 +42,15 @@ def schedule_backup(
         limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1, written_keys)
 
 
+def schedule_adopted_backups(writer: RecordWriter, job: Job, previous_step: int) -> None:
+    """Like `schedule_backup`, after a jump from `previous_step`. Due steps between are missing."""
+    record = writer.desired
+    if job.checkpoint.backup_url is not None:
+        steps = list_multiples(get_backup_interval(job), previous_step, record.step - 1)
+        writer.update(missing_backups=add_missing_steps(record, steps))
+    schedule_backup(writer, job, has_disk=True)
+
+
 def limit_waiting_steps(
     writer: RecordWriter,
     max_count: int = MAX_WAITING_STEP_COUNT,

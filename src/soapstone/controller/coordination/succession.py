@@ -1,18 +1,22 @@
 """Continues the unfinished jobs of earlier timelines as new jobs.
 
-Every decision follows from the records, so a failover repeats it.
+Every decision follows from the records, so a failover repeats it. A successor inherits its
+job's whole record except `_OWN_FIELDS`, and waits while a node may yet report a later step.
 """
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.sealing import (
     SEALED_REASON,
     adopt_confirmed_step,
+    adopt_verdict,
     is_settled,
     seal_job,
+    suspect_unverified_steps,
 )
+from soapstone.controller.nodes.membership import abbreviate_list
 from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
 from soapstone.controller.resident.job_queue import JobQueue
@@ -20,6 +24,19 @@ from soapstone.controller.resident.table import JobTable
 from soapstone.protocol.identity import list_later_ids, replace_timeline
 from soapstone.protocol.record import JobRecord, Origin, Pin
 from soapstone.protocol.specification_blobs import compress_specification
+
+# They are about the writes, runs, stored steps and backups of one job id, or about steps that the
+# successor has as its ancestor's.
+_OWN_FIELDS = frozenset(
+    (
+        *("sequence", "generation", "controller", "request_ids", "request_count"),
+        *("is_input_error", "ended_at", "successor_job_id", "is_successor_due"),
+        *("recomputation", "plan_id", "recovery_count", "trained_tokens", "trained_seconds"),
+        *("latest", "pins", "protected_generation", "missing_backups", "written_backups"),
+        *("loss_spike", "suspect_steps", "is_verification_due"),
+        *("quarantine_ids", "unrelated_quarantines", "participation_id", "participation_step"),
+    )
+)
 
 
 class Succession:
@@ -59,6 +76,7 @@ class Succession:
         if machine.is_active or not (replicas.is_surveyed and replicas.survey.is_complete):
             return
         adopt_confirmed_step(machine)
+        adopt_verdict(machine)
         if not machine.record.is_successor_due:
             return
         for job_id in list_later_ids(self._queue.registry.timelines, machine.record.job_id):
@@ -79,39 +97,31 @@ class Succession:
         job_id = replace_timeline(record.job_id, self._table.timeline)
         pin_name = ORIGIN_PIN_PREFIX + job_id
         stored = next((pin.stored for pin in record.pins if pin.name == pin_name), None)
+        if _wait_for_nodes(machine):
+            return
+        survey = machine.replicas.survey
+        kept = replace(record, pins=tuple(record.list_lasting_pins())).list_checkpoints()
+        newest = next((item for item in kept if survey.is_available(item.checkpoint)), None)
+        if newest is not None and (stored is None or stored.step < newest.step):
+            pins = (*(pin for pin in record.pins if pin.name != pin_name), Pin(pin_name, newest))
+            machine.writer.update(pins=pins, reason=SEALED_REASON)
+            suspect_unverified_steps(machine)
+            return
         if stored is None and record.latest is not None:
-            survey = machine.replicas.survey
-            kept = replace(record, pins=tuple(record.list_lasting_pins())).list_checkpoints()
-            complete = [item for item in kept if survey.is_available(item.checkpoint)]
-            if complete:
-                pins = (*record.pins, Pin(pin_name, complete[0]))
-                machine.writer.update(pins=pins, reason=SEALED_REASON)
-            else:
-                missing = survey.describe_missing(record.latest)
-                remedy = "A new job continues it once a holder returns, or after `rebuild`"
-                machine.writer.update(reason=f"{SEALED_REASON}; {missing}. {remedy}")
+            missing = survey.describe_missing(record.latest)
+            remedy = "A new job continues it once a holder returns, or after `rebuild`"
+            machine.writer.update(reason=f"{SEALED_REASON}; {missing}. {remedy}")
             return
         if not machine.writer.is_idle:
             return
         blob = compress_specification(machine.specification)
-        successor = JobRecord(
+        inherited = {name: item for name, item in asdict(record).items() if name not in _OWN_FIELDS}
+        successor = replace(
+            JobRecord(**inherited),  # Its `submitted_at` keeps its position in the queue.
             job_id=job_id,
-            name=record.name,
-            submitted_at=record.submitted_at,  # It keeps its position in the queue.
-            start_step=record.start_step,
-            last_step=record.last_step,
             specification_id=machine.writer.add_blob(blob),
-            user=record.user,
-            account_id=record.account_id,
-            sizing=record.sizing,
-            submission_hash=record.submission_hash,
-            origin=record.origin,
-            origin_digest=record.origin_digest,
-            ancestors=record.ancestors,
             state="paused" if record.is_held else "queued",
             reason="paused by a user" if record.is_held else "waiting for nodes",
-            is_held=record.is_held,
-            used_seconds=record.used_seconds,
         )
         if stored is not None:
             successor = replace(
@@ -124,3 +134,24 @@ class Succession:
         self._table.add_job(successor, {successor.specification_id: blob}, is_new=True)
         self._table.jobs[job_id].parent.pin_origin()
         self._table.jobs[job_id].writer.flush()
+
+
+def _wait_for_nodes(machine: JobMachine) -> bool:
+    """Return whether a node may yet report a later step, and name the nodes that take long.
+
+    One that is known to run has `startup_seconds`. A holder that may be starting has as long as
+    any node has to find a new controller.
+    """
+    context = machine.context
+    membership = context.membership
+    survey = machine.replicas.survey
+    names = survey.unanswered | (membership.witness_sessions - membership.members.keys())
+    elapsed_seconds = context.environment.get_time() - membership.started_at
+    if names and elapsed_seconds < context.timeouts.startup_seconds:
+        if elapsed_seconds > 3 * context.timeouts.silence_seconds:
+            reason = f"waiting for the stores of {abbreviate_list(sorted(names))}"
+            machine.writer.update(reason=f"{SEALED_REASON}; {reason}")
+        return True
+    latest = machine.record.latest
+    is_incomplete = latest is not None and not survey.is_available(latest.checkpoint)
+    return is_incomplete and membership.is_awaiting_handover()

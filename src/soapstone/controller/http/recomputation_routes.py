@@ -78,7 +78,8 @@ async def get_verdict(active: ActiveController, request: web.Request) -> api.Anc
     )
     error, suspicion = verdicts.judge_ancestors(ancestors)
     await active.confirm_registry()
-    warning = describe_inherited_suspicion(suspicion) if suspicion else None
+    timeline = active.coordinator.table.timeline
+    warning = describe_inherited_suspicion(suspicion, timeline) if suspicion else None
     return api.AncestorVerdict(error, warning)
 
 

@@ -318,6 +318,20 @@ class Recomputer:
         others = [name for name in deviating if name not in selected]
         return selected + _select_all_or_half(others, max_count - len(selected))
 
+    def pin_verified_step(self, max_step: int) -> str:
+        """Keep the newest stored step up to the correct `max_step`, and say how to continue."""
+        record = self._writer.desired
+        stored = next((s for s in record.list_checkpoints() if s.step <= max_step), None)
+        earlier_pin = find_verified_pin(record)  # Its verdict may have begun at a wrong step.
+        self._writer.update(pins=tuple(pin for pin in record.pins if pin != earlier_pin))
+        if stored is None:
+            return "No earlier step is stored, so submit the job again"
+        self._replace_progress_pin(Pin(f"{VERIFIED_PREFIX}{stored.step}", stored))
+        return (
+            f"Resume a new job from step {stored.step}: "
+            f"--resume-from {record.job_id} --step {stored.step}"
+        )
+
     def _pin_origin(self) -> None:
         """Have the parent keep the job's initial step, while the recomputation starts from it."""
         if self.current.step == self._writer.desired.start_step:
@@ -429,17 +443,7 @@ class Recomputer:
         matched_step = min(self.current.matched_step, step - 1)
         if record.wrong_step is not None and record.wrong_step <= matched_step + 1:
             return self.finish(f"step {step} is wrong; the first wrong one is {record.wrong_step}")
-        stored = next((s for s in record.list_checkpoints() if s.step <= matched_step), None)
-        earlier_pin = find_verified_pin(record)  # Its verdict may have begun at a wrong step.
-        self._writer.update(pins=tuple(pin for pin in record.pins if pin != earlier_pin))
-        if stored is None:
-            remedy = "No earlier step is stored, so submit the job again"
-        else:
-            self._replace_progress_pin(Pin(f"{VERIFIED_PREFIX}{stored.step}", stored))
-            remedy = (
-                f"Resume a new job from step {stored.step}: "
-                f"--resume-from {record.job_id} --step {stored.step}"
-            )
+        remedy = self.pin_verified_step(matched_step)
         gap = f" (or one from {matched_step + 1} on, which the history lacks)"
         reason = (
             f"the first wrong step is step {step}{gap if matched_step < step - 1 else ''}: it was "

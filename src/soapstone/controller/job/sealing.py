@@ -4,8 +4,10 @@ The metadata may lack later steps and commands of a sealed job. So it never trai
 `delete` removes its files.
 """
 
+from soapstone.controller.backups.backup_schedule import schedule_adopted_backups
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.records.lost_blobs import locate_checkpoint
+from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol.record import FINAL_STATES
 
 SEALED_REASON = "sealed by `recover --accept-loss`"
@@ -26,7 +28,7 @@ def seal_job(machine: JobMachine) -> None:
 
 
 def is_settled(machine: JobMachine) -> bool:
-    """Return whether the sealed job has its successor, needs none, or waits for lost chunks."""
+    """Return whether the sealed job has its successor, needs none, or says what it waits for."""
     if not machine.writer.is_idle:
         return False
     is_waiting = machine.replicas.is_surveyed and machine.record.reason != SEALED_REASON
@@ -58,3 +60,39 @@ def adopt_confirmed_step(machine: JobMachine) -> None:
     )
     if checkpoint.key.step == record.last_step:
         machine.writer.update(state="finished", reason=None, is_held=False, is_successor_due=False)
+    schedule_adopted_backups(machine.writer, machine.settings, record.step)
+    machine.backups.schedule_check()
+
+
+def adopt_verdict(machine: JobMachine) -> None:
+    """Fail the job if a store knows that a step of its record has proved wrong."""
+    record = machine.record
+    step = min(machine.replicas.survey.wrong_steps, default=None)
+    if step is None or step > record.step or step >= (record.wrong_step or step + 1):
+        return
+    remedy = machine.recomputer.pin_verified_step(step - 1)
+    reason = f"the first wrong step is step {step}, as found before the metadata was lost. {remedy}"
+    machine.writer.update(
+        wrong_step=step, suspect_steps=None, is_held=False, is_successor_due=False
+    )
+    machine.restart("failed", reason)
+
+
+def suspect_unverified_steps(machine: JobMachine) -> None:
+    """Make the job's steps suspect if no store that has answered need have seen a verdict.
+
+    A recomputation stores its steps on `COPY_COUNT` hosts, which also get its verdict. Nothing
+    starts a verification, because it costs as much as the job's training so far.
+    """
+    record = machine.record
+    membership = machine.context.membership
+    intact_names = {
+        name for name, member in membership.members.items() if member.join.has_cluster_file
+    } - machine.replicas.survey.unanswered
+    lost_hosts = {node.host for node in membership.previous_nodes if node.name not in intact_names}
+    first_step = record.start_step + 1
+    if record.recomputation is not None and record.recomputation.first_step == first_step:
+        first_step = record.recomputation.matched_step + 1
+    if len(lost_hosts) >= COPY_COUNT and first_step <= record.step:
+        first_step = min((first_step, *(record.suspect_steps or ())))
+        machine.writer.update(suspect_steps=(first_step, record.step))

@@ -115,6 +115,7 @@ class Membership:
     ) -> None:
         self.members: dict[str, Member] = {}
         self.known = {node.name: node for node in known}
+        self.previous_nodes = tuple(self.known.values())  # They joined before this term.
         # The drained and the quarantined nodes.
         self.drained: frozenset[str] = frozenset()
         self.drained_by_operator: frozenset[str] = frozenset()  # Only these may never return.
@@ -127,6 +128,8 @@ class Membership:
         self.step_bytes: dict[str, dict[str, int]] = {}
         # The nodes whose replicas the metadata log needs.
         self.needed_witnesses: frozenset[str] = frozenset()
+        # The nodes with a witness session, which a starting node opens seconds before it joins.
+        self.witness_sessions: frozenset[str] = frozenset()
         self.cluster_id: str | None = None
         # Set while too few witnesses can store, so that no write is confirmed.
         self.log_problem: str | None = None

@@ -57,6 +57,7 @@ class Survey:
         self.version = 0
         self.failed_replays: set[StateKey] = set()
         self.confirmed: dict[StateKey, CheckpointMetadata] = {}
+        self.wrong_steps: set[int] = set()  # The verdicts that the stores have kept.
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -132,6 +133,8 @@ class Survey:
         self._remove_holdings(name)
         if inventory.confirmed is not None:
             self.confirmed[inventory.confirmed.key] = inventory.confirmed
+        if inventory.wrong_step is not None:
+            self.wrong_steps.add(inventory.wrong_step)
         for holding in inventory.holdings:
             self.add_holding(name, holding)
         return True
@@ -287,6 +290,7 @@ class Survey:
             generation=self.generation,
             job_hash=job_hash,
             latest=latest.checkpoint if latest else None,
+            wrong_step=context.writer.desired.wrong_step,
         )
         context.environment.send(names, fence)
 

@@ -381,6 +381,7 @@ class ActiveController:
             self._roles_key = key
             self._log.update_nodes(describe_roles(membership))
         membership.needed_witnesses = self._log.needed_nodes
+        membership.witness_sessions = self._log.session_names
         if membership.log_problem != self._log.status.problem:
             membership.log_problem = self._log.status.problem
             self.coordinator.table.listing_version += 1
