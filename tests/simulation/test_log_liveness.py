@@ -59,3 +59,12 @@ def test_two_working_witnesses_release_a_command(text, monkeypatch):
 def test_random_faults_leave_the_log_live(first_seed):
     counts = sum(map(run_schedule, range(first_seed, first_seed + BATCH_SIZE)), Counter())
     assert counts["releases"] >= BATCH_SIZE * BURST_COUNT // 2
+
+
+def test_a_wait_for_witnesses_is_no_training_time(monkeypatch):
+    history = History(1, monkeypatch)
+    history.run_events(
+        "nodes 4; submit time_limit_seconds=60; train 3; hang 1 2 3; wait 100; unhang all; finish"
+    )
+    assert history.load_selected_job().record.used_seconds < 30
+    history.world.close()

@@ -102,12 +102,15 @@ def _open_store(options: ControllerOptions) -> Iterator[MetadataStore]:
             yield sqlite_store
         return
     # Its HTTP client takes 0.1 s to import, which would delay every embedded cluster.
+    from soapstone.controller.metadata.etcd_disks import DiskMonitor
     from soapstone.controller.metadata.etcd_scrub import scrub_until_stopped
     from soapstone.controller.metadata.etcd_store import EtcdStore
 
     is_stopped = threading.Event()
     with closing(EtcdStore(options.etcd)) as store:
         threading.Thread(target=scrub_until_stopped, args=(store, is_stopped), daemon=True).start()
+        monitor = DiskMonitor(store)
+        threading.Thread(target=monitor.run_until_stopped, args=[is_stopped], daemon=True).start()
         try:
             yield store
         finally:

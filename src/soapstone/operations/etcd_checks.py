@@ -89,8 +89,10 @@ def assess_metadata(health: MetadataHealth) -> list[Finding]:
     repaired_title = "values with a corrupt byte were corrected; check the disk"
     lost_title = "corrupt values were lost, and return from a witness; check the disk"
     unknown_title = "jobs that only the nodes' stores know, and that nothing deletes"
+    slow = [f"{url} ({seconds:.2f} s for an fsync)" for url, seconds in health.slow_members.items()]
     findings = [
         *_report_corrupt_members("metadata", health.corrupt_members),
+        *report_items("metadata", "warning", "etcd members with slow disks", slow),
         *report_items("metadata", "error", lost_title, health.lost_keys),
         *report_items("metadata", "warning", repaired_title, health.repaired_keys),
         *report_items("metadata", "warning", unknown_title, health.unknown_job_ids),

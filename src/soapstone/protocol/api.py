@@ -453,7 +453,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     `corrupt_members` has the evidence against each etcd member that is not used, by endpoint. The
     values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Nodes store
     jobs `unknown_job_ids`, which have no record. `has_alarm` is true if etcd's own last corruption
-    check failed.
+    check failed. `slow_members` has the seconds of an fsync of each slow member, by endpoint.
 
     The last complete comparison of etcd's members began `comparison_age_seconds` ago. That is None
     before the first one has ended, and 0 without a second member.
@@ -462,6 +462,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     corrupt_members: dict[str, str] = {}
     comparison_age_seconds: float | None = 0.0
     has_alarm: bool = False
+    slow_members: dict[str, float] = {}
     repaired_keys: tuple[str, ...] = ()
     lost_keys: tuple[str, ...] = ()
     unknown_job_ids: tuple[str, ...] = ()

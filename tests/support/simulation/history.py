@@ -180,6 +180,11 @@ class History:
         for agent in self._list_agents(nodes):
             agent.witness.is_hung = True
 
+    def handle_unhang(self, *nodes):
+        for agent in self._list_agents(nodes):
+            agent.witness.is_hung = False
+            agent.witness.close_sessions()
+
     def handle_slow(self, *nodes, seconds):
         for agent in self._list_agents(nodes):
             agent.witness.fsync_seconds = seconds

@@ -91,6 +91,7 @@ async def get_metadata_health(controller: Controller, request: web.Request) -> a
         comparison_age_seconds=age_seconds if math.isfinite(age_seconds) else None,
         corrupt_members=dict(store.corrupt_members),
         has_alarm=time.monotonic() - store.alarm_seen_at < 1.5 * ETCD_CHECK_SECONDS,
+        slow_members=store.slow_members,
         repaired_keys=tuple(sorted(store.repaired_keys)),
         lost_keys=tuple(sorted(store.lost_keys)),
         unknown_job_ids=tuple(sorted(active.coordinator.table.unknown_job_ids)) if active else (),

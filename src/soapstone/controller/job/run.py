@@ -213,7 +213,14 @@ class Run:
         return record.latest is not None and record.latest.checkpoint.key == key
 
     def release_step(self) -> None:
-        """Let the workers build on the step that `handle_message` returned last."""
+        """Let the workers build on the step that `handle_message` returned last.
+
+        They have computed the next one meanwhile. The rest of a long wait is no training time.
+        """
+        now = self._context.environment.get_time()
+        step_seconds = self.outline.step_seconds
+        if now - self._phase_started_at > step_seconds + self._context.timeouts.silence_seconds:
+            self._phase_started_at = now - step_seconds
         self.step += 1
         self._reports = {}
         self.note_progress()

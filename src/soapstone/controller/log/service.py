@@ -11,6 +11,8 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from soapstone.controller.log.batching import Request
 from soapstone.controller.log.machine import MetadataLog
 from soapstone.controller.log.sessions import WitnessSessions
@@ -209,11 +211,18 @@ class LogService:
             is_starting = self.log.is_serving and not self.has_started.done()
             if is_starting or time.monotonic() - published_at >= TICK_SECONDS:
                 published_at = time.monotonic()
-                self.status = self.log.get_status()
+                self.status = self._build_status()
                 self.session_names = self.log.list_session_names()
                 self._needed_nodes = self.log.roles, self.log.list_needed_nodes()
             if is_starting and self.has_started.set_running_or_notify_cancel():
                 self.has_started.set_result(None)
+
+    def _build_status(self) -> LogStatus:
+        """Blame no witness while the store fails, because the log then sends them nothing."""
+        status = self.log.get_status()
+        if status.problem is None or self._store_error is None:
+            return status
+        return replace(status, problem=self._store_error, needed_nodes=())
 
     def _deliver_outcomes(self) -> None:
         for request, future in list(self._futures.items()):

@@ -55,11 +55,15 @@ class ChecksummedStore(ABC):
     `alarm_seen_at` is the monotonic time at which the store's own corruption check last failed.
     `compared_at` is that at which the last complete comparison of the replicas began, and infinite
     if there is only one. Setting `comparison_request` ends the comparison's current idle time.
+    `slow_members` has the seconds of an fsync of each slow replica, and they add `delay_seconds` to
+    a request.
     """
 
     def __init__(self) -> None:
         self.mark = HighWaterMark()
         self.corrupt_members: dict[str, str] = {}
+        self.slow_members: dict[str, float] = {}
+        self.delay_seconds = 0.0
         self.alarm_seen_at = -math.inf
         self.compared_at = math.inf
         self.comparison_request = threading.Event()

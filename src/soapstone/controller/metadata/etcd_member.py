@@ -126,6 +126,19 @@ class EtcdMember:
             raise MemberError(f"no quota was reported ({error})") from error
         return used_bytes / quota_bytes
 
+    def read_metrics(self) -> dict[str, float]:
+        """Return the member's metrics that have no labels, by name without the prefix `etcd_`."""
+        try:
+            return _fetch_metrics(
+                self._client.session, self.endpoint, self._options.timeout_seconds
+            )
+        except requests.RequestException as error:
+            raise MemberError(f"no metrics were reported ({error})") from error
+
+    def extend_timeout(self, seconds: float) -> None:
+        """Let each request take `seconds` longer than the options say."""
+        self._client.timeout = self._options.timeout_seconds + seconds
+
     def post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
         """Send `request` to `path` of the API, and return the response."""
         started_at = time.monotonic()
@@ -196,11 +209,18 @@ def read_space_bytes(
 
     Its status lacks the quota, and some versions give it only to root (etcd issue 21663).
     """
+    values = _fetch_metrics(session, endpoint, timeout_seconds)
+    used_bytes = values.get("mvcc_db_total_size_in_use_in_bytes", 0)
+    return used_bytes, max(0, values.get("server_quota_backend_bytes", 0)) or math.inf
+
+
+def _fetch_metrics(
+    session: requests.Session, endpoint: str, timeout_seconds: float
+) -> dict[str, float]:
     response = session.get(urljoin(endpoint, "/metrics"), timeout=timeout_seconds)
     response.raise_for_status()
-    values = dict(re.findall(r"^etcd_(\w+) (\S+)", response.text, re.MULTILINE))
-    used_bytes = float(values.get("mvcc_db_total_size_in_use_in_bytes", 0))
-    return used_bytes, max(0, float(values.get("server_quota_backend_bytes", 0))) or math.inf
+    lines = re.findall(r"^etcd_(\w+) (\S+)", response.text, re.MULTILINE)
+    return {name: float(value) for name, value in lines}
 
 
 def _build_client(endpoint: str, options: EtcdOptions) -> Etcd3Client:

@@ -100,6 +100,12 @@ class EtcdStore(ChecksummedStore):
     def read_used_fraction(self) -> float:
         return self._try_members(EtcdMember.read_used_fraction)
 
+    def set_delay(self, seconds: float) -> None:
+        """Record that slow disks add `seconds` to each request, and allow for that."""
+        self.delay_seconds = seconds
+        for member in self.members:
+            member.extend_timeout(seconds)
+
     def replace_member(self, peer_url: str) -> None:
         """Give the stopped member at `peer_url` a new identity, which has no votes or log yet."""
         for member in self._post_request("/cluster/member/list", {})["members"]:

@@ -69,7 +69,7 @@ class Controller:
     def reaches_metadata(self) -> bool:
         """Whether this controller has the term, or has recently started or read who has."""
         age_seconds = time.monotonic() - self._read_at
-        return self.log is not None or age_seconds < 2 * self.options.timeouts.silence_seconds
+        return self.log is not None or age_seconds < 2 * self._get_silence_seconds()
 
     @property
     def problem(self) -> str | None:
@@ -149,7 +149,7 @@ class Controller:
                 if not (is_same_term and leadership.is_blocked and await self._has_witnesses()):
                     renewed_at = time.monotonic()
                 observed = leadership
-            is_silent = time.monotonic() - renewed_at > timeouts.silence_seconds
+            is_silent = time.monotonic() - renewed_at > self._get_silence_seconds()
             if self._is_vacant(leadership.term) or is_silent or self.options.etcd is None:
                 await self._prepare_store()
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
@@ -158,6 +158,10 @@ class Controller:
             elif has_changed:
                 await asyncio.to_thread(self._record_state, is_same_term)
             await asyncio.sleep(timeouts.heartbeat_seconds / 2)
+
+    def _get_silence_seconds(self) -> float:
+        """Return the time after which a pulse is overdue. It takes up to four requests."""
+        return self.options.timeouts.silence_seconds + 4 * self.store.delay_seconds
 
     async def _has_witnesses(self) -> bool:
         """Return whether this controller has sessions with enough witnesses to serve."""
@@ -227,12 +231,12 @@ class Controller:
     async def _pulse_forever(self, term: Term, log: LogService) -> None:
         """Keep the term. A controller without metadata releases its nodes to one that has it."""
         options = self.options
-        timeout_seconds = 2 * options.timeouts.silence_seconds if options.etcd else None
         threads = MetadataThreads()
         logged_problem = log.status.problem
         while True:
             await asyncio.sleep((2 if self.active else 1) * options.timeouts.heartbeat_seconds)
             started_at = time.monotonic()
+            timeout_seconds = 2 * self._get_silence_seconds() if options.etcd else None
             try:
                 async with asyncio.timeout(timeout_seconds):
                     is_blocked = await self._is_blocked(log)
@@ -250,7 +254,8 @@ class Controller:
 
     async def _is_blocked(self, log: LogService) -> bool:
         """Return whether `log` releases nothing, for a cause that a standby may not share."""
-        if time.monotonic() - log.advanced_at > self.options.timeouts.stall_seconds:
+        stall_seconds = self.options.timeouts.stall_seconds + 10 * self.store.delay_seconds
+        if time.monotonic() - log.advanced_at > stall_seconds:
             return True
         with suppress(MetadataUnavailableError):
             return log.status.problem is not None and not await self._has_witnesses()
