@@ -3,11 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.reservations import set_drained
+from soapstone.protocol import messages
 from soapstone.spec.job import Checkpoint, Resources
-from tests.support.simulation.actions import fail_over
+from tests.support.simulation.actions import drop_messages, fail_over
 from tests.support.simulation.holders import list_host_sets
-from tests.support.simulation.jobs import finish_job, start_job
+from tests.support.simulation.jobs import finish_job, hold_job, start_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 
@@ -136,3 +138,30 @@ def test_a_leaving_node_waits_for_its_own_slow_store():
     fail_over(world)
     terminate_nodes(world, names, seconds=120)
     assert count_staying_copies(world, job_id) == 2
+
+
+@pytest.mark.parametrize("is_leaving", [False, True])
+def test_chunks_are_copied_during_a_long_load(is_leaving):
+    world = World(seed=1, node_count=5)
+    job_id, _ = store_job(world, is_running=True)
+    hold_job(world, job_id)
+    world.queue.run_for(30)
+    world.slow_seconds = 1.0  # The workers report progress.
+    for agent in world.agents.values():
+        drop_messages(agent, messages.ConnectMesh)
+    world.run_command(job_commands.resume_job, job_id)
+    machine = world.coordinator.jobs[job_id]
+    world.run_until(lambda: machine.run)
+    run = machine.run
+    stored = machine.record.list_checkpoints()
+    holders = {
+        host for item in stored for hosts in list_host_sets(world, job_id, item) for host in hosts
+    }
+    name = next(n for n, a in world.agents.items() if a.node.host in holders and n not in run.nodes)
+    if is_leaving:
+        terminate_nodes(world, [name], seconds=world.timeouts.stall_seconds - 1)
+    else:
+        world.agents[name].kill()
+        world.queue.run_for(3 * world.timeouts.stall_seconds)
+    assert count_staying_copies(world, job_id) == 2
+    assert machine.run is run and not run.is_running

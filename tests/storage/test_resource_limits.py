@@ -10,9 +10,9 @@ import pytest
 
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import CopyChunks
-from soapstone.storage import server, service
+from soapstone.storage import copying, server, service
 from soapstone.storage.copying import copy_chunks
-from soapstone.storage.errors import CopySpaceError
+from soapstone.storage.errors import CopySpaceError, StoreError
 from soapstone.storage.messages import STORE_LABEL
 from soapstone.storage.segment import SegmentWriter
 from soapstone.transport.handshake import CHALLENGE_BYTES, ClientHandshake
@@ -106,3 +106,22 @@ def test_a_permanent_thread_outlives_an_exception(open_store, states, monkeypatc
     monkeypatch.setattr(served.store if task == "check_health" else served.store.reader, task, fail)
     with closing(service.StoreService(served.store, SECRET, TIMEOUT_SECONDS)):
         assert all(calls.acquire(timeout=TIMEOUT_SECONDS) for _ in states)
+
+
+def test_a_slow_copy_keeps_its_progress_in_the_next_generation(open_store, states, monkeypatch):
+    source, target = open_store("a", 1), open_store("b", 2)
+    key = StateKey(1, 1)
+    write_states([source], key, states)
+    monkeypatch.setattr(copying, "SEGMENT_SECONDS", 0.0, raising=False)
+    monkeypatch.setattr(copying, "MIN_SEGMENT_BYTES", 1 << 20, raising=False)
+    verify_links = copying.verify_links
+
+    def fence_during_the_last_chunk(number, *arguments):
+        if number == max(states):
+            target.apply_fence(3)
+        return verify_links(number, *arguments)
+
+    monkeypatch.setattr(copying, "verify_links", fence_during_the_last_chunk)
+    with pytest.raises(StoreError, match="is refused"):
+        copy_chunks(target.store, build_copy([source], key, states), SECRET, threading.Event())
+    assert target.get_holdings() == {key: sorted(states)[:-1]}

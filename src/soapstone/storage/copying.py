@@ -2,6 +2,7 @@
 
 import shutil
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 from soapstone.protocol.messages import CopyChunks
@@ -12,6 +13,11 @@ from soapstone.storage.errors import CopySpaceError, StoreError
 from soapstone.storage.messages import ChunkStart
 from soapstone.storage.segment import ChunkEntry
 from soapstone.storage.store import ChunkStore
+
+# A new generation or session discards a copy's open segment. Copies that take longer than the time
+# between two of those would never end, so each segment is finished once it reaches both limits.
+SEGMENT_SECONDS = 2.0
+MIN_SEGMENT_BYTES = 8 << 20
 
 _MAX_INDEX_BYTES_PER_LINK = 256
 
@@ -81,6 +87,7 @@ class _ChainWriter:
         segment = self._store.write_segment(request.job_id, request.generation, self._key)
         self._writer = self._open_segment.enter_context(segment)
         self._entries: dict[int, ChunkEntry] = {}
+        self._finish_at = time.monotonic() + SEGMENT_SECONDS
         reservations = self._store.disk.copy_reservations
         self._open_segment.callback(reservations.discard, self._count_unwritten_bytes)
 
@@ -109,7 +116,9 @@ class _ChainWriter:
     def _receive_chain(self, number: int, start: ChunkStart, fill: Fill) -> str | None:
         if self._is_cancelled.is_set():
             raise StoreError(f"copy {self._request.copy_id} was cancelled")
-        if self._entries and len(next(iter(self._entries.values())).links) != len(start.links):
+        first = next(iter(self._entries.values()), None)
+        is_due = self._writer.offset >= MIN_SEGMENT_BYTES and time.monotonic() >= self._finish_at
+        if first is not None and (is_due or len(first.links) != len(start.links)):
             self._finish_segment()
             self._start_segment()
         self._reserve_space(start)

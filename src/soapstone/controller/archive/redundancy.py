@@ -100,7 +100,7 @@ class RedundancyMonitor:
 
     def pop_repairable_jobs(self, limit: int) -> Iterator[str]:
         """Take `limit` jobs that await a repair, and yield those that can gain or lose a copy."""
-        if self._membership.is_awaiting_return():
+        if self._membership.is_awaiting_return() and not self._membership.leaving:
             return
         for _ in range(min(limit, len(self._unrepaired_ids))):
             job_id, _ = self._unrepaired_ids.popitem()

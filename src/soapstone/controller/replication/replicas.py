@@ -1,6 +1,7 @@
 """The stored state of one job: its generation, its copies, and what stores may delete."""
 
 from collections.abc import Callable
+from math import inf
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
@@ -41,6 +42,7 @@ class Replicas:
         self._count_reserved_bytes = count_reserved_bytes
         self._paused_steps = paused_steps
         self._reserve_taken_at: dict[str, float] = {}  # Shared by the repairs of all generations.
+        self._loading_since = inf
         self._is_new = context.writer.confirmed is None
         record = context.writer.desired
         self._inherited_key = record.latest.checkpoint.key if record.latest else None
@@ -101,7 +103,8 @@ class Replicas:
     def advance(self, may_repair: bool, is_loading: bool = False) -> None:
         """Fence the stores, tell them what to keep, and if `may_repair`, restore lost copies.
 
-        While a run `is_loading`, its workers may need surplus copies.
+        While a run `is_loading`, its workers may need surplus copies. A load delays new copies for
+        at most `stall_seconds`, and nothing delays them while a node is leaving.
         """
         if not self.is_generation_confirmed:
             return
@@ -109,9 +112,12 @@ class Replicas:
         has_started = self._context.membership.has_started()
         self.is_surveyed |= self.survey.is_complete and (has_started or self._is_new)
         self.send_retain()
-        if may_repair and has_started:
+        now = self._context.environment.get_time()
+        self._loading_since = min(self._loading_since, now) if is_loading else inf
+        is_overdue = now - self._loading_since > self._context.timeouts.stall_seconds
+        if has_started and (may_repair or is_overdue or self._context.membership.leaving):
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
-            if not (self._context.is_sealed or self.conflict or is_loading):
+            if may_repair and not (self._context.is_sealed or self.conflict or is_loading):
                 self.trimming.advance()
 
     def handle_report(
