@@ -1,13 +1,16 @@
 """A worker reports progress inside a long kernel or transfer, and none in an endless set-up."""
 
+import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from soapstone.data.files import read_ranges
 from soapstone.kernels.matmul import products
 from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.kernels.threadpool import pool
@@ -22,6 +25,7 @@ from soapstone.storage.writer import StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.mesh import Mesh
 from tests.support import stores
+from tests.support.commands import wait_until
 
 
 def build_worker():
@@ -66,6 +70,22 @@ def test_progress_rises_within_the_single_item_of_a_product(worker):
     tree = np.array([0, 64]), np.array([0])
     products.multiply(np.empty_like(left), left, right, *tree, transpose_right=False)
     assert worker._count_progress() - start_count >= 8
+
+
+def test_progress_rises_while_a_range_of_a_url_is_arriving(worker, monkeypatch):
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}/tokens.bin"
+        read = executor.submit(read_ranges, url, [(0, 4)])
+        with listener.accept()[0] as connection:
+            connection.recv(65536)
+            connection.sendall(b"HTTP/1.1 206 Partial Content\r\nContent-Length: 4\r\n\r\n")
+            for _ in range(3):
+                count = worker._count_progress()
+                connection.sendall(b"a")
+                wait_until(lambda count=count: worker._count_progress() > count)
+            connection.sendall(b"a")
+            assert read.result() == [b"aaaa"]
 
 
 def test_progress_rises_with_each_item_of_a_kernel(worker):

@@ -84,14 +84,6 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
     return None
 
 
-def probe_store(address: Address, secret: str) -> bool:
-    """Return whether the store at `address` answers a request."""
-    with suppress(OSError), closing(_connect(address, secret)) as connection:
-        _time_round_trip(connection)
-        return True
-    return False
-
-
 def _get_cpu_seconds_per_gb(load: _Counters) -> float:
     seconds = load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
     return BUSY_COST_RATIO * BACKGROUND_COST_RATIO * seconds or DEFAULT_NETWORK_CPU_SECONDS_PER_GB

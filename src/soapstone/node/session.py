@@ -15,7 +15,8 @@ from soapstone.data.roots import restrict_process
 from soapstone.node.backup_service import BackupService
 from soapstone.node.capacity import DiskCapacity
 from soapstone.node.handover import Handover
-from soapstone.node.link_meter import measure_links, probe_store
+from soapstone.node.link_meter import measure_links
+from soapstone.node.link_probes import list_unreached_stores
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.miscomputation import MiscomputationFile
 from soapstone.node.supervisor import Supervisor
@@ -69,6 +70,7 @@ class Session:
         self._has_stored_step = False
         self.is_joined = False
         self._entry_counts: Counter[str] = Counter()
+        self._probes: asyncio.Task[None] | None = None
         self.node = self.join.node
 
     async def run_until_disconnected(self) -> None:
@@ -110,8 +112,12 @@ class Session:
         self.is_joined = True
         self.handover.set_joined(True)
         try:
+            timeout_seconds = welcome.timeout_seconds
             while True:
-                self._dispatch_message(await self._receive_message(welcome.timeout_seconds))
+                message = await self._receive_message(timeout_seconds)
+                if isinstance(message, messages.Ping):
+                    timeout_seconds = message.timeout_seconds or timeout_seconds
+                self._dispatch_message(message)
         finally:
             self.is_joined = False
             self.handover.set_joined(False)
@@ -151,12 +157,12 @@ class Session:
                 self.handover.exit_node()
             case messages.MeasureLinks():
                 start_daemon("links", lambda: self._measure_links(message))
+            case messages.ProbeStores():
+                self._probes = asyncio.create_task(self._probe_stores(message))
             case _ if self.cluster_file.refusal is not None:
                 pass  # Nothing may read or change another cluster's directory.
             case _ if isinstance(message, messages.ToWorker):
                 self.supervisor.forward_message(message)
-            case messages.ProbeStores():
-                start_daemon("probe", lambda: self._probe_stores(message))
             case messages.Ping():
                 self.service.set_controller_time(message.unix_time)
             case messages.Retain():
@@ -208,14 +214,11 @@ class Session:
             self.node = links.update_node(self.node)
             self.send_from_thread(links)
 
-    def _probe_stores(self, request: messages.ProbeStores) -> None:
-        for name, address in request.addresses.items():
-            if probe_store(address, self.worker_settings.secret):
-                self.send_from_thread(
-                    messages.StoreReached(
-                        job_id=request.job_id, generation=request.generation, peer=name
-                    )
-                )
+    async def _probe_stores(self, request: messages.ProbeStores) -> None:
+        addresses = {n: a for n, a in request.addresses.items() if n != self.join.node.name}
+        secret = self.worker_settings.secret
+        names = await list_unreached_stores(addresses, secret, request.timeout_seconds)
+        self.channel.send(messages.StoresProbed(round_id=request.round_id, unreached_names=names))
 
     def _send_report(self, report: messages.FromWorker) -> None:
         if isinstance(report, messages.StepStored) and not self._has_stored_step:

@@ -96,6 +96,8 @@ def assess_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:
     findings = report_items("nodes", "warning", title, absent)
     problems = [f"{node.node.name} ({node.problem})" for node in nodes if node.problem]
     findings += report_items("nodes", "error", "given no work", problems)
+    if link_problem := next(filter(None, (node.link_problem for node in nodes)), None):
+        findings.append(Finding("nodes", "error", link_problem))
     hosts = {node.node.host for node in nodes if node.is_connected and not node.problem}
     if len(hosts) < 2:
         findings.append(Finding("nodes", "error", f"healthy hosts: {len(hosts)}; jobs need 2"))

@@ -297,6 +297,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     `relative_compute_time` is its compute time in recent steps over the median of its job's nodes.
     `speed` is measured in steps, relative to the figures in `node`.
     `set_aside_paths` hold files of other histories, which only an operator deletes.
+    `link_problem` names the failed links of the cluster, if this node is at an end of one.
     """
 
     node: Node
@@ -312,6 +313,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     relative_compute_time: float | None = None
     speed: Speed | None = None
     quarantine: Quarantine | None = None
+    link_problem: str | None = None
 
 
 class MeasuredStep(msgspec.Struct, frozen=True):

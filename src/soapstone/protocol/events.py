@@ -40,6 +40,7 @@ ErrorKind = Literal[
     "node_missing",
     "node_quarantined",
     "store_failed",
+    "link_failed",
     "fault",
     "failed",
     "recomputation_failed",

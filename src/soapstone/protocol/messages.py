@@ -200,9 +200,13 @@ class Heartbeat(Message, frozen=True, kw_only=True):
 
 
 class Ping(Message, frozen=True, kw_only=True):
-    """The controller's answer to a `Heartbeat`. Read credentials expire by its `unix_time`."""
+    """The controller's answer to a `Heartbeat`. Read credentials expire by its `unix_time`.
+
+    `timeout_seconds` replaces that of the `Welcome`.
+    """
 
     unix_time: float
+    timeout_seconds: float | None = None
 
 
 class MayLeave(Message, frozen=True, kw_only=True):
@@ -285,16 +289,19 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
         return msgspec.structs.replace(node, **{key: figures[key] for key in keys})
 
 
-class ProbeStores(JobMessage, frozen=True, kw_only=True):
-    """Connect to the stores at `addresses`, by node name, and send `StoreReached` for each."""
+class ProbeStores(Message, frozen=True, kw_only=True):
+    """Connect to the stores at `addresses`, by node name, and answer with `StoresProbed`."""
 
+    round_id: int
     addresses: dict[str, Address]
+    timeout_seconds: float
 
 
-class StoreReached(JobMessage, frozen=True, kw_only=True):
-    """The store of node `peer` has answered the sender."""
+class StoresProbed(Message, frozen=True, kw_only=True):
+    """The sender could connect to all stores of a `ProbeStores` but those of `unreached_names`."""
 
-    peer: str
+    round_id: int
+    unreached_names: tuple[str, ...]
 
 
 class Fence(JobMessage, frozen=True, kw_only=True):
@@ -699,7 +706,7 @@ ToController = (
     | Heartbeat
     | GrantsSet
     | LinksMeasured
-    | StoreReached
+    | StoresProbed
     | Inventory
     | Inventories
     | CopyFinished

@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from soapstone.node.handover import CONTROLLER_TIMEOUT_SECONDS
 from soapstone.node.supervisor import STANDBY_SECONDS
 from soapstone.node.worker_history import WorkerHistory
@@ -41,6 +43,7 @@ class Agent(Process):
         self.fence_seconds = self.discard_seconds = 0.0
         self._busy_until = defaultdict(float)
         self._heard_at = 0.0
+        self._timeout_seconds = None
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
 
     def kill(self, is_silent=False):
@@ -122,12 +125,10 @@ class Agent(Process):
                     self.kill_worker()
                 self._stop_standby(message.job_id, message.generation - 1)
                 self._answer_after(self.fence_seconds, self.store.fence, message)
-            case messages.ProbeStores(job_id=job_id, generation=generation):
-                for peer in message.addresses:
-                    if self.world.find_store(self.name, peer):
-                        self.send(
-                            messages.StoreReached(job_id=job_id, generation=generation, peer=peer)
-                        )
+            case messages.ProbeStores():
+                self._probe_stores(session, message)
+            case messages.Ping():
+                self._timeout_seconds = message.timeout_seconds
             case messages.Retain():
                 self.store.retain(message)
             case messages.DeleteJob():
@@ -208,6 +209,18 @@ class Agent(Process):
             worker=self._keep_running_worker(),
         )
 
+    def _probe_stores(self, session, request, remaining_seconds=None):
+        """Answer once every store has been reached, or after the timeout."""
+        seconds = request.timeout_seconds if remaining_seconds is None else remaining_seconds
+        names = [name for name in request.addresses if not self.world.find_store(self.name, name)]
+        if session is not self.session:
+            return
+        if names and seconds > 0:
+            request = replace(request, addresses=dict.fromkeys(names))
+            self.schedule(1.0, self._probe_stores, session, request, seconds - 1.0)
+        else:
+            self.send(messages.StoresProbed(round_id=request.round_id, unreached_names=names))
+
     def _copy_chunks(self, session, request):
         backups = self.world.local_backups.get(self.node.name, self.world.backups)
         is_read_only = self.node.name in self.world.read_only_backup_nodes
@@ -263,7 +276,7 @@ class Agent(Process):
     def _run_timer(self):
         timeouts = self.world.timeouts
         self.witness.connect_controllers()
-        if self.queue.now - self._heard_at > timeouts.silence_seconds:
+        if self.queue.now - self._heard_at > (self._timeout_seconds or timeouts.silence_seconds):
             self.close_session()
         is_outage = self.queue.now - self._heard_at > CONTROLLER_TIMEOUT_SECONDS
         if self.is_leaving and is_outage and not self.world.controllers:

@@ -19,6 +19,7 @@ from soapstone.controller.environment import (
     PlanRequest,
 )
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.nodes.link_survey import LinkSurvey
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.nodes.node_identity import (
     build_foreign_refusal,
@@ -84,6 +85,7 @@ class Coordinator:
         self.quarantines = Quarantines(
             environment, membership, self.table, self.queue, self.verdicts
         )
+        self._link_survey = LinkSurvey(environment, timeouts, membership)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
         self.task_errors: dict[str, str] = {}  # The last one of each task of `advance`.
         self._log_id = log_id
@@ -171,6 +173,7 @@ class Coordinator:
             join = replace(join, worker=None)
         self.membership.add_member(join)
         self.table.missing_workers.handle_join(name)
+        self._link_survey.handle_join(name)
         if changes := derive_identity_changes(join, self.queue.registry):
             self.queue.update_registry(**changes)
         welcome = messages.Welcome(
@@ -207,13 +210,19 @@ class Coordinator:
             self.membership.record_heartbeat(name, message)
             if message.is_leaving:
                 self._departure_requests.add(name)
-            self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
+            ping = messages.Ping(
+                unix_time=self.environment.get_unix_time(),
+                timeout_seconds=self.membership.get_silence_seconds(name),
+            )
+            self.environment.send([name], ping)
             for job in self._running_jobs:
                 if job.run is not None and name in job.run.nodes:
                     with job.isolate_errors():
                         job.run.handle_heartbeat(name, message)
         elif isinstance(message, messages.LinksMeasured):
             self.membership.record_links(name, message)
+        elif isinstance(message, messages.StoresProbed):
+            self._link_survey.handle_answer(name, message)
         elif isinstance(message, messages.Inventories):
             self.archive.audit.handle_inventories(name, message)
         elif (
@@ -277,8 +286,11 @@ class Coordinator:
     def advance(self) -> None:
         """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""
         for name in self.membership.find_silent_members():
+            cause = f"it was silent for {self.membership.get_silence_seconds(name):g} s"
+            for job in self.jobs.values():
+                job.policy.add_silence(name, job.run.nodes if job.run else ())
             self.environment.disconnect(name)
-            self.handle_disconnect(name, f"it was silent for {self.timeouts.silence_seconds:g} s")
+            self.handle_disconnect(name, cause)
         if not self._was_log_blocked:
             record_log_pause(self.membership, self.jobs.values())
         self._was_log_blocked = self.membership.log_problem is not None
@@ -286,6 +298,7 @@ class Coordinator:
         with self._isolate_task("the check of the nodes"):
             self.table.missing_workers.advance()
             request_link_measurements(self.environment, self.membership)
+            self._link_survey.advance()
         while self._joined_reports:
             self.quarantines.handle_miscomputation(*self._joined_reports.popitem())
         self.quarantines.store_clean_times()

@@ -3,31 +3,32 @@
 from collections import Counter, deque
 from collections.abc import Collection, Sequence
 
-from soapstone.controller.job.fault_kinds import Fault, FaultCause
-from soapstone.controller.job.link_probes import LinkProbes
+from soapstone.controller.job.fault_kinds import NETWORK_FAULT_KINDS, Fault, FaultCause
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS
 from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.stragglers.slow_disks import SlowDiskDetector, keeps_redundancy
+from soapstone.protocol.checkpoint import Placement
 
 # A defective memory module or link corrupts only some steps, so its faults outlast commits.
 CORRUPTION_WINDOW_SECONDS = 600.0
-# The kinds of fault that a node causes if it is cut off from its peers.
-NETWORK_FAULT_KINDS = ("peer", "load", "store", "stall")
 
 
 class Avoidance:
     """A fault that follows the job to other nodes is the job's, and one that stays is the node's.
 
     A node is avoided for `exclusion_seconds` after the last fault of the step. That time doubles
-    with each further step in which the node fails. After one of the `NETWORK_FAULT_KINDS`, the
-    node must also pass a probe.
+    with each further step in which the node fails. `unlinked_names` are left out for failed
+    links, whoever was blamed, and for as long as those are down.
     """
 
     def __init__(self, context: JobContext) -> None:
-        self.probes = LinkProbes(context)
+        self.unlinked_names: list[str] = []
         self.slow_disks = SlowDiskDetector()
         self._context = context
+        self._link_inputs: tuple[object, ...] = ()
+        self._links = context.membership.failed_links.links
+        self._network_names: set[str] = set()  # Those of `_ends_at` that a link may have failed.
         self._suspicions: Counter[str] = Counter()
         self._corruptions: deque[tuple[float, str]] = deque()
         self._step_counts: Counter[str] = Counter()
@@ -37,25 +38,26 @@ class Avoidance:
         self._slow_names: set[str] = set()  # Those of `_ends_at` that are not avoided for a fault.
 
     def list_avoided(self) -> list[str]:
-        """Return the avoided nodes, the most recently blamed one first.
+        """Return the avoided nodes: the unlinked ones, and then the most recently blamed first.
 
         Slow nodes are used again while the copies need their hosts or racks, as after a drain.
         """
         now = self._context.environment.get_time()
-        suspects = self.probes.list_suspects()
         periods = reversed(self._ends_at.items())
-        names = [name for name, ends_at in periods if now < ends_at or name in suspects]
+        blamed = (name for name, ends_at in periods if now < ends_at)
+        names = list(dict.fromkeys((*self.unlinked_names, *blamed)))
         if self._slow_names.isdisjoint(names):
             return names
         if keeps_redundancy(self._context.membership.list_usable(), names):
             return names
-        return [name for name in names if name not in self._slow_names]
+        spare_names = self._slow_names.difference(self.unlinked_names)
+        return [name for name in names if name not in spare_names]
 
     def get_remaining_seconds(self, name: str) -> float | None:
         """Return for how much longer node `name` is avoided, or None if time does not decide."""
         now = self._context.environment.get_time()
         ends_at = self._ends_at.get(name, now)
-        return ends_at - now if ends_at > now else None
+        return ends_at - now if ends_at > now and name not in self.unlinked_names else None
 
     def has_idle_node(self) -> bool:
         """Return whether the job avoids a usable node on which no other job has a worker."""
@@ -64,16 +66,24 @@ class Avoidance:
         workers = (m.heartbeat.worker for m in members if m.node.name in avoided)
         return any(not worker or worker.job_id == self._context.job_id for worker in workers)
 
-    def probe_links(self, workers: Sequence[str]) -> None:
-        """Probe the suspects whose time is over, against `workers` or else the trusted nodes."""
-        now = self._context.environment.get_time()
-        names = [name for name in self.probes.list_suspects() if now >= self._ends_at[name]]
-        if names and not workers:
-            avoided = set(self.list_avoided())
-            usable = self._context.membership.list_usable()
-            workers = [node.name for node in usable if node.name not in avoided]
-        for name in names:
-            self.probes.start_round(name, workers)
+    def update_unlinked(self, placement: Placement, workers: Sequence[str]) -> None:
+        """Choose `unlinked_names` for a job that has `workers`, or is to load `placement`.
+
+        New failed links explain the network faults so far, so the nodes blamed for those return.
+        """
+        membership = self._context.membership
+        links = membership.failed_links.links
+        if links is not self._links and not links <= self._links:
+            self._ends_at.update(dict.fromkeys(self._network_names, 0.0))
+            self._blamed_in_step -= self._network_names
+        self._links = links
+        groups = {shard.holders for shard in placement if shard.holders}
+        if (inputs := (membership.version, groups, workers)) != self._link_inputs:
+            self._link_inputs = inputs
+            store_nodes = [member.node for member in membership.list_writable()]
+            self.unlinked_names = membership.failed_links.select_excluded(
+                membership.list_usable(), store_nodes, groups, workers
+            )
 
     def add_fault(self, fault: Fault, delay_seconds: float) -> None:
         """Avoid the nodes that `fault` points to. The next attempt is in `delay_seconds`."""
@@ -83,8 +93,9 @@ class Avoidance:
             self._blamed_in_step.add(name)
             self._slow_names.discard(name)
             self._ends_at[name] = self._ends_at.pop(name, 0.0)
+            self._network_names.discard(name)
             if fault.kind in NETWORK_FAULT_KINDS:
-                self.probes.add_suspect(name, filter(None, (fault.peer, *fault.suspects)))
+                self._network_names.add(name)
             if fault.kind == "system":
                 self._system_errors[name] = fault.reason
             if fault.rule.cause is not FaultCause.JOB:
@@ -102,6 +113,7 @@ class Avoidance:
         avoided_names = self.list_avoided()
         if not keeps_redundancy(usable, [*names, *avoided_names]):
             return
+        self._network_names.difference_update(names)
         self._slow_names.update(name for name in names if name not in avoided_names)
         now = self._context.environment.get_time()
         for name in names:
@@ -126,7 +138,7 @@ class Avoidance:
         self._step_counts.clear()
         self._ends_at.clear()
         self._slow_names.clear()
-        self.probes.clear()
+        self._network_names.clear()
 
     def _select_blamed(self, fault: Fault) -> list[str]:
         """Of the two ends of a link, only the one with more faults is blamed."""

@@ -55,6 +55,9 @@ FAULT_RULES: dict[FaultKind, FaultRule] = {
     "store": FaultRule(FaultCause.DISK, suspicion_count=2, keeps_workers=True),
 }
 
+# The kinds of fault that a failed link causes.
+NETWORK_FAULT_KINDS = ("peer", "load", "store", "stall")
+
 
 class Fault(msgspec.Struct, frozen=True):
     """Why a run cannot continue. It occurred on the `suspects`, or between one and `peer`."""

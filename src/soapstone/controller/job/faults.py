@@ -1,13 +1,13 @@
 """What a job does after a fault: restart, avoid nodes, pause or stop."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 
 from soapstone.controller.job.avoidance import Avoidance
 from soapstone.controller.job.fault_history import FaultHistory
-from soapstone.controller.job.fault_kinds import Fault
+from soapstone.controller.job.fault_kinds import NETWORK_FAULT_KINDS, Fault
 from soapstone.controller.job_context import JobContext
 
 MAX_RETRY_DOUBLINGS = 3
@@ -43,6 +43,7 @@ class FaultPolicy:
         self.pause_reason: str | None = None
         self.avoidance = Avoidance(context)
         self._timeouts = context.timeouts
+        self._job_id = context.job_id
         self._membership = context.membership
         self._counts: Counter[str] = Counter()
         self._histories: dict[str, FaultHistory] = defaultdict(FaultHistory)
@@ -54,6 +55,17 @@ class FaultPolicy:
         self.avoidance.end_step()
         self._counts.clear()
         self._histories.clear()
+        self.forget_silences()
+
+    def add_silence(self, name: str, run_nodes: Collection[str]) -> None:
+        """Double the timeout of the silent node `name`, if the job has needed it for this step."""
+        silence_counts = self._membership.silence_counts
+        if name in run_nodes or name in silence_counts.get(self._job_id, ()):
+            silence_counts.setdefault(self._job_id, Counter())[name] += 1
+
+    def forget_silences(self) -> None:
+        """Lengthen no node's timeout any more, because the job has committed or stopped."""
+        self._membership.silence_counts.pop(self._job_id, None)
 
     def get_silence_seconds(self) -> float:
         """Return the timeout for a worker's reports, which doubles like the stall timeout."""
@@ -63,8 +75,11 @@ class FaultPolicy:
         """Return the stall timeout, which doubles so that any slow operation finally completes."""
         return self._timeouts.stall_seconds * 2.0 ** self._counts["stall"]
 
-    def add_fault(self, fault: Fault, step: int) -> Reaction:
-        """Count `fault`, which happened before `step` was committed, and return the reaction."""
+    def add_fault(self, fault: Fault, step: int, run_nodes: Collection[str] = ()) -> Reaction:
+        """Count `fault` of a run on `run_nodes` before `step`'s commit, and return the reaction."""
+        if fault.kind in NETWORK_FAULT_KINDS:
+            suspects = tuple(filter(None, (fault.peer, *fault.suspects)))
+            self._membership.network_faults.append((suspects, run_nodes))
         if fault.kind in ("disconnect", "miscomputation"):  # The node cannot cause another.
             return Reaction()
         self._counts[fault.kind] += 1

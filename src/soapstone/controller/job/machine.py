@@ -46,6 +46,7 @@ from soapstone.controller.replication.retention import (
 )
 from soapstone.protocol import messages
 from soapstone.protocol.api import Specification
+from soapstone.protocol.checkpoint import Placement
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.spec.job import Job
 
@@ -196,8 +197,8 @@ class JobMachine:
         self.plans.growth.record_offer(self.queue_view.cluster, self.context.environment.get_time())
         if self.run is not None:
             self._step_phase()
-        if self.is_active:
-            self.policy.avoidance.probe_links(self.run.outline.nodes if self.run else ())
+        if self.context.membership.failed_links.links or self.policy.avoidance.unlinked_names:
+            self._avoid_failed_links()
         self._maintain_stored_steps()
         if self.replicas.is_surveyed:
             if self.record.is_recomputing:
@@ -215,8 +216,6 @@ class JobMachine:
         match message:
             case messages.Inventory():
                 self._handle_inventory(name, message)
-            case messages.StoreReached():
-                self.policy.avoidance.probes.handle_answer(name, message.peer)
             case messages.CopyFinished():
                 self.replicas.handle_report(name, message)
                 self.backups.handle_copy_finished(message)
@@ -284,6 +283,8 @@ class JobMachine:
         self.writer.update(state=state, reason=reason)
         self.policy.pause_reason = None
         self._execution.phase = get_initial_phase(self.record)
+        if not self.is_active:
+            self.policy.forget_silences()
 
     def apply_restart(self, restart: Restart | None) -> None:
         """Call `restart` with the arguments that a component has asked for, if any."""
@@ -336,6 +337,16 @@ class JobMachine:
         if self.phase is JobPhase.ADOPTING and self.plans.current is not None:
             self._execution.adoption = Adoption(self.context, self.plans.current.outline)
             self.writer.update(controller=self._controller)
+
+    def _avoid_failed_links(self) -> None:
+        placement: Placement = ()
+        if self.run is not None and self.run.is_running:
+            placement = self.run.placement
+        elif self.is_active and isinstance(source := self.sources.find_source(), Source):
+            if not source.survey.is_complete:
+                return  # A holder that has yet to answer would seem to be out of reach.
+            placement = source.survey.get_placement(source.stored.checkpoint)
+        self.policy.avoidance.update_unlinked(placement, self.run.outline.nodes if self.run else ())
 
     def _needs_file_list(self) -> bool:
         """Return whether the job is to be planned, backed up or continued, or needs its hash.
@@ -599,7 +610,7 @@ class JobMachine:
             self.apply_restart(restart)
             return
         step = self.recomputer.current.step if self.record.is_recomputing else self.record.step
-        reaction = self.policy.add_fault(fault, step + 1)
+        reaction = self.policy.add_fault(fault, step + 1, self.run.nodes if self.run else ())
         if fault.rule.keeps_workers:
             self.plans.losses.add_loss(self.context.environment.get_time())
         if fault.kind == "memory":

@@ -55,6 +55,9 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     if get_shown_state(record, log_problem) != state:
         state = "paused"
         reason = log_problem
+    if machine.is_active and machine.policy.avoidance.unlinked_names:
+        link_problem = machine.context.membership.describe_failed_links()
+        reason = "; ".join(filter(None, (reason, link_problem))) or None
     priority = 0
     overrides: tuple[str, ...] = ()
     remaining_seconds = None

@@ -34,7 +34,9 @@ def find_preemption(run: Run, view: QueueView, membership: Membership) -> Restar
 
 def can_reach_commit(run: Run, membership: Membership) -> bool:
     """Return whether `run` can be expected to commit its current step."""
-    return run.is_running and not any(map(membership.get_problem, run.outline.nodes))
+    workers = run.outline.nodes
+    is_linked = membership.failed_links.are_linked(workers, workers)
+    return run.is_running and is_linked and not any(map(membership.get_problem, workers))
 
 
 class MoveSelector:

@@ -3,7 +3,7 @@
 import errno
 import os
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
@@ -13,6 +13,7 @@ from soapstone.controller.environment import Environment
 from soapstone.controller.events.recorder import EventRecorder
 from soapstone.controller.nodes.check_ledger import CheckLedger
 from soapstone.controller.nodes.disconnections import DisconnectionLog
+from soapstone.controller.nodes.failed_links import FailedLinks, Link
 from soapstone.controller.nodes.node_identity import unify_hosts
 from soapstone.controller.nodes.speeds import SpeedTracker
 from soapstone.controller.timeouts import Timeouts
@@ -56,6 +57,11 @@ class Member:
     is_leaving: bool = False  # It has got SIGTERM, and exits once it has handed over.
     has_pooled_links: bool = False
     entry_counts: dict[str, int] = field(default_factory=dict)
+    failed_links: FailedLinks = field(default_factory=FailedLinks)  # Those of the whole cluster.
+
+    def reaches_any(self, names: Iterable[str]) -> bool:
+        """Return whether the node can read from or write to one of the nodes `names`."""
+        return self.failed_links.reaches_any(self.node.name, names)
 
     @property
     def is_draining(self) -> bool:
@@ -124,6 +130,11 @@ class Membership:
         self.checks = CheckLedger()
         self.events = EventRecorder(environment)
         self.speeds = SpeedTracker()
+        self.failed_links = FailedLinks()
+        # The suspects and the nodes of runs that have failed, until a `LinkSurvey` probes them.
+        self.network_faults: list[tuple[tuple[str, ...], Collection[str]]] = []
+        # By job and by node, how often the node's silence has interrupted the job's current step.
+        self.silence_counts: dict[str, Counter[str]] = {}
         # By running job and by holder, the disk space of one step.
         self.step_bytes: dict[str, dict[str, int]] = {}
         # The nodes whose replicas the metadata log needs.
@@ -152,6 +163,7 @@ class Membership:
         self._names_by_disk_id: dict[str, str] = {}
         self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
+        self._link_description: tuple[int, str | None] = (self.version, None)
         self._departed_at = -inf
         self._lost_at: dict[str, float] = {}
         self.start_timers()
@@ -175,6 +187,7 @@ class Membership:
         free_bytes = join.node.disk_bytes if join.free_disk_bytes is None else join.free_disk_bytes
         heartbeat = Heartbeat(free_disk_bytes=free_bytes)
         self.members[join.node.name] = Member(join, now, now, set(join.job_ids), heartbeat, now)
+        self.members[join.node.name].failed_links = self.failed_links
         self.members[join.node.name].is_drained = join.node.name in self.drained
         if join.is_leaving:
             self._mark_leaving(join.node.name)
@@ -229,6 +242,9 @@ class Membership:
             if self.known.pop(name, None) is not None:
                 self.events.record_event("node_removed", "an operator removed it", [name])
             self._unjoined_names.discard(name)
+        self.set_failed_links(
+            item for item in self.failed_links.links if self.known.keys() >= {*item}
+        )
         self.version += 1
 
     def is_awaiting_return(self) -> bool:
@@ -276,7 +292,26 @@ class Membership:
             for member in self.members.values():
                 member.heard_at = min(now, member.heard_at + gap_seconds)
         deadline = now - self._timeouts.silence_seconds
-        return [name for name, member in self.members.items() if member.heard_at < deadline]
+        late = ((n, now - m.heard_at) for n, m in self.members.items() if m.heard_at < deadline)
+        return [name for name, seconds in late if seconds > self.get_silence_seconds(name)]
+
+    def get_silence_seconds(self, name: str) -> float:
+        """Return the timeout for node `name`, which doubles while its silence holds up a job."""
+        count = max((counts[name] for counts in self.silence_counts.values()), default=0)
+        return self._timeouts.silence_seconds * 2.0**count
+
+    def set_failed_links(self, links: Iterable[Link]) -> None:
+        """Replace the failed links."""
+        version = self.failed_links.version
+        self.failed_links.set_links(links)
+        self.version += self.failed_links.version != version
+
+    def describe_failed_links(self) -> str | None:
+        """Return which connected nodes cannot reach each other, or None."""
+        if self.failed_links.links and self._link_description[0] != self.version:
+            nodes = {name: member.node for name, member in self.members.items()}
+            self._link_description = self.version, self.failed_links.describe(nodes)
+        return self._link_description[1] if self.failed_links.links else None
 
     def exclude(self, name: str, reason: str) -> None:
         """Avoid node `name` for a time that doubles if it fails again soon afterwards."""

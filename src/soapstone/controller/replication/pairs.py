@@ -128,7 +128,8 @@ def choose_third_keeper(
 
 def _can_take_copy(target: Member, holders: Sequence[Member]) -> bool:
     is_other_host = target.node.host not in _get_hosts(member.node for member in holders)
-    return is_other_host and get_free_fraction(target) >= get_min_target_fraction(holders)
+    has_room = get_free_fraction(target) >= get_min_target_fraction(holders)
+    return is_other_host and has_room and target.reaches_any(item.node.name for item in holders)
 
 
 def _can_replace_holder(

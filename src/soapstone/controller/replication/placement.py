@@ -153,7 +153,8 @@ def _pair_owners(
             partners[owner.name] = pair[0].name
             loads[owner.name] += 1
             continue
-        target = _choose_target([owner], candidates, loads, share_bytes, previous_loads)
+        linked = [member for member in candidates if member.reaches_any([owner.name])]
+        target = _choose_target([owner], linked, loads, share_bytes, previous_loads)
         if target is None:
             return None
         partners[owner.name] = target.node.name
@@ -179,7 +180,11 @@ def plan_copies(
         reliable = [member.node for member in holders if member.is_reliable_holder]
         if not holders or count_hosts(reliable) >= COPY_COUNT:
             continue
-        others = [member for member in candidates if member.node.name not in shard.holders]
+        others = [
+            member
+            for member in candidates
+            if member.node.name not in shard.holders and member.reaches_any(shard.holders)
+        ]
         preferred = [member for member in others if member.is_reliable_holder]
         target = _choose_target(reliable, preferred, loads, contended_names=contended_names)
         nodes = [member.node for member in holders if not member.is_leaving]
@@ -209,7 +214,7 @@ def plan_rack_copies(
             member
             for member in candidates
             if member.node.rack != nodes[0].rack and member.is_reliable_holder
-            if get_free_fraction(member) >= min_fraction
+            if get_free_fraction(member) >= min_fraction and member.reaches_any(shard.holders)
         ]
         if (target := _choose_target(nodes, targets, loads)) is not None:
             copies[target.node.name].append(shard)

@@ -76,7 +76,7 @@ def start_copy(
         job_id=context.job_id,
         generation=survey.generation,
         copy_id=next(context.copy_ids),
-        source=survey.build_location(key, shards),
+        source=survey.build_location(key, shards, target),
         reserved_bytes=reserved_bytes,
         checks_replay=key in survey.failed_replays,
     )

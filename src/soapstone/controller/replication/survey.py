@@ -228,11 +228,13 @@ class Survey:
     def build_location(
         self, key: StateKey, shards: Iterable[ChunkShard], reader: str | None = None
     ) -> StateLocation:
-        """Return where to read `shards`: from node `reader` itself first, suspected nodes last."""
+        """Return where to read `shards`: from node `reader` itself first, doubtful nodes last."""
         membership = self._context.membership
 
-        def rank_holder(name: str) -> tuple[bool, bool]:
-            return membership.get_problem(name) is not None, name != reader
+        unlinked = membership.failed_links.get_unlinked(reader or "")
+
+        def rank_holder(name: str) -> tuple[bool, bool, bool]:
+            return name in unlinked, membership.get_problem(name) is not None, name != reader
 
         ordered = tuple(
             ChunkShard(s.chunks, tuple(sorted(s.holders, key=rank_holder))) for s in shards

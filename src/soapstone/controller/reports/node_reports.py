@@ -20,6 +20,7 @@ def list_nodes(coordinator: Coordinator, registry: Registry | None = None) -> li
     compute_times = _compare_compute_times(coordinator)
     speeds = membership.speeds.get_recent(membership.members)
     drained = set(registry.drained_nodes)
+    link_problem = membership.describe_failed_links()
     statuses = []
     for name, node in sorted(membership.known.items()):
         member = membership.members.get(name)
@@ -50,6 +51,7 @@ def list_nodes(coordinator: Coordinator, registry: Registry | None = None) -> li
             store_address=member.join.store_address,
             relative_compute_time=compute_times.get(name),
             speed=speeds.get(name),
+            link_problem=link_problem if membership.failed_links.get_unlinked(name) else None,
         )
         statuses.append(status)
     return statuses

@@ -161,7 +161,7 @@ class JobQueue:
             self._needs[machine] = previous
             return
         with machine.isolate_errors():
-            min_nodes = _count_min_nodes(machine, len(usable))
+            min_nodes = _count_min_nodes(machine, usable)
             requirement: Requirement | None = Requirement(min_nodes)
             if has_failed:
                 pools = self._list_pools(record.job_id, usable)
@@ -235,12 +235,16 @@ def _build_demand(
     )
 
 
-def _count_min_nodes(machine: JobMachine, usable_count: int) -> int:
+def _count_min_nodes(machine: JobMachine, usable: Collection[str]) -> int:
     """Return the least node count that the job asks for.
 
     The sizing's figure is capped by the usable nodes, so that the planner runs and reports why the
-    job does not fit.
+    job does not fit. That of a plan file is only the plan's size, so once the job has had that
+    plan, it is repaired for avoided nodes as for lost ones.
     """
+    usable_count = len(usable)
+    if machine.record.plan_id and machine.specifications.get_settings().planning.plan:
+        usable_count -= sum(name in usable for name in machine.policy.avoidance.list_avoided())
     resources = machine.settings.resources
     sizing = machine.record.sizing
     count = min(sizing.min_nodes if sizing else 1, resources.max_nodes or usable_count)
