@@ -1,13 +1,14 @@
 """A job's faults cost other jobs no node, and defective nodes fail no job."""
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.commands import node_commands
 from soapstone.controller.job.phases import JobPhase
 from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
 from soapstone.controller.reports import node_reports
 from soapstone.operations.doctor import assess_nodes
-from soapstone.protocol.messages import StepWork
+from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.protocol.registry import SuspectSteps
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
@@ -183,6 +184,28 @@ def test_a_miscomputing_node_is_quarantined_until_an_operator_lifts_it():
         node_commands.lift_quarantine(world.coordinator, "node9")
     node_commands.lift_quarantine(world.coordinator, "node2")
     assert finish_job(world, job_id).latest.node_count == 4
+
+
+@pytest.mark.parametrize(
+    ("node_count", "wrong_count", "is_quarantined"), [(3, 2, True), (3, 1, False), (2, 2, False)]
+)
+def test_a_node_that_a_majority_outvotes_twice_is_quarantined(
+    monkeypatch, node_count, wrong_count, is_quarantined
+):
+    world = World(seed=1, node_count=node_count)
+    job_id = start_job(world)
+    wrong_losses = [7.0] * wrong_count
+    send = world.agents["node1"].send
+
+    def send_wrong_loss(message):
+        if isinstance(message, StepStored) and wrong_losses:
+            message = replace(message, metrics=replace(message.metrics, loss=wrong_losses.pop()))
+        send(message)
+
+    monkeypatch.setattr(world.agents["node1"], "send", send_wrong_loss)
+    status = finish_job(world, job_id)
+    assert list(status.quarantines) == ["node1"] * is_quarantined
+    assert (status.recomputation is not None) == is_quarantined
 
 
 def test_a_quarantined_node_stores_second_copies_if_no_other_host_can():

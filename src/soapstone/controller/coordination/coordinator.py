@@ -301,6 +301,7 @@ class Coordinator:
             self._link_survey.advance()
         while self._joined_reports:
             self.quarantines.handle_miscomputation(*self._joined_reports.popitem())
+        self.quarantines.quarantine_outvoted_nodes()
         self.quarantines.store_clean_times()
         self.verdicts.advance()
         with self._isolate_task("the queue"):

@@ -321,6 +321,8 @@ class Run:
             return None
         if suspects := self._find_deviating_workers():
             reason = f"the workers disagree on the metrics of step {self.step + 1}"
+            if self._fault is None and 2 * len(suspects) < len(self._reports):
+                self._context.membership.checks.outvote_counts.update(suspects)
             self.report_fault(Fault("corruption", reason, suspects))
             return None
         digest = sum_digests(item.partial_digest for item in self._reports.values())

@@ -1,6 +1,6 @@
 """The committed steps that each node has computed since its last clean check."""
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 
 from soapstone.protocol.registry import SuspectSteps
@@ -30,9 +30,11 @@ class CheckLedger:
     """A step is clean for a node once `CLEAN_RECOMPUTATION_COUNT` of its checks have followed.
 
     A node's steps that were committed before its Unix time in `clean_times` are clean.
+    `outvote_counts` has how often a majority of workers has contradicted each node's metrics.
     """
 
     def __init__(self) -> None:
+        self.outvote_counts: Counter[str] = Counter()
         self.clean_times: dict[str, float] = {}
         self._ledgers: dict[str, _NodeLedger] = defaultdict(_NodeLedger)
 

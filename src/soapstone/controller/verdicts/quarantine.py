@@ -15,6 +15,8 @@ from soapstone.protocol.registry import Quarantine
 MAX_LISTED_JOB_COUNT = 8
 MAX_REASON_LENGTH = 300
 CLEAN_TIME_INTERVAL_SECONDS = 600.0
+# One flipped bit proves no defect. A job avoids a node, and so ends its checks, at the third fault.
+MAX_OUTVOTE_COUNT = 2
 
 
 class Quarantines:
@@ -44,6 +46,15 @@ class Quarantines:
             quarantines = self._queue.registry.quarantines
             quarantine = replace(quarantines[name], report_id=report_id)
             self._queue.update_registry(quarantines=quarantines | {name: quarantine})
+
+    def quarantine_outvoted_nodes(self) -> None:
+        """Quarantine the nodes whose results the other workers have contradicted repeatedly."""
+        counts = self._membership.checks.outvote_counts
+        for name in [name for name, count in counts.items() if count >= MAX_OUTVOTE_COUNT]:
+            count = counts.pop(name)
+            self.quarantine_node(
+                name, f"its metrics differed from the other workers' {count} times"
+            )
 
     def quarantine_node(self, name: str, reason: str) -> None:
         """Record the quarantine of node `name` in the registry, unless it has one."""
