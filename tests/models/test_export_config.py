@@ -28,6 +28,9 @@ def export_config(directory, family, config):
         ("qwen2", {"use_cache": 0}),
         ("gpt2", {"layer_norm_epsilon": 1, "use_cache": None}),
         ("gpt_neox", {"layer_norm_eps": 1}),
+        ("mixtral", {"router_jitter_noise": 0}),
+        ("mixtral", {"router_jitter_noise": None}),
+        ("qwen3_moe", {"mlp_only_layers": 0}),
         ("smollm3", {"no_rope_layers": [True, False, True, 1.0]}),
     ],
 )
@@ -48,6 +51,11 @@ def test_gpt2_selects_the_attention_that_applies_its_scaling(tmp_path, config, e
     assert export_config(tmp_path, "gpt2", config).get("_attn_implementation") == expected
     transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "model")
     read_model(init_from=str(tmp_path / "model"))
+
+
+@pytest.mark.parametrize("config", [{"is_causal": 1}, {"return_dict": None}])
+def test_a_value_with_which_a_call_fails_is_omitted(tmp_path, config):
+    assert export_config(tmp_path, "llama", config).keys().isdisjoint(config)
 
 
 def test_a_saved_private_key_does_not_change_the_window_pattern(tmp_path):

@@ -66,6 +66,8 @@ class Manifest(msgspec.Struct, frozen=True):
     account_id: int | None = None
     writer_nodes: tuple[str, ...] = ()
     optimizer_scalars: OptimizerScalars = OptimizerScalars()
+    # The job's `tokenizer_config.json`, if that of the directory states a longer context.
+    tokenizer_settings: bytes | None = None
 
 
 class Backup(NamedTuple):
@@ -89,7 +91,7 @@ def write_backup(
     It replaces a model, or a backup of the same job, as a whole.
     """
     job = manifest.job
-    with stage_backup(manifest, directory, tokenizer_files) as staging:
+    with stage_backup(manifest, directory, tokenizer_files, is_node=False) as staging:
         for part, relative_path in PART_DIRECTORIES.items():
             read_weights = partial(lambda part, chunk: read_part(chunk, part), part)
             part_directory = staging / relative_path
@@ -98,17 +100,20 @@ def write_backup(
 
 @contextmanager
 def stage_backup(
-    manifest: Manifest, directory: Path, tokenizer_files: Files | None
+    manifest: Manifest, directory: Path, tokenizer_files: Files | None, is_node: bool = True
 ) -> Iterator[Path]:
     """Yield a directory for the tensors of all parts. It becomes `directory` after the block."""
     job = manifest.job
     with stage_directory(directory, partial(_check_backup_target, job)) as staging:
-        write_small_files(job, staging, tokenizer_files, is_backup=True)
+        settings = write_small_files(job, staging, tokenizer_files, True, is_node)
         (staging / OPTIMIZER_NAME).mkdir()
         for relative_path in PART_DIRECTORIES.values():
             (staging / relative_path).mkdir(exist_ok=True)
         yield staging
-        write_json(staging / MANIFEST_NAME, replace(manifest, job=redact_job(job)))
+        write_json(
+            staging / MANIFEST_NAME,
+            replace(manifest, job=redact_job(job), tokenizer_settings=settings),
+        )
 
 
 def _check_backup_target(job: Job, directory: Path) -> None:

@@ -235,4 +235,5 @@ def _read_tokenizer_again(model: Model, pinned: Model, is_same_job: bool) -> Mod
         attachments=pinned.attachments,
         tokenizer_hashes=pinned.tokenizer_hashes,
         has_exact_pipeline=pinned.has_exact_pipeline,
+        end_of_turn_id=pinned.end_of_turn_id,
     )

@@ -13,6 +13,7 @@ from soapstone.data.tokenizer import ExportedTokenizer, build_bytes_files, prepa
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
     CONFIG_NAME,
+    SETTINGS_NAME,
     Files,
     encode_class_keys,
     is_tokenizer_name,
@@ -32,9 +33,10 @@ BlockReader = Callable[[str], bytes | None]
 
 
 class _BackupJob(msgspec.Struct):
-    """The `job` field of a backup's manifest."""
+    """Two fields of a backup's manifest."""
 
     job: Job
+    tokenizer_settings: bytes | None = None
 
 
 @refuse_unreadable_files()
@@ -125,10 +127,15 @@ def find_backup_job(job: Job, read_private_job: Callable[[str], Job]) -> Job | N
     `read_private_job` gets the directory of a backup that this process cannot read.
     """
     for directory in _list_origin_backups(job):
-        with suppress(InputError, ValueError, RecursionError, msgspec.DecodeError):
-            text = read_json_text(join_url(directory, MANIFEST_NAME))
-            return msgspec.json.decode(text, type=_BackupJob).job
-        return read_private_job(directory)
+        manifest = _find_manifest(directory)
+        return manifest.job if manifest else read_private_job(directory)
+    return None
+
+
+def _find_manifest(directory: str) -> _BackupJob | None:
+    with suppress(InputError, ValueError, RecursionError, msgspec.DecodeError):
+        text = read_json_text(join_url(directory, MANIFEST_NAME))
+        return msgspec.json.decode(text, type=_BackupJob)
     return None
 
 
@@ -136,6 +143,8 @@ def _iterate_sources(job: Job, may_convert: bool) -> Iterator[Files]:
     for directory in _list_origin_backups(job):
         with suppress(SoapstoneError):
             yield read_tokenizer_files(directory)
+            if (manifest := _find_manifest(directory)) and manifest.tokenizer_settings:
+                yield {SETTINGS_NAME: manifest.tokenizer_settings}
     if job.model.tokenizer is not None:
         with suppress(SoapstoneError):
             files = read_tokenizer_files(job.model.tokenizer)

@@ -30,6 +30,7 @@ from soapstone.models.ancestor_file import read_ancestors
 from soapstone.models.architecture import Architecture
 from soapstone.models.attachments import prepare_model_tokenizer, read_generation_config
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
+from soapstone.models.inference_settings import find_end_of_turn_id
 from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import check_checkpoint
@@ -138,6 +139,7 @@ def attach_tokenizer(
         attachments=split_files(exported.files)[0],
         tokenizer_hashes=hash_files(files),
         has_exact_pipeline=bool(exported.files),
+        end_of_turn_id=find_end_of_turn_id(exported.files),
     )
 
 

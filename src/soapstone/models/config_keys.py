@@ -56,9 +56,11 @@ _METADATA_TYPES: Mapping[str, Any] = {
     "classifier_dropout": float,
     "eos_token_id": int | list[int] | None,
     "id2label": dict[str, str] | None,
+    "is_causal": bool,
     "is_decoder": bool,
     "is_encoder_decoder": bool,
     "label2id": dict[str, int | str] | None,
+    "mlp_only_layers": list[int] | None,
     "num_labels": int,
     "output_hidden_states": bool | None,
     "pad_token_id": int | None,
@@ -68,7 +70,8 @@ _METADATA_TYPES: Mapping[str, Any] = {
     ]
     | None,
     "reorder_and_upcast_attn": bool,
-    "return_dict": bool | None,
+    "return_dict": bool,
+    "router_jitter_noise": float,
     "summary_activation": str | None,
     "summary_first_dropout": float,
     "summary_proj_to_labels": bool,
@@ -78,7 +81,7 @@ _METADATA_TYPES: Mapping[str, Any] = {
     "use_bidirectional_attention": bool | None,
     "use_cache": bool,
 }
-"""The types that Transformers 5 requires of keys that training does not read."""
+"""The types that Transformers 5 requires of keys that training ignores or reads more leniently."""
 
 _ACTIVATIONS: Mapping[str, ActivationFunction] = {
     "silu": "silu",

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from soapstone.data.tokenizer_files import CONFIG_NAME, Files, write_files
+from soapstone.data.tokenizer_files import CONFIG_NAME, SETTINGS_NAME, Files, write_files
 from soapstone.graph.graph import Graph
 from soapstone.models.ancestor_file import write_ancestors
 from soapstone.models.attachments import collect_tokenizer, convert_stored_tokenizer
@@ -32,7 +32,13 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Ancestor, Job
 
 _DTYPE_CODES = {"float32": "F32", "bfloat16": "BF16", "float16": "F16"}
-_FLOAT_KEYS = ("initializer_range", "layer_norm_eps", "layer_norm_epsilon", "rms_norm_eps")
+_FLOAT_KEYS = (
+    "initializer_range",
+    "layer_norm_eps",
+    "layer_norm_epsilon",
+    "rms_norm_eps",
+    "router_jitter_noise",
+)
 """Transformers 5 refuses an integer in these keys."""
 
 # With these defaults for its calls, Transformers 5 may fail to load or run a model.
@@ -66,22 +72,32 @@ def write_model(
 
 
 def write_small_files(
-    job: Job, directory: Path, tokenizer_files: Files | None, is_backup: bool = False
-) -> None:
+    job: Job,
+    directory: Path,
+    tokenizer_files: Files | None,
+    is_backup: bool = False,
+    is_node: bool = False,
+) -> bytes | None:
     """Write the generation config and `tokenizer_files` (None: read them from their source).
 
-    A backup stores the files unchanged, so that a resume finds the job's attachment blocks in it.
-    Nodes write backups, and must not run the job's chat template.
+    A resume finds the job's attachment blocks in a backup, so that keeps the stored pipeline.
+    Return the stored settings of the tokenizer if the written ones differ.
+    A node must not run the job's chat template.
     """
     files = collect_tokenizer(job) if tokenizer_files is None else tokenizer_files
-    end_of_turn_id = None
+    settings = files.get(SETTINGS_NAME)
     if not is_backup:
         files = convert_stored_tokenizer(job.model, files)
-        files = extend_tokenizer_length(files, job.data.max_sample_tokens)
-        end_of_turn_id = find_end_of_turn_id(files) if job.data.has_masks else None
+    files = extend_tokenizer_length(files, job.data.max_sample_tokens)
+    end_of_turn_id = None
+    if job.data.has_masks or job.data.unmasked_parts:
+        end_of_turn_id = job.model.end_of_turn_id
+        if end_of_turn_id is None and not is_node:  # Earlier releases did not store it.
+            end_of_turn_id = find_end_of_turn_id(files)
     write_files(files, directory)
     if (text := build_generation_config(job, files, end_of_turn_id)) is not None:
         (directory / GENERATION_CONFIG_NAME).write_bytes(text.encode())
+    return None if settings == files.get(SETTINGS_NAME) else settings
 
 
 def write_tensors(

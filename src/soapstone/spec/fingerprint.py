@@ -42,6 +42,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "ancestors",
         "restated_keys",
         "has_exact_pipeline",
+        "end_of_turn_id",
     },
     Dataset: {"checked_at_ns", "patterns_hash", "unmasked_parts"},
     InitialState: {"ancestors"},

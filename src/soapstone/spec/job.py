@@ -357,6 +357,8 @@ class Model(msgspec.Struct, frozen=True):
     restated_keys: tuple[str, ...] = ()
     # Whether the attached `tokenizer.json` is known to give the ids of `tokenize` by itself.
     has_exact_pipeline: bool = False
+    # The special token with which the attached chat template ends a reply.
+    end_of_turn_id: NonNegativeInt | None = None
 
 
 class InitialState(msgspec.Struct, frozen=True):
@@ -481,6 +483,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     arithmetic_version: int
     gradient_version: Literal[1, 2, 3] = 1
     precision: Precision = Precision.FLOAT32
+    # The layers whose queries, keys and attention are float32 in every precision.
+    float32_attention_layers: tuple[NonNegativeInt, ...] = ()
     z_loss: LossWeight = 0.0
     document_attention: bool = False
     optimizer: Optimizer = Optimizer()
@@ -521,6 +525,14 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     def max_sample_tokens(self) -> int:
         """The inputs of the longest training or validation sample."""
         return max(self.data.max_sample_tokens, (self.validation or self.data).max_sample_tokens)
+
+    def keep_arithmetic(self, stored: "Job") -> "Job":
+        """Return this job with the arithmetic that a release chose for the same, `stored` one."""
+        return msgspec.structs.replace(
+            self,
+            gradient_version=stored.gradient_version,
+            float32_attention_layers=stored.float32_attention_layers,
+        )
 
     def get_positions(self, step: int) -> range:
         """Return the positions in the sample order that `step` trains on."""
