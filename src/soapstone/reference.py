@@ -18,7 +18,7 @@ from soapstone.graph.batch import MicroBatch, PassContext, PassResults, Sample, 
 from soapstone.graph.dimension import TreePath, count_merges
 from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.graph import Chunk, Graph
-from soapstone.graph.grid import GradientGrid
+from soapstone.graph.grid import GradientGrid, create_clamped_counts
 from soapstone.graph.operator import Access, Matrix, Operator, Pass
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
@@ -31,7 +31,8 @@ from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
-from soapstone.optimizer.grid import build_grid_settings
+from soapstone.optimizer.grid import StepSize, build_grid_settings, build_step_size
+from soapstone.optimizer.grid_check import sum_grid_errors
 from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
@@ -311,6 +312,12 @@ class ReferenceTrainer:
             for parameter in graph.parameters
             if parameter.is_quantized
         }
+        self._chunk_multipliers = {
+            number: self._multipliers[parameter][region.row_start : region.row_stop]
+            for number, parameter, region in graph.chunks
+            if parameter.is_quantized
+        }
+        self._clamped_counts = create_clamped_counts()
         self.gradients = [_get_chunk_view(gradients, chunk) for chunk in graph.chunks]
         self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
         self._square_sums: dict[Chunk, int] = {}
@@ -329,9 +336,21 @@ class ReferenceTrainer:
         """Return whether `step` has any sample."""
         return bool(self._schedule.get_step(step))
 
+    def measure_step(self, step: int) -> StepSize:
+        """Return the size of `step`."""
+        reader = self._readers[Mode.TRAINING]
+        sample_ids = self._schedule.get_step(step)
+        lengths = reader.get_input_counts(sample_ids)
+        samples = (reader.read_samples([sample_id])[0] for sample_id in sample_ids)
+        counts = (
+            (sample.count_targets() for sample in samples) if reader.has_loss_masks else lengths
+        )
+        return build_step_size(self._job, lengths, sum(counts))
+
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
-        settings = build_grid_settings(self._job, self.graph, step)
+        settings = build_grid_settings(self._job, self.graph, step, self.scalars)
+        self._clamped_counts = create_clamped_counts()
         accumulators = [
             self._prepare_accumulator(c, settings[c.parameter], scale) for c in self.graph.chunks
         ]
@@ -351,6 +370,8 @@ class ReferenceTrainer:
         self._square_sums.update(zip(chunks, square_sums, strict=True))
         chunk_sums = list(self._square_sums.items())
         totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.states))
+        grids = self._chunk_multipliers, self._clamped_counts
+        totals = totals.add_sums(sum_grid_errors(self._job, self.graph, scale, chunk_sums, *grids))
         return totals.add_gradients(self.graph, chunk_sums, totals.target_tokens, scale.exponent)
 
     def apply_update(self, metrics: StepMetrics) -> None:
@@ -382,12 +403,12 @@ class ReferenceTrainer:
         self, chunk: Chunk, settings: GridSettings, scale: StepScale
     ) -> NDArray[Any] | adamw.GridSums:
         """Return the accumulator of `chunk`, with its new multipliers if it has any."""
-        number, parameter, region = chunk
+        number, parameter, _ = chunk
         if not parameter.is_quantized:
             return self._accumulators[number]
-        multipliers = self._multipliers[parameter][region.row_start : region.row_stop]
+        multipliers = self._chunk_multipliers[number]
         compute_multipliers([GridChunk(multipliers, self.states[number].second_moment, settings)])
-        return adamw.GridSums(self._accumulators[number], multipliers, scale.grid_bits)
+        return adamw.GridSums(self._accumulators[number], multipliers, scale.get_shift(parameter))
 
     def _fill_states(self, sources: Iterable[ChunkState] | None) -> None:
         if sources is None:
@@ -418,7 +439,7 @@ class ReferenceTrainer:
             block_limit = get_block_limit(block_count, self.graph.max_use_count)
             grid = GradientGrid(
                 self._multipliers, self.graph.use_counts, block_count, scale.grid_bits
-            )
+            )._replace(shifts=scale.shifts, clamped_counts=self._clamped_counts)
             for group in _group_samples(lengths, self._max_rows):
                 batch = MicroBatch(reader.read_samples(sample_ids[group]), job.token_block)
                 context = PassContext(batch, job.seed, mode, block_limit, scale.factor, grid)

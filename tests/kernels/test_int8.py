@@ -200,6 +200,34 @@ def test_gradients_equal_the_model(shape, block_lengths, block_length, thread_co
             assert not mask & OVERFLOW_MASK
 
 
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_wide_rows_are_a_second_term_that_sets_no_scale(thread_count):
+    pool.start_threads(thread_count)
+    boundaries = np.array([0, 100, 130, 300])
+    left, right = create_matrix(1, 300, 70), create_matrix(2, 300, 1100)
+    rounding = create_rounding(70, 3, limit=2**20)
+    rows = np.array([0, 1, 64, 299])
+    left[rows[:2]] *= 2.0**60
+    right[rows[:2]] = 0
+    actual, mask = compute_gradient(left, right, boundaries, rounding, wide_rows=rows)
+    assert not mask & OVERFLOW_MASK
+    exact = left[rows].astype(np.float64).T @ right[rows] * rounding.multipliers[:, None] / 2
+    left[rows] = right[rows] = 0
+    others, _ = compute_gradient(left, right, boundaries, rounding)
+    assert np.all(np.abs(actual - others - exact) < 2 + 0.01 * np.abs(exact).max(1, keepdims=True))
+
+
+def test_clamped_terms_are_counted_by_exponent_and_a_capped_multiplier_avoids_them():
+    left = np.ones((1, 30), np.float32)
+    right = np.repeat(np.float32([[1, 48, -300]]), 50, axis=1)
+    for max_multiplier, expected in ((np.inf, {132: 1500, 135: 1500}), (2.0**-4, {})):
+        counts = np.zeros(layout.EXPONENT_COUNT, np.int64)
+        fields = {"multipliers": np.full(30, 2, np.float32), "max_multiplier": max_multiplier}
+        rounding = create_rounding(30, 1, limit=20, clamped_counts=counts, **fields)
+        compute_gradient(left, right, np.array([0, 1]), rounding)
+        assert {index: counts[index] for index in counts.nonzero()[0]} == expected
+
+
 def test_token_rows_equal_the_model():
     pool.start_threads(3)
     rows = create_matrix(1, 90, 8300)

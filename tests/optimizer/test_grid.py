@@ -9,6 +9,7 @@ from soapstone.kernels.rowwise.grid import GridChunk, compute_multipliers
 from soapstone.models.build import build_graph
 from soapstone.optimizer.adamw import GridSums, convert_gradients
 from soapstone.optimizer.grid import build_grid_settings
+from soapstone.spec.metrics import OptimizerScalars
 from soapstone.spec.precision import Precision
 from tests.support.jobs import build_tiny_job
 
@@ -30,7 +31,9 @@ def compute_spacings(tmp_path):
         squares *= 1 - job.optimizer.betas[1] ** (STEP - 1)
         moment = np.repeat(squares, chunk.region.column_count).astype(np.float32)
         multipliers = np.empty(len(squares), np.float32)
-        settings = build_grid_settings(replace(job, global_batch_size=batch_size), graph, STEP)
+        settings = build_grid_settings(
+            replace(job, global_batch_size=batch_size), graph, STEP, OptimizerScalars()
+        )
         compute_multipliers([GridChunk(multipliers, moment, settings[chunk.parameter])])
         return 1 / multipliers[: len(roots)]
 

@@ -97,6 +97,20 @@ def test_a_skipped_step_consumes_its_samples_and_keeps_the_state(tmp_path):
     assert trainer.run_step(3) == expected.run_step(3)
 
 
+@pytest.mark.parametrize(("gradient_version", "ratio"), [(2, 0.5601), (3, 1.0)])
+def test_skipped_steps_do_not_advance_the_bias_correction(tmp_path, gradient_version, ratio):
+    """AdamW's first update moves each weight by the learning rate. Stored jobs keep their bits."""
+    optimizer = Optimizer(learning_rate=1e-3, weight_decay=0.0, schedule="constant")
+    options = {"optimizer": optimizer, "gradient_version": gradient_version}
+    job = build_tiny_job(tmp_path, skip_steps=(1, 2, 3), **options)
+    trainer = ReferenceTrainer(job, 1)
+    initial = trainer.states[-1].weights.copy()
+    results = [trainer.run_step(step) for step in (1, 2, 3, 4)]
+    change = np.median(np.abs(trainer.states[-1].weights - initial))
+    assert change == pytest.approx(1e-3 * ratio, rel=1e-3)
+    assert run_engines(job, plan_job(job, build_cluster(2), "data")) == results
+
+
 @pytest.mark.parametrize("strategy", ["data", "fsdp", "pipeline", "tensor", "random"])
 def test_every_plan_skips_as_the_reference_does(tmp_path, strategy):
     options = {"validation_token_count": 300, "validate_every": 3, "last_step": 8}

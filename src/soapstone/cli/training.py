@@ -294,8 +294,7 @@ class Training:
         stored = None if status is None else client.get_job(status.job_id)
         if stored is None or list_changes(stored, specification.job):
             return specification
-        job = replace(specification.job, gradient_version=stored.gradient_version)
-        return replace(specification, job=job)
+        return replace(specification, job=specification.job.keep_arithmetic(stored))
 
     def _submit_or_resume(
         self, client: Client, status: JobStatus | None, specification: Specification

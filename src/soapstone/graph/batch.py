@@ -11,7 +11,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from soapstone.graph.grid import GradientGrid
+from soapstone.graph.grid import GradientGrid, GridShift
 from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter
 from soapstone.graph.totals import Total
@@ -43,6 +43,12 @@ class Sample(NamedTuple):
         """Return a signed 64-bit hash of `epoch` and `sample_index`."""
         digest = xxhash.xxh3_64_digest(f"{self.epoch}/{self.sample_index}".encode())
         return int.from_bytes(digest, "big", signed=True)
+
+    def count_targets(self) -> int:
+        """Return the number of tokens that are part of the loss."""
+        mask = np.ones(len(self.tokens), bool) if self.token_mask is None else self.token_mask
+        starts = np.empty(0, np.int64) if self.document_starts is None else self.document_starts
+        return int(np.count_nonzero(mask[1:]) - np.count_nonzero(mask.take(starts, mode="clip")))
 
     def compute_checksum(self) -> int:
         """Return a hash of all arrays."""
@@ -145,6 +151,21 @@ class MicroBatch:
         first, stop = self.leading_rows.searchsorted((rows.start, rows.stop))
         return self.leading_rows[first:stop] - rows.start
 
+    def find_padding_rows(
+        self, tokens: range, padding_index: int, min_run_length: int | None = None
+    ) -> Indices:
+        """Return the rows of padding within `get_rows(tokens)`, relative to its first row.
+
+        Each ends a run of padding that starts its document, or has at least `min_run_length` rows.
+        """
+        is_padding = self.inputs == padding_index
+        if not is_padding[self.get_rows(tokens)].any():
+            return np.empty(0, np.int64)
+        rows = np.arange(self.row_count)
+        run_lengths = rows - np.maximum.accumulate(np.where(is_padding, -1, rows))
+        min_lengths = np.minimum(self.document_positions + 1, min_run_length or self.row_count)
+        return np.flatnonzero((run_lengths >= min_lengths)[self.get_rows(tokens)])
+
     def get_block_keys(self, tokens: range) -> Indices:
         """Return the key of the first token of each block within `get_rows(tokens)`."""
         first = self.get_block(tokens.start)
@@ -222,15 +243,19 @@ class PassContext(PassResults):
         assert self.grid is not None
         parameter, region = shard
         key = derive_stream_key(self.seed, f"{operator_name}/{parameter.name}")
-        return GradientRounding(
+        shift = self.grid.shifts.get(parameter) or GridShift(self.grid.grid_bits)
+        rounding = GradientRounding(
             multipliers=self.grid.multipliers[parameter][region.row_start : region.row_stop],
-            factor=2.0**-self.grid.grid_bits / self.gradient_scale,
+            factor=2.0**-shift.bits / self.gradient_scale,
             block_keys=self.batch.get_block_keys(tokens) ^ key,
             first_row=region.row_start,
             first_column=region.column_start,
             limit=self.grid.get_term_limit(parameter, term_count),
             block_limit=self.block_limit,
+            max_multiplier=2.0**-shift.min_spacing_bits / self.gradient_scale,
         )
+        counts = self.grid.clamped_counts
+        return rounding if counts is None else rounding._replace(clamped_counts=counts[parameter])
 
 
 def get_block_limit(block_count: int, max_use_count: int) -> float:

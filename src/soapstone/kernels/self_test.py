@@ -16,7 +16,7 @@ from soapstone.kernels.experts import routing, slots
 from soapstone.kernels.experts.int8_gradients import accumulate_slot_products_int8
 from soapstone.kernels.experts.int8_products import multiply_slots_int8, prepare_weights
 from soapstone.kernels.experts.layout import get_prepared_bytes
-from soapstone.kernels.int8.layout import GradientRounding
+from soapstone.kernels.int8.layout import EXPONENT_COUNT, GradientRounding
 from soapstone.kernels.int8.products import accumulate_int8, multiply_int8
 from soapstone.kernels.matmul import products as matmul
 from soapstone.kernels.rowwise import (
@@ -86,6 +86,18 @@ def _run_int8_products() -> list[np.ndarray]:
     rounding = GradientRounding(np.full(55, 4, np.float32), 2.0, _BLOCKS, 7, 9, 600, _LIMIT)
     accumulate_int8(accumulator, left.T.copy(), right, tree[0], rounding, targets=targets)
     return [forward, backward, accumulator]
+
+
+def _run_outer_products() -> list[np.ndarray]:
+    left = _create_matrix(1, 701, 75)
+    right = _create_matrix(2, 701, 150)
+    accumulator = np.zeros((75, 150), np.int32)
+    counts = np.zeros(EXPONENT_COUNT, np.int64)
+    multipliers = np.full(75, 4, np.float32)
+    rounding = GradientRounding(multipliers, 2.0, _BLOCKS, 7, 9, 20, _LIMIT, 4.0, counts)
+    boundaries = np.array([0, 5, 150, 701])
+    accumulate_int8(accumulator, left, right, boundaries, rounding, wide_rows=np.arange(0, 701, 99))
+    return [accumulator, counts]
 
 
 def _run_attention(precision: Precision) -> list[np.ndarray]:
@@ -259,6 +271,7 @@ _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "matmul": (lambda: _run_matmul(Precision.FLOAT32), "fb05343e94c6f597"),
     "matmul in bfloat16": (lambda: _run_matmul(Precision.BFLOAT16), "017f9b708c20487b"),
     "matmul in int8": (_run_int8_products, "3fd074ecaf09ef9f"),
+    "outer products": (_run_outer_products, "12985730450e4017"),
     "attention": (lambda: _run_attention(Precision.FLOAT32), "c52e8a5c447e78da"),
     "attention in bfloat16": (lambda: _run_attention(Precision.BFLOAT16), "1a7757545279cadb"),
     "attention in int8": (lambda: _run_attention(Precision.INT8), "b03ba721b9c7b541"),

@@ -19,5 +19,6 @@ def build_graph(job: Job, cached_shard_count: int = 0) -> Graph:
         precision=job.precision,
         z_loss=job.z_loss,
         gradient_version=job.gradient_version,
+        float32_attention_layers=job.float32_attention_layers,
     )
     return Graph(model.list_operators(options), cached_shard_count)

@@ -11,7 +11,7 @@ from soapstone.graph.dimension import (
     build_head_dimension,
     build_uncut_dimension,
 )
-from soapstone.graph.encoding import BFLOAT16
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.operator import Operator
 from soapstone.graph.operators.activation import Activation, ActivationFunction
 from soapstone.graph.operators.add import Add
@@ -23,7 +23,7 @@ from soapstone.graph.operators.embedding import Embedding
 from soapstone.graph.operators.experts import Experts, ExpertWeights
 from soapstone.graph.operators.head_norm import HeadRmsNorm
 from soapstone.graph.operators.int8_experts import Int8Experts
-from soapstone.graph.operators.int8_linear import Int8Linear
+from soapstone.graph.operators.int8_linear import Int8Linear, Padding
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
@@ -37,6 +37,9 @@ from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
+_MAX_SCORES = {Precision.BFLOAT16: 768.0, Precision.INT8: 384.0}
+"""Beyond these attention scores, a matrix's gradient can be off by a third or more."""
+
 
 class BuildOptions(NamedTuple):
     """The job's settings that a graph depends on. They affect no parameter's name or shape."""
@@ -48,6 +51,7 @@ class BuildOptions(NamedTuple):
     precision: Precision = Precision.FLOAT32
     z_loss: float = 0.0
     gradient_version: int = 1
+    float32_attention_layers: tuple[int, ...] = ()
 
 
 class ExpertSettings(NamedTuple):
@@ -92,6 +96,8 @@ class GraphBuilder:
         )
         self._expert_dimensions: dict[ExpertSettings, tuple[Dimension, Dimension]] = {}
         self._selection_counts: list[Tensor] = []
+        self._attention_count = 0
+        self._padding: Padding | None = None
 
     def create_dimension(self, name: str, size: int) -> Dimension:
         """Return a new dimension with the job's `feature_block`."""
@@ -114,6 +120,8 @@ class GraphBuilder:
     def add_token_embedding(self, padding_index: int | None) -> Tensor:
         """Append the look-up of token ids, which is the first operator."""
         name = "embedding.tokens"
+        if padding_index is not None and self._options.gradient_version >= 3:
+            self._padding = Padding(padding_index, 1)
         embedding = Embedding(
             name,
             self.create_matrix(name, self._vocabulary),
@@ -154,24 +162,36 @@ class GraphBuilder:
         weight = self.create_matrix(name, source.features, deviation)
         return self._add_linear(name, source, weight, has_bias)
 
-    def _add_linear(self, name: str, source: Tensor, weight: Parameter, has_bias: bool) -> Tensor:
-        if weight.is_quantized:
-            linear: Linear = self._create_int8_linear(name, source, weight)
+    def _add_linear(
+        self,
+        name: str,
+        source: Tensor,
+        weight: Parameter,
+        has_bias: bool,
+        precision: Precision | None = None,
+        int8_encoding: Encoding = BFLOAT16,
+    ) -> Tensor:
+        precision = precision or self._options.precision
+        if precision == Precision.INT8:
+            linear: Linear = self._create_int8_linear(name, source, weight, int8_encoding)
         else:
-            linear = Linear(name, source, weight, self._options.precision)
+            linear = Linear(name, source, replace(weight, is_quantized=False), precision)
         product = self.add_operator(linear)
         if not has_bias:
             return product
         return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))
 
-    def _create_int8_linear(self, name: str, source: Tensor, weight: Parameter) -> Int8Linear:
-        """Return a projection whose output is bfloat16.
+    def _create_int8_linear(
+        self, name: str, source: Tensor, weight: Parameter, encoding: Encoding
+    ) -> Int8Linear:
+        """Return a projection whose output has `encoding`.
 
         The product that sums over the hidden dimension gets prepared weights, because it must also
         transpose them. Leaving out attention's output keeps a layer below 7 bytes a parameter.
         """
         phases = {self.hidden: [Phase.FORWARD], self.intermediate: [Phase.INPUT_GRADIENT]}
-        return Int8Linear(name, source, weight, BFLOAT16, phases.get(source.features, ()))
+        prepared_phases = phases.get(source.features, ())
+        return Int8Linear(name, source, weight, encoding, prepared_phases, self._padding)
 
     def add_ungated_mlp(
         self,
@@ -235,12 +255,26 @@ class GraphBuilder:
             self.operators.append(BalancingLoss("balancing_loss", counts[-1], len(counts)))
 
     def add_query_key_value(self, block_name: str, source: Tensor, has_bias: bool) -> list[Tensor]:
-        """Append the three projections of an attention block, and return each."""
-        dimensions = {"query": self._heads, "key": self._kv_heads, "value": self._kv_heads}
-        return [
-            self.add_projection(f"{block_name}.{part}", source, rows, has_bias)
-            for part, rows in dimensions.items()
+        """Append the three projections of an attention block, and return each.
+
+        Those of the query and the key have the attention's precision.
+        """
+        precision = self._get_attention_precision()
+        encoding = FLOAT32 if precision == Precision.FLOAT32 else BFLOAT16
+        parts = [
+            (f"{block_name}.query", self._heads, precision),
+            (f"{block_name}.key", self._kv_heads, precision),
+            (f"{block_name}.value", self._kv_heads, None),
         ]
+        return [
+            self._add_linear(name, source, self.create_matrix(name, rows), has_bias, own, encoding)
+            for name, rows, own in parts
+        ]
+
+    def _get_attention_precision(self) -> Precision:
+        """Return the precision of the next attention."""
+        is_float32 = self._attention_count in self._options.float32_attention_layers
+        return Precision.FLOAT32 if is_float32 else self._options.precision
 
     def add_attention_core(
         self,
@@ -254,6 +288,11 @@ class GraphBuilder:
     ) -> Tensor:
         """Append the rotations of the query and the key, if any, and the attention."""
         query, key, value = query_key_value
+        precision = self._get_attention_precision()
+        if self._padding and not self._attention_count:
+            # From here on, padding stays zero only if it sees nothing else.
+            self._padding = self._padding._replace(min_run_length=sliding_window)
+        self._attention_count += 1
         attention = Attention(
             f"{block_name}.core",
             self._add_rotary(f"{block_name}.query_rotary", query, rotary),
@@ -264,7 +303,8 @@ class GraphBuilder:
             dropout=dropout,
             scale=scale,
             mean_sample_tokens=self._options.mean_sample_tokens,
-            precision=self._options.precision,
+            precision=precision,
+            max_score=_MAX_SCORES.get(precision) if self._options.gradient_version >= 3 else None,
         )
         return self.add_operator(attention)
 

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
+from soapstone.graph.grid import GridShift
 from soapstone.kernels.array_tables import run_groups
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.elementary import compute_power
@@ -44,7 +45,7 @@ class GridSums(NamedTuple):
 
     integers: NDArray[np.int32]
     multipliers: NDArray[np.float32]
-    grid_bits: int = 0
+    shift: GridShift = GridShift()
 
 
 def convert_gradients(
@@ -65,8 +66,9 @@ def convert_gradients(
     def build_conversion(gradient: Any, accumulator: Any, checksums: Any = None) -> Conversion:
         if type(accumulator) is not GridSums:
             return Conversion(gradient, accumulator, scale, checksums=checksums)
-        integers, multipliers, grid_bits = accumulator
-        grid_scale = math.ldexp(mean_scale, grid_bits)
+        integers, multipliers, shift = accumulator
+        multipliers = shift.cap_multipliers(multipliers)
+        grid_scale = math.ldexp(mean_scale, shift.bits)
         return Conversion(gradient, integers, grid_scale, multipliers, checksums)
 
     conversions = starmap(build_conversion, chunks)

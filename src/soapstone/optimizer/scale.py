@@ -5,8 +5,10 @@ value exactly, so the headroom at one exponent gives that at all others. journal
 has the measurements behind the constants.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
+from soapstone.graph.grid import GridShift
 from soapstone.graph.tensor import Parameter
 from soapstone.spec.job import EXPONENT_INCREMENT
 
@@ -29,7 +31,7 @@ class StepScale(NamedTuple):
     `final_parameters` is set in a refinement. These may overflow, so they keep the gradient of an
     earlier computation, except in elements that change by at most `tolerance`.
     The grids of quantized parameters do not depend on `exponent`, but are 2 ** `grid_bits` times
-    coarser than usual.
+    coarser than their multipliers say, except those that have `shifts`.
     """
 
     exponent: int = 0
@@ -38,11 +40,20 @@ class StepScale(NamedTuple):
     final_parameters: frozenset[Parameter] | None = None
     tolerance: float = 0.0
     grid_bits: int = 0
+    shifts: Mapping[Parameter, GridShift] = {}
 
     @property
     def factor(self) -> float:
         """The factor of the logit gradient."""
         return 2.0**-self.exponent
+
+    def get_shift(self, parameter: Parameter) -> GridShift:
+        """Return the shift of the grid of `parameter`."""
+        return self.shifts.get(parameter) or GridShift(self.grid_bits)
+
+    def replace_grid(self, other: "StepScale") -> "StepScale":
+        """Return this scale with the grids of `other`."""
+        return self._replace(grid_bits=other.grid_bits, shifts=other.shifts)
 
     def keeps_gradient(self, parameter: Parameter) -> bool:
         """Return whether the gradient of `parameter` may change only within `tolerance`."""

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Parameter
 from soapstone.optimizer import adamw
-from soapstone.optimizer.grid import choose_grid_bits
+from soapstone.optimizer.grid import StepSize, choose_grid_bits, compute_size_bits
+from soapstone.optimizer.grid_check import choose_next_bits, correct_shifts, has_checked_grid
 from soapstone.optimizer.resolution import (
     changes_updates,
     compute_refinement_tolerance,
@@ -25,7 +26,9 @@ from soapstone.optimizer.scale import (
     find_lowest_exponent,
 )
 from soapstone.optimizer.schedule import get_learning_rate
+from soapstone.optimizer.score_check import check_attention_scores
 from soapstone.optimizer.totals import StepTotals
+from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, MIN_EXPONENT, Dataset, Job
 from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 
@@ -45,6 +48,9 @@ class StepBackend(Protocol):
 
     def has_samples(self, step: int) -> bool:
         """Return whether `step` has any sample. A resume without some files can remove all."""
+
+    def measure_step(self, step: int) -> StepSize:
+        """Return the size of `step`, which has samples."""
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Compute the mean gradient of `step`. This changes no state, so it may be repeated."""
@@ -86,9 +92,16 @@ def _compute_metrics(
     )
     if step in job.skip_steps or not backend.has_samples(step):
         return skipped
-    scale, totals = _compute_unsaturated_gradients(job, backend, step, start_exponent)
+    if has_checked_grid(job):
+        scale, totals, grid_bits = _compute_checked_gradients(
+            job, backend, step, start_exponent, scalars
+        )
+    else:
+        scale, totals = _compute_unsaturated_gradients(job, backend, step, start_exponent)
+        grid_bits = 0
     if not totals.target_tokens:
         return replace(skipped, masked_tokens=totals.masked_tokens)
+    check_attention_scores(job, backend.graph, step, totals)
     exponent = scale.exponent
     refined = _refine_gradients(job, backend, step, scale, totals)
     resolution = _get_resolution(job, exponent, totals)
@@ -98,7 +111,7 @@ def _compute_metrics(
         next_gradient_exponent=_choose_exponent(exponent, totals, resolution),
         masked_tokens=totals.masked_tokens,
         statistics=refined.compute_statistics(),
-        optimizer_scalars=scalars,
+        optimizer_scalars=replace(scalars, grid_bits=grid_bits),
     )
 
 
@@ -121,39 +134,64 @@ def _choose_exponent(exponent: int, totals: StepTotals, resolution: float) -> in
     return find_lowest_exponent(exponent, totals.headroom, minimum, MARGIN_BITS)
 
 
+def _compute_checked_gradients(
+    job: Job, backend: StepBackend, step: int, exponent: int, scalars: OptimizerScalars
+) -> tuple[StepScale, StepTotals, int]:
+    """Compute the gradient of `step` on grids that resolve each matrix.
+
+    Return the scale, the totals, and the next `OptimizerScalars.grid_bits`.
+    """
+    graph = backend.graph
+    size = backend.measure_step(step)
+    start = StepScale(exponent, grid_bits=compute_size_bits(job, step, size))
+    first = scale, totals = _compute_scaled_gradients(job, backend, step, start)
+    if totals.target_tokens != size.target_count:
+        raise CorruptionError(
+            f"step {step} has a loss of {totals.target_tokens} targets, but its grid was chosen "
+            f"for {size.target_count}"
+        )
+    has_moments = step > scalars.skipped_step_count + 1
+    while shifts := correct_shifts(job, graph, size, scale, totals, has_moments):
+        logger.info("step %d is repeated with other grids for %d matrices", step, len(shifts))
+        start = scale._replace(shifts={**scale.shifts, **shifts})
+        scale, totals = _compute_scaled_gradients(job, backend, step, start)
+    norm = adamw.get_norm(totals.square_sum)
+    return scale, totals, choose_next_bits(job, graph, size, scalars, first, norm, has_moments)
+
+
 def _compute_unsaturated_gradients(
     job: Job, backend: StepBackend, step: int, exponent: int
 ) -> tuple[StepScale, StepTotals]:
     """Compute the gradient of `step` on a grid that fits its norm, and return scale and totals."""
-    grid_bits = 0
+    scale = StepScale(exponent)
     while True:
-        exponent, totals = _compute_scaled_gradients(job, backend, step, exponent, grid_bits)
-        needed_bits = choose_grid_bits(job, step, adamw.get_norm(totals.square_sum), grid_bits)
-        if needed_bits == grid_bits:
-            return StepScale(exponent, grid_bits=grid_bits), totals
-        grid_bits = needed_bits
+        scale, totals = _compute_scaled_gradients(job, backend, step, scale)
+        grid_bits = choose_grid_bits(job, step, adamw.get_norm(totals.square_sum), scale.grid_bits)
+        if grid_bits == scale.grid_bits:
+            return scale, totals
+        scale = scale._replace(grid_bits=grid_bits)
         logger.warning("step %d saturated; repeating it with a grid of 2^%d", step, grid_bits)
 
 
 def _compute_scaled_gradients(
-    job: Job, backend: StepBackend, step: int, start_exponent: int, grid_bits: int
-) -> tuple[int, StepTotals]:
-    """Compute the gradient of `step`, and return its exponent and totals.
+    job: Job, backend: StepBackend, step: int, start: StepScale
+) -> tuple[StepScale, StepTotals]:
+    """Compute the gradient of `step` on the grids of `start`, and return its scale and totals.
 
-    After a spike, `start_exponent` can be so high that an ordinary gradient rounds to zero. So the
+    After a spike, `start.exponent` can be so high that an ordinary gradient rounds to zero. So the
     step is repeated if its exponent could fall by more than one increment, or by one if its
     smallest gradients need that.
     """
     while True:
-        exponent, totals = _compute_without_overflow(backend, step, start_exponent, grid_bits)
+        exponent, totals = _compute_without_overflow(backend, step, start)
         if not totals.target_tokens:
-            return exponent, totals
+            return start._replace(exponent=exponent), totals
         resolution = _get_resolution(job, exponent, totals)
         lower_exponent = _choose_exponent(exponent, totals, resolution)
         tolerated_decrement = 0 if resolution < 1 else EXPONENT_INCREMENT
-        if exponent > start_exponent or lower_exponent >= exponent - tolerated_decrement:
-            return exponent, totals
-        start_exponent = lower_exponent
+        if exponent > start.exponent or lower_exponent >= exponent - tolerated_decrement:
+            return start._replace(exponent=exponent), totals
+        start = start._replace(exponent=lower_exponent)
 
 
 def _refine_gradients(
@@ -171,7 +209,7 @@ def _refine_gradients(
         return totals
     graph = backend.graph
     final_parameters: frozenset[Parameter] = frozenset()
-    scales = [StepScale(exponent, True, True, final_parameters, 0.0, start.grid_bits)]
+    scales = [StepScale(exponent, True, True, final_parameters).replace_grid(start)]
     failed_exponents = set()
     totals = backend.compute_gradients(step, scales[0])
     while _needs_refinement(job, exponent, totals):
@@ -180,7 +218,9 @@ def _refine_gradients(
         tolerance = compute_refinement_tolerance(
             job, graph, totals.tokens, exponent, lower_exponent
         )
-        scale = StepScale(lower_exponent, True, False, final_parameters, tolerance, start.grid_bits)
+        scale = StepScale(lower_exponent, True, False, final_parameters, tolerance).replace_grid(
+            start
+        )
         totals = backend.compute_gradients(step, scale)
         if not totals.failed_refinement_count:
             scales.append(scale._replace(is_final=True))
@@ -202,24 +242,24 @@ def _needs_refinement(job: Job, exponent: int, totals: StepTotals) -> bool:
 
 
 def _compute_without_overflow(
-    backend: StepBackend, step: int, start_exponent: int, grid_bits: int
+    backend: StepBackend, step: int, start: StepScale
 ) -> tuple[int, StepTotals]:
-    """Compute the gradient at the lowest exponent from `start_exponent` on that does not overflow.
+    """Compute the gradient at the lowest exponent from `start.exponent` on that does not overflow.
 
     Another exponent gives other bits, and a flipped bit can cause an overflow. So one counts only
     if the headroom at a higher exponent confirms it. One that recurs unconfirmed raises, and the
     controller then repeats the step on other nodes.
     """
-    scale = StepScale(start_exponent)
+    scale = start
     while True:
-        totals = backend.compute_gradients(step, scale._replace(grid_bits=grid_bits))
+        totals = backend.compute_gradients(step, scale.replace_grid(start))
         if totals.has_overflow:
             exponent = min(scale.exponent + EXPONENT_INCREMENT, MAX_EXPONENT)
             is_final = exponent == MAX_EXPONENT
             scale = StepScale(exponent, is_final or totals.non_finite_loss_count > 0, is_final)
             logger.warning("step %d overflowed; repeating it at scale 2^%d", step, -exponent)
             continue
-        exponent = find_lowest_exponent(scale.exponent, totals.headroom, start_exponent)
+        exponent = find_lowest_exponent(scale.exponent, totals.headroom, start.exponent)
         if exponent == scale.exponent:
             return exponent, totals
         scale = StepScale(exponent, is_inspected=True, is_final=True)

@@ -12,6 +12,7 @@ from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import MicroBatch, Sample
+from soapstone.optimizer.grid import StepSize, build_step_size
 from soapstone.program.packing import get_sample_cost, get_token_dtype, pack_samples
 from soapstone.runtime.all_gather import AllGather
 from soapstone.runtime.coverage import Coverage, get_step_coverage
@@ -83,6 +84,7 @@ class BatchLoader:
         attention_tokens: float,
         all_gather: AllGather,
     ) -> None:
+        self._job = job
         self._reader = JobReader(job, mode)
         self._keys = ((mode.name, number) for number in itertools.count())
         self._all_gather = all_gather
@@ -103,8 +105,7 @@ class BatchLoader:
 
     def wait_for_batch(self, batch: PendingBatch, micro_batch_count: int) -> Batch:
         """Return the samples of all nodes, in a multiple of `micro_batch_count` micro-batches."""
-        samples = batch.samples = batch.samples or self._receive_samples(batch)
-        lengths = [len(sample.tokens) // self._dtype.itemsize - 1 for sample in samples]
+        samples, lengths = self._wait_for_samples(batch)
         packed = pack_samples(
             lengths, self._token_budget, micro_batch_count, self._attention_tokens
         )
@@ -123,6 +124,18 @@ class BatchLoader:
         coverage = get_step_coverage(batch.sample_ids, lengths, self._token_block)
         target_tokens = None if self._reader.has_loss_masks else sum(lengths)
         return Batch(target_tokens, coverage, filled, read_micro_batch)
+
+    def measure_batch(self, batch: PendingBatch) -> StepSize:
+        """Return the size of the samples of all nodes."""
+        samples, lengths = self._wait_for_samples(batch)
+        decoded = map(self._decode_sample, batch.sample_ids, samples)
+        counts = map(Sample.count_targets, decoded) if self._reader.has_loss_masks else lengths
+        return build_step_size(self._job, lengths, sum(counts))
+
+    def _wait_for_samples(self, batch: PendingBatch) -> tuple[list[_EncodedSample], list[int]]:
+        """Return the samples of all nodes, and the number of inputs of each."""
+        samples = batch.samples = batch.samples or self._receive_samples(batch)
+        return samples, [len(sample.tokens) // self._dtype.itemsize - 1 for sample in samples]
 
     def _compute_fill(self, lengths: list[int]) -> float:
         return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost

@@ -17,6 +17,8 @@ from soapstone.graph.grid import GradientGrid
 from soapstone.kernels.workspace import use_workspace
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector
+from soapstone.optimizer.grid import StepSize
+from soapstone.optimizer.grid_check import sum_grid_errors
 from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.step import run_step
@@ -243,6 +245,12 @@ class Engine:
         """Return whether `step` has any sample."""
         return self._get_batch(step) is not None
 
+    def measure_step(self, step: int) -> StepSize:
+        """Return the size of `step`."""
+        batch = self._get_batch(step)
+        assert batch is not None
+        return self._loaders[Mode.TRAINING].measure_batch(batch)
+
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in the owners' `state.gradients`. No chunk changes."""
         start_time = self._step_end_time or time.monotonic()
@@ -273,6 +281,8 @@ class Engine:
         collector.check_step_end()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
         totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.state.chunks))
+        grids = self.state.multipliers, ledger.clamped_counts
+        totals = totals.add_sums(sum_grid_errors(self._job, self.graph, scale, chunk_sums, *grids))
         totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
         totals = self._sum_over_nodes(totals)
         ledger.is_valid &= not totals.has_overflow
@@ -460,6 +470,8 @@ class Engine:
                 self.graph.use_counts,
                 batch.coverage.block_count,
                 scale.grid_bits,
+                scale.shifts,
+                ledger.clamped_counts,
             ),
         )
         self._expected_instruction_count = self._estimate_instructions(mode, batch.filled)

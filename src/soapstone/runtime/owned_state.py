@@ -79,7 +79,7 @@ class OwnedState:
 
     def compute_multipliers(self, job: Job, step: int, targets: dict[int, Matrix]) -> None:
         """Write the row multipliers of `step` for the chunks in `targets`, from the step before."""
-        settings = build_grid_settings(job, self.graph, step)
+        settings = build_grid_settings(job, self.graph, step, self.scalars)
         write_multipliers(self._list_grid_chunks(targets, targets, settings))
 
     def apply_update(
@@ -131,7 +131,7 @@ class OwnedState:
         # Each computation of the update has its own coefficients, which checks those too.
         self.check.compute_expected_update(adamw.build_update(job, metrics))
         self.update = adamw.build_update(job, metrics)
-        settings = build_grid_settings(job, self.graph, metrics.step + 1)
+        settings = build_grid_settings(job, self.graph, metrics.step + 1, self.scalars)
         stream = LaunchStream()
         for numbers in self.check.group_chunks():
             with stream.capture_launches():

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.batch import Indices, PassResults
+from soapstone.graph.grid import create_clamped_counts
 from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter
 from soapstone.optimizer.scale import StepScale
@@ -59,6 +60,8 @@ class StepLedger:
         default_factory=lambda: defaultdict(lambda: np.zeros(1, np.int64))
     )
     """The sum of the integers that kernels have added, for `AccumulatorCheck`."""
+    clamped_counts: dict[Parameter, Indices] = field(default_factory=create_clamped_counts)
+    """The terms that kernels have saturated before they added them."""
     transfer_balance: int = 0
     """That of the finished units. Over all units of a step it is 0 if they had the same values."""
     weight_checksums: list[WeightChecksum] = field(default_factory=list)

@@ -39,7 +39,7 @@ def hash_submission(
 def check_repetition(submission: Submission, record: JobRecord, job: Job) -> None:
     """Refuse `submission` unless it created `record`, whose `job` may have been updated since."""
     # The repetition may come from a later release than `job`.
-    repeated = replace(submission.specification.job, gradient_version=job.gradient_version)
+    repeated = submission.specification.job.keep_arithmetic(job)
     specification = replace(submission.specification, job=repeated)
     submission = replace(submission, specification=specification)
     fingerprint = compute_job_fingerprint(repeated)

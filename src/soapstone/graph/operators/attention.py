@@ -2,17 +2,22 @@
 
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import Subtree, TreePath, build_head_dimension
 from soapstone.graph.encoding import BFLOAT16, OPERAND_ENCODINGS
 from soapstone.graph.operator import Access, Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.tensor import Region, Tensor
+from soapstone.graph.totals import Total
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
 if TYPE_CHECKING:
     from soapstone.kernels.attention.causal import AttentionProblem
+
+_LOG2_E = 1.4426950408889634
 
 _TILE_PADDING_KEYS = 32
 """The mean number of masked keys per query that a tile on the edge of the mask still computes."""
@@ -24,6 +29,9 @@ class Attention(Operator):
     The one dimension is the query head dimension. With `sliding_window`, a token attends to that
     many keys, its own included. `mean_sample_tokens` affects only the declared costs. The tile
     products have `precision`, except that int8 keeps the scores and the forward pass in bfloat16.
+
+    With `max_score`, the one total counts the pairs of a token and a head whose softmax has a
+    logarithmic denominator of a larger magnitude. That is close to the pair's largest score.
     """
 
     output: Tensor
@@ -42,6 +50,7 @@ class Attention(Operator):
         scale: float,
         mean_sample_tokens: float,
         precision: Precision,
+        max_score: float | None = None,
     ) -> None:
         self.name = name
         self.inputs = (query, key, value)
@@ -54,7 +63,9 @@ class Attention(Operator):
         self._sliding_window = sliding_window
         self._precision = precision
         self._dropout = dropout
-        self._scale = scale
+        self.scale = scale
+        self.max_score = max_score
+        self.totals = () if max_score is None else (Total(f"{name}.large_scores"),)
         self._mean_sample_tokens = mean_sample_tokens
         kv_head_count = key.features.size // head_size
         self._group_size = query.features.size // kv_head_count
@@ -146,6 +157,7 @@ class Attention(Operator):
             head_count = min(heads.size, self._group_size) // self._head_size
             group = next(part for part in heads.walk() if part.size == head_count * self._head_size)
             compute_attention_gradients(problem, group.merge_counts, *arrays)
+            self._count_large_scores(context, arrays[4][: len(problem.rows)])
 
         # A query and a key in different shards cost 3 products on one shard and 4 on the other.
         is_cut = len(tokens) < shard.batch_tokens
@@ -179,6 +191,20 @@ class Attention(Operator):
             supports_bfloat16=True,
         )
 
+    def _count_large_scores(self, context: PassContext, log_sums: Matrix) -> None:
+        """Add to the total. A backward pass does that, because a forward pass can run twice."""
+        from soapstone.kernels.threadpool.pool import submit_launch
+
+        if self.max_score is None:
+            return
+        limit = np.float32(self.max_score * _LOG2_E)
+
+        def add_count() -> int:
+            context.add_total(self.totals[0], [int(np.count_nonzero(np.abs(log_sums) > limit))])
+            return 0
+
+        submit_launch(add_count)
+
     def _build_problem(self, context: PassContext, shard: Shard) -> "AttentionProblem":
         from soapstone.kernels.attention.causal import AttentionProblem
         from soapstone.kernels.attention.dropout import NO_DROPOUT, build_dropout
@@ -193,7 +219,7 @@ class Attention(Operator):
             first_head = shard.features[0].start // self._head_size
             later = (values[rows.start :] for values in identities)
             dropout = build_dropout(self._dropout, key, first_head, *later)
-        settings = (self._head_size, self._scale, self._sliding_window, dropout, self._precision)
+        settings = (self._head_size, self.scale, self._sliding_window, dropout, self._precision)
         return AttentionProblem(batch.document_boundaries, range(rows.start, rows.stop), *settings)
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:

@@ -1,7 +1,7 @@
 """Projections whose three products run in int8. docs/int8.md defines their bits."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,11 +16,21 @@ from soapstone.spec.plan import Phase
 from soapstone.spec.precision import Precision
 
 
+class Padding(NamedTuple):
+    """The arguments of `MicroBatch.find_padding_rows` for the rows whose source can be zero."""
+
+    padding_index: int
+    min_run_length: int | None
+
+
 class Int8Linear(Linear):
     """A `Linear` of a quantized `weight`.
 
     The first token of a document has far larger activations than any other, in a few features. So
     the forward product of `MicroBatch.leading_rows` is in bfloat16.
+
+    Norms amplify the gradient of zero activations, and one such row would set the scales of its
+    whole token block. So the weight gradient of the rows of `padding` is in bfloat16.
 
     `prepared_phases` are the products whose weights a node quantizes once a step, for one byte of
     memory a weight each. The other products quantize them in every pass.
@@ -36,11 +46,13 @@ class Int8Linear(Linear):
         weight: Parameter,
         output_encoding: Encoding = FLOAT32,
         prepared_phases: Sequence[Phase] = (),
+        padding: Padding | None = None,
     ) -> None:
         if not weight.is_quantized:
             raise ValueError(f"{name} needs a quantized weight, but {weight.name} is not")
         super().__init__(name, source, weight, Precision.INT8, output_encoding)
         self._prepared_products = [phase == Phase.FORWARD for phase in prepared_phases]
+        self._padding = padding
 
     def list_preparations(self, shard: Shard) -> list[Preparation]:
         def quantize_weights(target: NDArray[np.uint8], weights: Matrix) -> None:
@@ -89,13 +101,16 @@ class Int8Linear(Linear):
 
         left, right, sums = arrays
         targets = self._get_targets(shard, context)
-        term_count = 2 if self.has_targets else 1
+        term_count = 2 if self.has_targets or self._padding else 1
         rounding = context.build_rounding(
             self.name, self.get_weight_shard(shard), shard.tokens, term_count
         )
         blocks = context.batch.get_block_boundaries(shard.tokens)
+        rows = None
+        if self._padding:
+            rows = context.batch.find_padding_rows(shard.tokens, *self._padding)
         context.headroom_mask |= accumulate_int8(
-            sums, left, right, blocks, rounding, targets=targets
+            sums, left, right, blocks, rounding, targets=targets, wide_rows=rows
         )
 
     def _get_operands(

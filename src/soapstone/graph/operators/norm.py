@@ -221,10 +221,7 @@ def _clear_padding(
 
     if padding_index not in batch.inputs[batch.document_boundaries[:-1]]:
         return
-    rows = np.arange(batch.row_count)
-    last_text_rows = np.maximum.accumulate(np.where(batch.inputs == padding_index, -1, rows))
-    is_leading = last_text_rows < rows - batch.document_positions
-    leading_rows = np.flatnonzero(is_leading[batch.get_rows(tokens)])
+    leading_rows = batch.find_padding_rows(tokens, padding_index)
 
     def clear_rows() -> int:
         zero_rows = leading_rows[~decode_values(values[leading_rows]).any(axis=1)]

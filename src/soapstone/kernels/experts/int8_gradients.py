@@ -34,6 +34,7 @@ from soapstone.kernels.int8.rounding import (
     TOTALS_BYTES,
     Rounding,
     add_tile,
+    build_rounding,
     clear_totals,
     flush_totals,
     get_column_bits,
@@ -282,12 +283,16 @@ def _accumulate_expert(
     column_origin: int,
     limit: np.float32,
     block_limit: float,
+    max_multiplier: np.float32,
+    clamped_counts: Int64Array,
 ) -> int:
     expert, entries, first_column, stop_column = get_item(items, all_entries, item)
     if not len(entries):
         return 0
-    arrays = simd.get_address(multipliers), simd.get_address(block_keys)
-    rounding = Rounding(arrays[0], factor, arrays[1], row_origin, column_origin, limit, block_limit)
+    limits = limit, block_limit, max_multiplier
+    rounding = build_rounding(
+        multipliers, factor, block_keys, (row_origin, column_origin), limits, clamped_counts
+    )
     origin = expert * width - first_row
     stop_row = min(origin + width, len(accumulator))
     clear_totals(scratch + _TOTALS)
@@ -311,4 +316,4 @@ def _accumulate_expert(
                 ]
                 _add_group(group, sums, band, rounding, tile_locks * (share[1] > 1))
         start += len(group.entries)
-    return flush_totals(scratch + _TOTALS, simd.get_address(checksum), block_limit)
+    return flush_totals(scratch + _TOTALS, simd.get_address(checksum), rounding)

@@ -18,6 +18,7 @@ from soapstone.kernels.int8.rounding import (
     TOTALS_BYTES,
     Rounding,
     add_tile,
+    build_rounding,
     clear_totals,
     flush_totals,
     get_column_bits,
@@ -345,8 +346,7 @@ def _run_unit(
     _multiply_strip(
         product, steps, unit, stride, scratch, stacks, has_output, work.tile_locks, True
     )
-    limit = product.rounding.block_limit
-    return flush_totals(scratch + _TOTALS, product.checksum_address, limit), state
+    return flush_totals(scratch + _TOTALS, product.checksum_address, product.rounding), state
 
 
 _run_queues = define_driver(_run_unit)
@@ -374,6 +374,8 @@ def multiply_quantized(
     first_column: int,
     limit: np.float32,
     block_limit: float,
+    max_multiplier: np.float32,
+    clamped_counts: Int64Array,
     steps: Int64Matrix,
     groups: Int64Matrix,
     group_words: int,
@@ -389,7 +391,7 @@ def multiply_quantized(
     Row i of the output also adds the row `addend_table[ADDEND_ROW, i]` of `addends`, after the step
     `addend_table[ADDEND_STEP, i]`. `block_indices` has the token block of each step.
     """
-    arrays = simd.get_address(multipliers), simd.get_address(block_keys)
+    limits = limit, block_limit, max_multiplier
     product = _Product(
         simd.get_address(output),
         output.strides[0],
@@ -401,7 +403,9 @@ def multiply_quantized(
         addends,
         addend_table,
         len(multipliers) > 0,
-        Rounding(arrays[0], factor, arrays[1], first_row, first_column, limit, block_limit),
+        build_rounding(
+            multipliers, factor, block_keys, (first_row, first_column), limits, clamped_counts
+        ),
         block_indices,
         simd.get_address(checksum),
         output_checksums,

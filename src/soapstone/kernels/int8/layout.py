@@ -21,6 +21,9 @@ ROTATION_SIZE = 64
 HEADER_BYTES = 8
 """The bytes that a block has for each free index, besides its terms."""
 
+EXPONENT_COUNT = 256
+"""The values of a float32's exponent field."""
+
 # Columns of the block table. A block starts at OFFSET times the padded free count.
 START, LENGTH, OFFSET = range(3)
 
@@ -56,6 +59,9 @@ class GradientRounding(NamedTuple):
     `limit` and rounded. The dither depends on the block's entry of `block_keys` and on the
     element's indices in its parameter, in which the accumulator starts at `first_row` and
     `first_column`. Headroom masks are those of the unscaled values, for `block_limit`.
+
+    No value's multiplier exceeds `max_multiplier`. A value that is clamped adds 1 to the entry of
+    `clamped_counts` at the exponent field of its unscaled float32.
     """
 
     multipliers: NDArray[np.float32]
@@ -65,6 +71,8 @@ class GradientRounding(NamedTuple):
     first_column: int
     limit: int
     block_limit: float
+    max_multiplier: float = float("inf")
+    clamped_counts: NDArray[np.int64] = np.zeros(EXPONENT_COUNT, np.int64)
 
 
 def get_padded_free_count(free_count: int) -> int:

@@ -16,6 +16,7 @@ from soapstone.kernels.fused_checksums import NO_CHECKSUMS, claim_checksums
 from soapstone.kernels.int8 import layout
 from soapstone.kernels.int8.kernel import ADDEND_ROW, ADDEND_STEP, multiply_quantized
 from soapstone.kernels.int8.layout import MAX_BLOCK_LENGTH, GradientRounding, Quantized, Side
+from soapstone.kernels.int8.outer_products import accumulate_outer_products
 from soapstone.kernels.int8.quantize import NO_EXCLUSIONS, WHOLE_ROW, quantize
 from soapstone.kernels.int8.token_rows import (
     accumulate_token_rows,
@@ -199,19 +200,28 @@ def accumulate_int8(
     *,
     block_length: int = MAX_BLOCK_LENGTH,
     targets: NDArray[Any] | None = None,
+    wide_rows: Int64Array | None = None,
 ) -> int:
     """Add `left[block].T @ right[block]` for each row block; return the headroom mask.
 
     The entries `left[i, targets[i]]` that exist are added by `accumulate_token_rows` instead, as a
-    second term of each block.
+    second term of each block. Or the increasing `wide_rows` are, by `accumulate_outer_products`.
     """
     shape = left.shape[1], right.shape[1]
     products.check_output(accumulator, np.int32, shape)
     products.check_boundaries(block_boundaries, len(left), len(right))
     rounding_arguments = get_rounding_arguments(rounding, accumulator, block_boundaries)
     mask = 0
-    exclusions = NO_EXCLUSIONS
-    if targets is not None:
+    exclusions = right_exclusions = NO_EXCLUSIONS
+    if wide_rows is not None and len(wide_rows):
+        if targets is not None:
+            raise ValueError("targets exclude wide_rows")
+        exclusions = right_exclusions = np.full(len(left), -1, np.int64)
+        exclusions[wide_rows] = WHOLE_ROW
+        mask = accumulate_outer_products(
+            accumulator, left, right, wide_rows, block_boundaries, rounding
+        )
+    elif targets is not None:
         exclusions = _restrict_targets(targets, shape[0])
         mask = accumulate_token_rows(
             accumulator, right, exclusions, block_boundaries, rounding, left
@@ -227,7 +237,7 @@ def accumulate_int8(
         boundaries = block_boundaries[first : last + 1] - start
         order = products.schedule_blocks(boundaries, Precision.INT8, block_length)
         *operands, _ = _allocate_operands(shape, boundaries, block_length, 0)
-        quantize(operands[1], _get_rows(right, start, stop), 0)
+        quantize(operands[1], _get_rows(right, start, stop), 0, right_exclusions[start:stop])
         quantize(operands[0], _get_rows(left, start, stop), 0, exclusions[start:stop])
         arguments = (
             accumulator.view(np.float32),

@@ -25,7 +25,7 @@ from soapstone.kernels.simd.tile import TILE_COLUMNS
 from soapstone.kernels.threadpool.pool import kernel
 
 WHOLE_ROW = -2
-"""The entry of `exclusions` for a row of a left operand that counts as zero."""
+"""The entry of `exclusions` for a row of the source that counts as zero."""
 
 NO_EXCLUSIONS = np.empty(0, np.int64)
 
@@ -149,6 +149,7 @@ def _exclude_entries(
     """Return the address and the stride of a rectangle of `source` without its excluded entries."""
     has_exclusion = False
     for row in range(rows.start, min(rows.stop, len(exclusions))):
+        has_exclusion |= exclusions[row] == WHOLE_ROW
         has_exclusion |= (columns.start <= exclusions[row]) & (exclusions[row] < columns.stop)
     value_bytes = source.strides[1]
     address = simd.get_row_address(source, rows.start) + columns.start * value_bytes
@@ -159,7 +160,9 @@ def _exclude_entries(
         target = copy + index * stride
         excluded = exclusions[rows.start + index]
         _copy_bytes(target, address + index * source.strides[0], len(columns) * value_bytes)
-        if columns.start <= excluded < columns.stop:
+        if excluded == WHOLE_ROW:
+            _clear_value(target, len(columns) * value_bytes)
+        elif columns.start <= excluded < columns.stop:
             _clear_value(target + (excluded - columns.start) * value_bytes, value_bytes)
     return copy, stride
 
@@ -226,8 +229,8 @@ def quantize(
 ) -> None:
     """Write `source`, whose axis `sum_axis` is summed, to `target`.
 
-    For a left operand, `exclusions` may give a column of each row of `source` that counts as zero,
-    -1 for none, or with `sum_axis` 1 `WHOLE_ROW`.
+    For a left operand, or with `sum_axis` 0, `exclusions` may give a column of each row of `source`
+    that counts as zero, -1 for none, or `WHOLE_ROW`.
     """
     table = layout.get_block_table(target.boundaries, target.block_length)
     expected_shape = int(target.boundaries[-1]), target.free_count

@@ -11,6 +11,7 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
+from soapstone.kernels.int8.layout import EXPONENT_COUNT
 from soapstone.kernels.jit.compiler import inline_function, unspecialized_function
 from soapstone.kernels.matmul.packing import PANEL_ROW_BYTES, StridedRows
 from soapstone.kernels.random import generate_bits
@@ -21,8 +22,9 @@ from soapstone.kernels.simd.tile import TILE_ROWS, TILE_VECTORS, store_tile
 MAX_TERM = 2**24
 """The largest limit that has an effect. It is exact in float32, and a tile's sum fits int32."""
 
-TOTALS_BYTES = 192
-"""The peaks and the sums of added values. For `add_tile`, space for a tile follows them."""
+_COUNTS_OFFSET = 192
+TOTALS_BYTES = _COUNTS_OFFSET + 8 * EXPONENT_COUNT
+"""The peaks, the sums and the clamped counts of added values. For `add_tile`, a tile follows."""
 
 _ONE_BITS = 0x3F800000
 _INFINITY_BITS = 0x7F800000
@@ -38,6 +40,26 @@ class Rounding(NamedTuple):
     first_column: int
     limit: np.float32
     block_limit: float
+    max_multiplier: np.float32
+    clamped_counts: int
+
+
+@inline_function
+def build_rounding(
+    multipliers: Any, factor: Any, block_keys: Any, origin: Any, limits: Any, clamped_counts: Any
+) -> Rounding:
+    """Return a kernel's arguments as a `Rounding`. `origin` and `limits` are tuples of fields."""
+    return Rounding(
+        simd.get_address(multipliers),
+        factor,
+        simd.get_address(block_keys),
+        origin[0],
+        origin[1],
+        limits[0],
+        limits[1],
+        limits[2],
+        simd.get_address(clamped_counts),
+    )
 
 
 @inline_function
@@ -60,16 +82,28 @@ def _add_dither(values: Any, multiplier: Any, bits: Any) -> Any:
 
 
 @inline_function
-def add_vector(
-    address: int, count: int, values: Any, multiplier: Any, bits: Any, limit: Any
+def _count_clamped(totals: int, exponents: Any) -> None:
+    """Count the nonzero lanes of `exponents`."""
+    for lane in range(LANE_COUNT):
+        address = totals + _COUNTS_OFFSET + 8 * np.int64(exponents[lane])
+        simd.store(address, simd.load_scalar(np.int64, address) + (exponents[lane] > 0))
+
+
+@inline_function
+def _add_vector(
+    address: int, count: int, values: Any, multiplier: Any, bits: Any, limit: Any, totals: int
 ) -> Any:
     """Add the first `count` rounded `values` to the int32s at `address`; return those integers.
 
     `bits` is the XOR of the row's and the columns' bits. A value that is not finite adds zero.
+    The other lanes of `values` must be zero.
     """
     scaled = _add_dither(values, multiplier, bits)
+    magnitudes = simd.bitcast(np.int32, abs(values))
+    if simd.any_lane(abs(scaled) > limit):
+        _count_clamped(totals, simd.select(abs(scaled) > limit, magnitudes >> 23, 0))
     integers = simd.convert(np.int32, simd.maximum(simd.minimum(scaled, limit), -limit))
-    integers = simd.select(simd.bitcast(np.int32, abs(values)) < _INFINITY_BITS, integers, 0)
+    integers = simd.select(magnitudes < _INFINITY_BITS, integers, 0)
     if count >= LANE_COUNT:
         simd.store(address, simd.load(np.int32, address) + integers)
         return integers
@@ -81,26 +115,48 @@ def add_vector(
 def clear_totals(totals: int) -> None:
     """Initialize the `TOTALS_BYTES` at `totals`."""
     simd.store(totals, simd.broadcast(np.int32, 0))
-    simd.store(totals + 64, simd.broadcast(np.int64, 0))
+    for offset in range(64, TOTALS_BYTES, 8 * LANE_COUNT):
+        simd.store(totals + offset, simd.broadcast(np.int64, 0))
 
 
 @inline_function
-def update_totals(totals: int, peaks: Any, lane_sums: Any) -> None:
+def _update_totals(totals: int, peaks: Any, lane_sums: Any) -> None:
     """Add the result of `update_peaks`, and a vector of added integers, to `totals`."""
     simd.store(totals, simd.maximum(simd.load(np.int32, totals), peaks))
     simd.store(totals + 64, simd.load(np.int64, totals + 64) + simd.convert(np.int64, lane_sums))
 
 
 @inline_function
-def flush_totals(totals: int, checksum_address: int, block_limit: float) -> int:
-    """Add the sum of `totals` to the accumulator's checksum, and return the headroom mask."""
+def flush_totals(totals: int, checksum_address: int, rounding: Rounding) -> int:
+    """Add `totals` to the accumulator's checksum and the counts, and return the headroom mask."""
+    for offset in range(0, 8 * EXPONENT_COUNT, 8):
+        count = simd.load_scalar(np.int64, totals + _COUNTS_OFFSET + offset)
+        if count > 0:
+            system.atomic_add(rounding.clamped_counts + offset, count)
     system.atomic_add(checksum_address, simd.sum_lanes(simd.load(np.int64, totals + 64)))
-    return compute_headroom_mask(simd.load(np.int32, totals), block_limit)
+    return compute_headroom_mask(simd.load(np.int32, totals), rounding.block_limit)
 
 
 @inline_function
 def _load_multiplier(rounding: Rounding, row: int) -> Any:
-    return simd.load_scalar(np.float32, rounding.multipliers + 4 * row) * rounding.factor
+    multiplier = simd.load_scalar(np.float32, rounding.multipliers + 4 * row) * rounding.factor
+    return min(multiplier, rounding.max_multiplier)
+
+
+@inline_function
+def add_row(
+    accumulator: Any, row: int, columns: range, sums: int, key: int, rounding: Rounding, totals: int
+) -> None:
+    """Round the float32 vectors at `sums` with the dither of `key`, and add them to `columns`."""
+    row_bits = get_row_bits(key, rounding.first_row + row)[0]
+    multiplier = _load_multiplier(rounding, row)
+    for column in range(columns.start, columns.stop, LANE_COUNT):
+        values = simd.load(np.float32, sums + 4 * (column - columns.start))
+        bits = get_column_bits(key, rounding.first_column + column) ^ row_bits
+        address = simd.get_row_address(accumulator, row) + 4 * column
+        count = columns.stop - column
+        integers = _add_vector(address, count, values, multiplier, bits, rounding.limit, totals)
+        _update_totals(totals, update_peaks(simd.broadcast(np.int32, 0), values), integers)
 
 
 @inline_function
@@ -123,11 +179,11 @@ def _add_stored_tile(
             address = output.address + index * output.stride + 4 * column
             count = (output.row_bytes >> 2) - column
             element_bits = _load_bits(bits, index, column)
-            lane_sums += add_vector(
-                address, count, values, multiplier, element_bits, rounding.limit
+            lane_sums += _add_vector(
+                address, count, values, multiplier, element_bits, rounding.limit, totals
             )
             peaks = update_peaks(peaks, values)
-    update_totals(totals, peaks, lane_sums)
+    _update_totals(totals, peaks, lane_sums)
 
 
 @inline_function
@@ -168,7 +224,7 @@ def add_tile(
                     address = output.address + index * output.stride + 64 * vector
                     simd.store(address, simd.load(np.int32, address) + integers)
                     lane_sums += integers
-            update_totals(totals, peaks, lane_sums)
+            _update_totals(totals, peaks, lane_sums)
             return
     store_tile(totals + TOTALS_BYTES, PANEL_ROW_BYTES, tile)
     _add_stored_tile(output, totals + TOTALS_BYTES, rounding, row, bits, totals)

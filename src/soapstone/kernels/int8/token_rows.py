@@ -7,7 +7,6 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import get_accumulator_checksum
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.headroom import update_peaks
 from soapstone.kernels.int8 import rounding as dither
 from soapstone.kernels.int8.blocks import load_rounded
 from soapstone.kernels.int8.layout import GradientRounding
@@ -29,7 +28,7 @@ from soapstone.kernels.rowwise.rows import (
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 
 _NO_FACTORS = np.empty((0, 0), np.float32)
-_SUMS_OFFSET = 256
+_SUMS_OFFSET = dither.TOTALS_BYTES
 _CHUNK_COLUMNS = 8192
 """The columns of a row whose sums scratch memory holds at once."""
 
@@ -125,7 +124,13 @@ def _accumulate_rows(
     first_column: int,
     limit: np.float32,
     block_limit: float,
+    max_multiplier: np.float32,
+    clamped_counts: Int64Array,
 ) -> int:
+    limits = limit, block_limit, max_multiplier
+    rounding = dither.build_rounding(
+        multipliers, factor, block_keys, (first_row, first_column), limits, clamped_counts
+    )
     sources = (rows, factors)
     sums = scratch + _SUMS_OFFSET
     width = accumulator.shape[1]
@@ -138,22 +143,12 @@ def _accumulate_rows(
                 continue
             if _find_token(indices, row, boundaries[block], token) < token:
                 continue
-            row_bits = dither.get_row_bits(key, first_row + row)[0]
-            multiplier = multipliers[row] * factor
             for start in range(0, width, _CHUNK_COLUMNS):
                 columns = range(start, min(start + _CHUNK_COLUMNS, width))
                 tokens = range(token, boundaries[block + 1])
                 _sum_token_rows(sums, sources, indices, tokens, columns)
-                for column in range(start, columns.stop, LANE_COUNT):
-                    values = simd.load(np.float32, sums + 4 * (column - start))
-                    bits = dither.get_column_bits(key, first_column + column) ^ row_bits
-                    address = simd.get_row_address(accumulator, row) + 4 * column
-                    integers = dither.add_vector(
-                        address, width - column, values, multiplier, bits, limit
-                    )
-                    peaks = update_peaks(simd.broadcast(np.int32, 0), values)
-                    dither.update_totals(scratch, peaks, integers)
-    return dither.flush_totals(scratch, simd.get_address(checksum), block_limit)
+                dither.add_row(accumulator, row, columns, sums, key, rounding, scratch)
+    return dither.flush_totals(scratch, simd.get_address(checksum), rounding)
 
 
 def get_rounding_arguments(

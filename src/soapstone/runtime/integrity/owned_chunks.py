@@ -114,7 +114,8 @@ class OwnedChunkCheck(IntegrityCheck):
                 numbers.append(number)
                 integers: Any = accumulator.reshape(-1)
                 if number in self._multipliers:
-                    integers = adamw.GridSums(integers, self._multipliers[number], scale.grid_bits)
+                    shift = scale.get_shift(self._chunks[number].parameter)
+                    integers = adamw.GridSums(integers, self._multipliers[number], shift)
                 arrays = integers, checksums[self._rows[number]]
                 if scale.keeps_gradient(self._chunks[number].parameter):
                     kept[number] = arrays

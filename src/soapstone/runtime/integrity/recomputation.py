@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.failpoints import has_failpoint, reach_failpoint
+from soapstone.graph.batch import PassContext
 from soapstone.graph.encoding import decode_values
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Operator, Pass
@@ -64,7 +65,7 @@ class _Recomputation:
         has_all_rows = len(part.shard.tokens) == rows.stop - rows.start
         self._has_all_terms = has_all_rows and part.work.term_count == call.compute.work.term_count
         cut_batch = batch.cut_blocks(part.shard.tokens)
-        self._context = dataclasses.replace(call.context, batch=cut_batch, totals={}, prepared={})
+        self._context = dataclasses.replace(_detach_context(call), batch=cut_batch, prepared={})
         self._originals = select_arrays(call.get_arrays(), call.compute.work, part.work, batch)
         self._copies = self._copy_arrays(self._originals, scratch.allocate_like)
         self._joint_slices = [_bind_joint_slice(item, part) for item in call.joint_calls]
@@ -211,6 +212,12 @@ class RecomputationCheck(IntegrityCheck):
         return parts
 
 
+def _detach_context(call: PassCall) -> PassContext:
+    """Return the context of `call`, without the sums that the step reads."""
+    grid = call.context.grid and call.context.grid._replace(clamped_counts=None)
+    return dataclasses.replace(call.context, totals={}, grid=grid)
+
+
 def _bind_joint_slice(call: PassCall, part: PassSlice) -> Callable[..., None]:
     """Return a function that adds `part`, with all rows of `call`, to given accumulators."""
     batch = call.context.batch
@@ -218,7 +225,7 @@ def _bind_joint_slice(call: PassCall, part: PassSlice) -> Callable[..., None]:
     same = find_same_pass(part, part.shard._replace(tokens=range(rows.start, rows.stop)))
     assert same is not None
     reads = select_arrays(call.get_arrays(), call.compute.work, same.work, batch).reads
-    return partial(same.work.run, dataclasses.replace(call.context, totals={}), *reads)
+    return partial(same.work.run, _detach_context(call), *reads)
 
 
 def _is_same_result(first: NDArray[Any], second: NDArray[Any]) -> bool:
