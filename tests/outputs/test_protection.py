@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from transformers import AutoConfig
 from typer.testing import CliRunner
 
 from soapstone.cli.main import app
@@ -80,6 +81,26 @@ def test_an_export_does_not_replace_its_initial_weights(is_full_state):
     with pytest.raises(InputError, match=r"\(model\.init_from\)"):
         check_export_directory(Path("link/model"), job, is_full_state)
     check_export_directory(Path("project/model/tuned"), job, is_full_state)
+
+
+@pytest.mark.parametrize("is_full_state", [False, True])
+def test_an_export_does_not_replace_a_model_that_transformers_saved(is_full_state):
+    job = resolve_job(Path("job.toml"))
+    path = Path("project/model")
+    check_export_directory(path, job, is_full_state)
+    AutoConfig.from_pretrained(path).save_pretrained(path)
+    with pytest.raises(InputError, match="not an earlier export"):
+        check_export_directory(path, job, is_full_state)
+
+
+def test_reference_does_not_replace_the_results_of_a_cluster_for_another_job(tmp_path):
+    arguments = ["reference", "job.toml", "--output", "run", "--threads", "1", "--set"]
+    assert CliRunner().invoke(app, [*arguments, "steps=1"]).exception is None
+    Path("run/summary.json").write_text("{}")
+    before = read_tree(tmp_path)
+    error = CliRunner().invoke(app, [*arguments, "steps=2"]).exception
+    assert isinstance(error, InputError) and "results of another job: steps" in str(error), error
+    assert read_tree(tmp_path) == before
 
 
 def test_a_given_plan_in_the_output_directory_is_kept():

@@ -1,11 +1,11 @@
 """`soapstone export`: the weights or the full state of one committed step."""
 
 from contextlib import ExitStack
-from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
+from msgspec.structs import replace
 
 from soapstone.cli import options
 from soapstone.cli.connection import is_train_directory, open_job
@@ -43,9 +43,9 @@ def run_export(
         raise InputError(f"--dtype {dtype}: --full-state is exact, so it is always float32")
     with ExitStack() as stack:
         client, job_id = stack.enter_context(open_job(reference, address, ca_file))
-        if tokenizer is not None:
-            client.modify_job(job_id, partial(replace_tokenizer, source=tokenizer))
         pinned = stack.enter_context(PinnedStep(client, job_id, step, Path(reference)))
+        if tokenizer is not None:
+            pinned.job = replace_tokenizer(pinned.job, tokenizer)
         if is_train_directory(reference):  # Its cluster has no verdicts on the job's ancestors.
             origin_options = OriginOptions(None, None, address, ca_file)
             try:
@@ -58,4 +58,7 @@ def run_export(
             pinned.write_backup(output)
         else:
             pinned.write_model(output, dtype)
+        if tokenizer is not None:  # Only now, so that a refused export changes nothing.
+            model = pinned.job.model
+            client.modify_job(job_id, lambda old: replace(old, job=replace(old.job, model=model)))
     print(f"exported step {pinned.step} to {output}")

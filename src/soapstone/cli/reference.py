@@ -179,6 +179,20 @@ def _publish_results(
     shutil.rmtree(replaced_path, ignore_errors=True)
 
 
+def _check_cluster_results(directory: OutputDirectory, job: Job) -> None:
+    """Refuse a `directory` with the results that a cluster computed for another job."""
+    from soapstone.jobs.compare import format_changes, list_changes
+
+    previous = directory.read_job()
+    if previous is None or not (directory.has_steps() and directory.summary_path.exists()):
+        return
+    if changes := list_changes(previous, job):
+        raise InputError(
+            f"--output {directory.path} holds a cluster's results of another job: "
+            f"{format_changes(changes)}; choose another one"
+        )
+
+
 def _train_and_export(
     job: Job,
     job_path: Path,
@@ -203,6 +217,7 @@ def _train_and_export(
         raise InputError(f"--output {output} holds the state of a cluster; choose another one")
     if directory.has_steps() and directory.read_job() is None:
         raise InputError(f"--output {output} holds a steps.jsonl of unknown origin; choose another")
+    _check_cluster_results(directory, job)
     check_output_directory(directory, job, {"JOB": job_path})
     # The source may change during training. A resumed job may have lost it long ago.
     is_required = bool(job.model.attachments) and job.initial_state is None

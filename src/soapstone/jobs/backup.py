@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -68,6 +69,8 @@ class Manifest(msgspec.Struct, frozen=True):
     optimizer_scalars: OptimizerScalars = OptimizerScalars()
     # The job's `tokenizer_config.json`, if that of the directory states a longer context.
     tokenizer_settings: bytes | None = None
+    # The result of `_compute_checksum`. Earlier releases wrote none.
+    checksum: str | None = None
 
 
 class Backup(NamedTuple):
@@ -110,10 +113,15 @@ def stage_backup(
         for relative_path in PART_DIRECTORIES.values():
             (staging / relative_path).mkdir(exist_ok=True)
         yield staging
-        write_json(
-            staging / MANIFEST_NAME,
-            replace(manifest, job=redact_job(job), tokenizer_settings=settings),
-        )
+        manifest = replace(manifest, job=redact_job(job), tokenizer_settings=settings)
+        checksum = _compute_checksum(msgspec.json.encode(manifest))
+        write_json(staging / MANIFEST_NAME, replace(manifest, checksum=checksum))
+
+
+def _compute_checksum(text: bytes | str) -> str:
+    """Return a hash of a manifest's JSON values, except the writers, which a node can add later."""
+    fields = msgspec.json.decode(text) | {"checksum": None, "writer_nodes": None}
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields, order="sorted"))
 
 
 def _check_backup_target(job: Job, directory: Path) -> None:
@@ -164,12 +172,19 @@ def read_manifest(directory: str) -> Manifest:
     """Return the manifest of the backup at the absolute path or URL `directory`."""
     try:
         text = read_json_text(join_url(directory, MANIFEST_NAME))
-        return msgspec.json.decode(text, type=Manifest)
+        manifest = msgspec.json.decode(text, type=Manifest)
+        checksum = manifest.checksum and _compute_checksum(text)
     except (InputError, ValueError, RecursionError) as error:
         raise InputError(
             f"{directory} is neither a directory of `train` nor a complete `export --full-state`: "
             f"{MANIFEST_NAME}: {error}"
         ) from None
+    if checksum != manifest.checksum:
+        raise InputError(
+            f"{join_url(directory, MANIFEST_NAME)} has changed since it was written: its checksum "
+            f"is {checksum}, expected {manifest.checksum}; use another backup"
+        )
+    return manifest
 
 
 def _freeze_part(job: Job, directory: str) -> tuple[InputFile, ...]:

@@ -36,9 +36,8 @@ from soapstone.models.config import (
 from soapstone.models.config_checks import check_new_config, warn_of_unused_window
 from soapstone.models.export import has_same_exported_config, is_exported_text
 from soapstone.models.overrides import override_model, remove_unset_overrides
-from soapstone.protocol.api import Specification
 from soapstone.spec.errors import InputError, warn_user
-from soapstone.spec.job import Model
+from soapstone.spec.job import Job, Model
 from soapstone.spec.job_file import JobFile
 
 _ATTENTION_KEY = "_attn_implementation"
@@ -114,15 +113,14 @@ def _read_model(
     return model
 
 
-def replace_tokenizer(specification: Specification, source: str) -> Specification:
-    """Return `specification` with the tokenizer `source`, which exports then have."""
-    job = specification.job
+def replace_tokenizer(job: Job, source: str) -> Job:
+    """Return `job` with the tokenizer `source`, which exports then have."""
     sources = get_sources(job.model) | locate_sources(None, None, source)
     model = replace(job.model, sources=sources)
     model = attach_tokenizer(model, *find_tokenizer(model))
     if not job.model.sources:  # Metadata version 1 is recognized by its lack of sources.
         model = replace(model, sources={})
-    return replace(specification, job=replace(job, model=model))
+    return replace(job, model=model)
 
 
 def get_sources(model: Model) -> dict[str, str]:

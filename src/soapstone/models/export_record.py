@@ -14,7 +14,7 @@ from soapstone.data.tokenizer_files import (
     TEMPLATE_DIRECTORY,
     TOKENIZER_FILES,
 )
-from soapstone.models.export_layout import FILE_RECORD_NAME, GENERATION_CONFIG_NAME
+from soapstone.models.export_layout import FILE_RECORD_NAME, GENERATION_CONFIG_NAME, has_weights
 from soapstone.spec.errors import InputError
 
 _ATTRIBUTE_NAME = "user.soapstone.files"
@@ -59,6 +59,24 @@ def check_optional_files(directory: Path, replacement: Path | None = None) -> No
                 f"{directory / min(deleted_names)} would be deleted, and nothing shows that an "
                 "export wrote it; remove it, or choose another directory"
             )
+
+
+def check_exported_config(directory: Path) -> None:
+    """Refuse a `directory` with a model that another program has saved.
+
+    Every release states the type under both of its names, and Transformers under only one. The
+    record cannot decide this, because it survives a model that is saved over an export.
+    """
+    path = directory / CONFIG_NAME
+    if not (has_weights(directory) and path.is_file()):
+        return
+    with suppress(ValueError, RecursionError, AttributeError):
+        if json.loads(path.read_bytes()).keys() >= {"dtype", "torch_dtype"}:
+            return
+    raise InputError(
+        f"{directory} holds a model that is not an earlier export, and would be overwritten; "
+        "remove it, or choose another directory"
+    )
 
 
 def _read_file_record(directory: Path) -> set[str] | None:

@@ -19,7 +19,7 @@ from soapstone.models.export_layout import (
     has_weights,
     is_export_name,
 )
-from soapstone.models.export_record import check_optional_files
+from soapstone.models.export_record import check_exported_config, check_optional_files
 from soapstone.models.publishing import complete_interrupted_export
 from soapstone.outputs.directory import OutputDirectory, check_replaceable
 from soapstone.outputs.summary import Summary
@@ -105,6 +105,7 @@ def check_export_directory(path: Path, job: Job, is_full_state: bool) -> None:
     for key, input_path in _iterate_inputs(job, {}) if directory.is_dir() else ():
         if any(_is_exported(p, directory, is_full_state) for p in _list_locations(input_path)):
             raise _build_refusal("--output", path, key, input_path)
+    check_exported_config(directory)
 
 
 def check_initial_weights(path: Path, job_id: str, job: Job) -> None:
@@ -151,6 +152,7 @@ def check_output_directory(directory: OutputDirectory, job: Job, arguments: Name
                 f"{directory.model_path} holds a model that is not an earlier output, and would be "
                 "overwritten; choose another directory"
             )
+        check_exported_config(model_path)
         check_optional_files(model_path)
         check_replaceable(directory.plan_path, Plan)
         if has_results:
