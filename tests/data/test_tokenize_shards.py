@@ -121,3 +121,34 @@ def test_only_a_directory_of_shards_is_replaced():
         write_shards()
     with pytest.raises(InputError, match="needs a directory"):
         write_shards("a.bin")
+
+
+def test_an_error_before_publishing_costs_no_finished_work():
+    def add_file(*_):
+        Path("out").mkdir(exist_ok=True)
+        Path("out/README.md").touch()
+
+    with pytest.raises(InputError, match=r"holds README\.md"):
+        write_shards(report_progress=add_file)
+    Path("out/README.md").unlink()
+    result = write_shards()
+    assert result.resumed_token_count == result.token_count
+    write_shards("expected/")
+    assert read_relative_tree(Path("out")) == read_relative_tree(Path("expected"))
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_changed_input_costs_only_the_work_from_about_its_start(is_running):
+    def change_last_input(done_bytes, _):
+        if done_bytes > first_bytes and Path("in/d.txt").read_text() != "other":
+            Path("in/d.txt").write_text("other")
+            if not is_running:
+                raise InputError("changed")
+
+    first_bytes = sum(path.stat().st_size for path in Path("in").iterdir())
+    Path("in/d.txt").write_text(LONG_TEXT * 4)
+    with pytest.raises(InputError, match="changed"):
+        write_shards(report_progress=change_last_input)
+    assert write_shards().resumed_token_count > 2000
+    write_shards("expected/")
+    assert read_relative_tree(Path("out")) == read_relative_tree(Path("expected"))

@@ -12,6 +12,7 @@ from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Invocation
+from soapstone.spec.redaction import redact_job
 from tests.support.commands import write_job_file
 from tests.support.recipes import SOURCES, write_recipe
 
@@ -143,3 +144,45 @@ def test_the_decay_follows_a_new_warmup(tmp_path):
     new_job = resolve_job(path, ["optimizer.warmup_steps=5", "steps=30"])
     for step in range(1, 31):
         assert get_learning_rate(job, 10 + step) == get_learning_rate(new_job, step)
+
+
+def test_what_a_program_has_changed_is_kept_until_the_file_changes(tmp_path):
+    path = write_job_file(tmp_path, steps=9, checkpoint={"keep_every": 2})
+    job = resolve_job(path, ["resources.priority=2"])
+    resources = replace(job.resources, priority=3, time_limit_seconds=60.0)
+    checkpoint = replace(job.checkpoint, keep_every=None, keep_steps=(8,))
+    origin = replace(job, skip_steps=(7,), resources=resources, checkpoint=checkpoint)
+    for step in (2, 3):
+        origin = resolve_job(path, origin=(origin, step))
+        assert (origin.skip_steps, origin.resources, origin.checkpoint) == (
+            (7,),
+            resources,
+            checkpoint,
+        )
+        assert resolve_job(path, previous=origin) == origin
+    write_job_file(tmp_path, steps=9, checkpoint={"keep_every": 4})
+    job = resolve_job(path, ["training.skip_steps=[8]"], origin=(origin, 4))
+    assert (job.skip_steps, job.checkpoint.keep_every) == ((8,), 4)
+
+
+def test_an_override_whose_credentials_are_not_stored_must_be_repeated(tmp_path):
+    path = write_job_file(tmp_path, steps=9)
+    setting = "checkpoint.backup_url=s3://user:secret@bucket/backups"
+    origin = redact_job(resolve_job(path, [setting])), 2
+    with pytest.raises(InputError, match=r"--set checkpoint\.backup_url, with a URL"):
+        resolve_job(path, origin=origin)
+    assert "secret" in resolve_job(path, [setting], origin=origin).checkpoint.backup_url
+
+
+def test_an_update_gives_unchanged_files_another_location(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    path = write_job_file(tmp_path, steps=9)
+    job = resolve_job(path)
+    moved = (tmp_path / "tokens.bin").rename(tmp_path / "moved.bin")
+    updated = update_settings(job, ["data.paths=mov*.bin"])
+    assert [item.file.url for item in updated.data.files] == [str(moved)]
+    assert compute_job_fingerprint(updated) == compute_job_fingerprint(job)
+    assert resolve_job(path, origin=(updated, 2)).data.files == updated.data.files
+    (tmp_path / "other.bin").write_bytes(moved.read_bytes()[2:])
+    with pytest.raises(InputError, match="other files than the job's"):
+        update_settings(job, ["data.paths=other.bin"])

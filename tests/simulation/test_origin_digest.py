@@ -22,3 +22,20 @@ def test_a_submission_may_copy_the_origin_digest_of_its_parent_but_name_no_other
     with pytest.raises(InputError, match="has other weights"):
         world.submit_job(replace(job, origin_digest="other"), "third", origin)
     assert world.wait_for_status(world.submit_job(job, "third", origin), "finished").step == 26
+
+
+@pytest.mark.parametrize("is_trained_again", [False, True])
+def test_a_job_without_an_origin_digest_starts_only_from_an_earlier_step(is_trained_again):
+    world = World(seed=1, node_count=3)
+    parent_id = train_parent(world, wrong_steps=())
+    job_id = world.submit_job(build_child(20), "child", Origin(parent_id, 20))
+
+    def forget_digest(machine):
+        """An earlier release recorded none. A restore may have made the parent repeat the step."""
+        submitted_at = 0.0 if is_trained_again else machine.record.submitted_at
+        machine.writer.update(origin_digest=None, submitted_at=submitted_at)
+
+    world.run_command(forget_digest, job_id)
+    status = world.wait_for_status(job_id, "failed" if is_trained_again else "finished")
+    assert status.step == (20 if is_trained_again else 23)
+    assert ("trained again" in (status.reason or "")) == is_trained_again

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +14,7 @@ from soapstone.client.arguments import check_token
 from soapstone.outputs.directory import DirectoryLockedError, OutputDirectory
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, warn_user
+from soapstone.spec.job import JOB_ID_PATTERN
 
 TOKEN_VARIABLE = "SOAPSTONE_TOKEN"
 # How long to wait for a locked directory whose cluster does not answer, as during its start.
@@ -50,6 +52,21 @@ def is_train_directory(reference: str) -> bool:
     with contextlib.suppress(PermissionError):
         return directory.job_path.is_file() and directory.state_path.is_dir()
     return False
+
+
+def is_job_id(reference: str, address: str | None, ca_file: Path | None) -> bool:
+    """Return whether `reference` is a job id, which shadows a directory of the same name."""
+    if not reference.startswith(JOB_ID_PREFIX) or os.sep in reference:
+        return False
+    if not Path(reference).exists():
+        return True
+    if not address or not re.fullmatch(JOB_ID_PATTERN, reference) or is_train_directory(reference):
+        return False
+    statuses = create_client(address, ca_file).list_jobs(limit=None)
+    if all(status.job_id != reference for status in statuses):
+        return False
+    warn_user(f"{reference} is the job; ./{reference} would be the directory")
+    return True
 
 
 @contextlib.contextmanager

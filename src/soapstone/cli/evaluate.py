@@ -1,7 +1,6 @@
 """`soapstone eval`: the loss and perplexity of a job's step or of a model, without training."""
 
 import math
-import os
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -12,8 +11,8 @@ import typer
 
 from soapstone.cgroups import count_usable_cpus
 from soapstone.cli import options
-from soapstone.cli.connection import is_train_directory, open_job
-from soapstone.protocol.identity import JOB_ID_PREFIX
+from soapstone.cli.connection import is_job_id, is_train_directory, open_job
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError
 
 _MAX_EXPONENT = 709
@@ -88,13 +87,18 @@ def run_eval(
     )
     load_weights: WeightLoader
     with ExitStack() as stack:
-        if _is_job(reference):
+        if is_train_directory(reference) or is_job_id(reference, address, ca_file):
             pinned = stack.enter_context(
                 PinnedStep(*stack.enter_context(open_job(reference, address, ca_file)), step)
             )
             step = pinned.step
             job = evaluation.resolve_job_evaluation(pinned.job, data)
             load_weights = pinned.load_weights
+        elif OutputDirectory(Path(reference)).job_path.is_file():
+            raise InputError(
+                f"{reference} has the results of a job, but not its stored steps; name the job's "
+                f"id, or its model {Path(reference, 'model').absolute()}"
+            )
         elif step is None:
             job = evaluation.resolve_model_evaluation(reference, data)
             load_weights = partial(load_initial_weights, job)
@@ -126,8 +130,3 @@ def run_eval(
             + f"loss {loss:.6f}, perplexity {perplexity:.4f}, on {result.target_tokens:,} targets "
             f"in sequences of up to {result.sequence_length:,}"
         )
-
-
-def _is_job(reference: str) -> bool:
-    is_id = reference.startswith(JOB_ID_PREFIX) and os.sep not in reference
-    return is_train_directory(reference) or (is_id and not Path(reference).exists())

@@ -206,7 +206,7 @@ def run_update(
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
-    """Change a job's name, resources.*, checkpoint.*, plan.* or future training.skip_steps."""
+    """Change a job's name, resources.*, checkpoint.*, plan.*, data paths or future skip_steps."""
     from soapstone.jobs.update import update_settings
 
     if not overrides and {strategy, search_seed, search_seconds, plan_path} == {None}:

@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import functools
 import os
-import re
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
@@ -12,7 +11,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from soapstone.atomic_files import write_atomically
-from soapstone.cli.connection import create_client, is_train_directory, open_job
+from soapstone.cli.connection import create_client, is_job_id, is_train_directory, open_job
 from soapstone.client import InvalidTokenError, UntrustedClusterError
 from soapstone.controller.records.ancestry import list_backup_ancestors
 from soapstone.data.locations import get_parent_url
@@ -27,7 +26,7 @@ from soapstone.outputs.export import PinnedStep
 from soapstone.protocol.api import AncestorVerdict, JobStatus
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors, warn_user
-from soapstone.spec.job import JOB_ID_PATTERN, Ancestor, Job
+from soapstone.spec.job import Ancestor, Job
 
 _RECORD_NAME = "origin"
 
@@ -311,19 +310,4 @@ class OriginOptions:
     @functools.cached_property
     def _is_job_id(self) -> bool:
         """Whether the reference is a job id, which shadows a directory of the same name."""
-        reference = str(self.reference)
-        if not reference.startswith(JOB_ID_PREFIX) or os.sep in reference:
-            return False
-        if not Path(reference).exists():
-            return True
-        if (
-            not self.address
-            or not re.fullmatch(JOB_ID_PATTERN, reference)
-            or is_train_directory(reference)
-        ):
-            return False
-        statuses = create_client(self.address, self.ca_file).list_jobs(limit=None)
-        if all(status.job_id != reference for status in statuses):
-            return False
-        warn_user(f"--resume-from {reference} is the job; ./{reference} would be the directory")
-        return True
+        return is_job_id(str(self.reference), self.address, self.ca_file)

@@ -8,7 +8,12 @@ from typing import NamedTuple
 import xxhash
 
 from soapstone.data.file_status import FileStatus
-from soapstone.data.input_stream import OpenInput, open_input, read_input_status
+from soapstone.data.input_stream import (
+    OpenInput,
+    open_input,
+    read_input_status,
+    refuse_catch_all_page,
+)
 from soapstone.data.records import ParsedBlock, TextBlock
 from soapstone.data.tables import read_table
 from soapstone.data.text import (
@@ -111,6 +116,7 @@ def _read_input(
         raise InputError(f"{source.url} is plain text, but --chat needs records; see --format")
     if options.text_key is not None:
         warn_user(f"--text-key {options.text_key} has no effect on plain text; see --format")
+    refuse_catch_all_page(source)  # A page is valid text, unlike records.
     allows_nul = options.text_format == "text"
     if options.skips_invalid and (
         reason := _find_text_error(source.url, source.status, allows_nul)

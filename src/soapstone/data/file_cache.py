@@ -4,6 +4,7 @@ An entry is in `.soapstone/` next to the file, where every user and machine find
 user's own cache. Anyone who can write to `.soapstone/` could also replace the file.
 """
 
+import glob
 import os
 import stat
 from collections.abc import Iterator, Sequence
@@ -79,8 +80,20 @@ class CacheEntry(NamedTuple, Generic[T]):
         suffix = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(key))
         if (shared_path := get_shared_path(self.url, suffix)) is not None:
             yield shared_path
-        name = xxhash.xxh3_128_hexdigest(os.fsencode(self.url))
-        yield get_cache_root() / "token-files" / name[:2] / f"{name}.{suffix}"
+        yield _get_private_path(self.url, suffix)
+
+
+def _get_private_path(url: str, suffix: str) -> Path:
+    name = xxhash.xxh3_128_hexdigest(os.fsencode(url))
+    return get_cache_root() / "token-files" / name[:2] / f"{name}.{suffix}"
+
+
+def delete_entries(url: str) -> None:
+    """Delete every entry of the file `url` that this user may delete."""
+    for prefix in filter(None, (get_shared_path(url, ""), _get_private_path(url, ""))):
+        for path in prefix.parent.glob(glob.escape(prefix.name) + "[0-9a-f]" * 16):
+            with suppress(OSError):
+                path.unlink()
 
 
 def get_shared_path(url: str, suffix: str) -> Path | None:

@@ -12,6 +12,9 @@ from soapstone.data.roots import check_access, check_redirect, is_url
 from soapstone.data.urls import is_http_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError, SoapstoneError
 
+SILENCE_TIMEOUT_SECONDS = 15.0
+"""A request fails after this long without a byte. Its retries end before a job stalls."""
+
 PERCENT_ESCAPE = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
 _INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
@@ -70,11 +73,15 @@ def _find_http_filesystem(url: str) -> tuple[Any, str]:
 
     Percent escapes are sent unchanged, because a signature covers them.
     """
+    import aiohttp
     import fsspec
 
     configured = fsspec.config.conf.get("http", {}) | fsspec.config.conf.get("https", {})
     client_options: dict[str, Any] = {"trust_env": True, "requote_redirect_url": False}
     client_options["trace_configs"] = [_build_redirect_check()]
+    client_options["timeout"] = aiohttp.ClientTimeout(
+        sock_connect=SILENCE_TIMEOUT_SECONDS, sock_read=SILENCE_TIMEOUT_SECONDS
+    )
     client_options |= configured.get("client_kwargs", {})
     # A server that compresses its response ignores the range.
     headers = {

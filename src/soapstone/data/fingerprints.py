@@ -1,6 +1,7 @@
 """Record what identifies an input file at submission, and detect later changes to it."""
 
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 
@@ -15,7 +16,7 @@ from soapstone.data.block_checksums import (
     read_by_leaves,
     read_verified_range,
 )
-from soapstone.data.file_cache import read_leaf_checksums
+from soapstone.data.file_cache import delete_entries, read_leaf_checksums
 from soapstone.data.file_status import FileStatus, format_file_time, read_status
 from soapstone.data.files import read_range, read_ranges
 from soapstone.data.filesystems import refuse_unreadable_files
@@ -189,11 +190,14 @@ class FrozenFile:
 
     def read(self, start: int, stop: int) -> bytes:
         """Return the bytes from `start` to `stop`, read while the file had a verified status."""
+        with suppress(DataChangedError):  # One response may be corrupt, although the file is not.
+            return self._read_until_stable(start, stop)
         try:
             return self._read_until_stable(start, stop)
         except DataChangedError:
             if is_http_url(self.url):  # An error page may have replaced the file during the read.
                 _check_size(self.frozen, read_status(self.url))
+            delete_entries(self.url)  # They may have missed the change, and would give it again.
             raise
 
     def _read_until_stable(self, start: int, stop: int) -> bytes:

@@ -26,6 +26,7 @@ STANDARD_INPUT = "-"
 
 _READ_BYTES = 1 << 20
 _HEAD_BYTES = 4096
+_LARGE_WINDOW_ERROR = "requires too much memory"
 _MAX_PAGE_BYTES = 1 << 16
 
 
@@ -164,14 +165,14 @@ def read_input_status(url: str) -> FileStatus | None:
     with suppress(OSError, ValueError):  # `read_status` reports the failure.
         if url == STANDARD_INPUT or (not is_url(url) and stat.S_ISFIFO(Path(url).stat().st_mode)):
             return None
-    status = read_status(url)
-    if is_http_url(url) and status.size_bytes <= _MAX_PAGE_BYTES:
-        _refuse_catch_all_page(url, status)
-    return status
+    return read_status(url)
 
 
-def _refuse_catch_all_page(url: str, status: FileStatus) -> None:
-    """Raise DataUnavailableError if the server gives the response to `url` for any name."""
+def refuse_catch_all_page(source: OpenInput) -> None:
+    """Raise DataUnavailableError if a web server gives the short `source` for any name."""
+    url, status = source.url, source.status
+    if status is None or not is_http_url(url) or status.size_bytes > _MAX_PAGE_BYTES:
+        return
     try:
         sibling = read_status(get_absent_sibling(url))
     except Exception:  # Each fsspec backend raises its own client's exceptions.
@@ -218,6 +219,11 @@ def _decompress_input(
         with compression.open_stream(buffered) as decompressed:
             yield OpenInput(url, status, file, True, *_peek_head(decompressed))
     except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
+        if _LARGE_WINDOW_ERROR in str(error):
+            raise InputError(
+                f"{url} has a Zstandard window above 128 MiB; decompress it in a pipe, as in "
+                "`zstd -dc --long=31 FILE | soapstone tokenize -`"
+            ) from None
         raise InputError(f"{url} is truncated or corrupt {compression.name}: {error}") from None
 
 

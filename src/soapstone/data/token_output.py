@@ -3,7 +3,7 @@
 import re
 import shutil
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -81,8 +81,13 @@ def open_staging(output: Path) -> Iterator[Path]:
                 shutil.rmtree(staging)
 
 
-def publish_output(shard_directory: Path, output: Path, is_directory: bool) -> None:
-    """Rename the shards, so that no token file exists beside another run's index, mask or shard."""
+def publish_output(
+    shard_directory: Path, output: Path, is_directory: bool, finish_staging: Callable[[], None]
+) -> None:
+    """Rename the shards, so that no token file exists beside another run's index, mask or shard.
+
+    `finish_staging` is called after the last check, directly before the first rename.
+    """
     lock_path = output.with_name(".tokenize.lock")
     with ExitStack() as stack:
         try:
@@ -91,6 +96,9 @@ def publish_output(shard_directory: Path, output: Path, is_directory: bool) -> N
             lock_path.unlink(missing_ok=True)
         if is_directory:
             check_output_directory(output, ())  # A file may have been added during the run.
+        finish_staging()
+        sync_path(shard_directory)
+        if is_directory:
             with suppress(FileNotFoundError):
                 output.rename(shard_directory.with_name("replaced"))
             source = shard_directory

@@ -104,10 +104,13 @@ class ShardWriter:
             os.fsync(file.fileno())
 
     def finish_shards(self) -> None:
-        """Complete the shards and delete the temporary files, which a resume would need."""
+        """Complete the shards. A later run can still continue from an earlier count."""
         self._write_index()
         if not self.shards[-1].sequence_count:
             self.shards.pop()
+
+    def delete_temporary_files(self) -> None:
+        """Delete the files of the finished shards that only a later run would need."""
         for path in self._directory.iterdir():
             index, _, suffix = path.name.partition(".")
             if int(index) >= len(self.shards) or suffix in _INDEX_ARRAY_BYTES:

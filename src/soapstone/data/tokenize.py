@@ -44,6 +44,8 @@ _DEFAULT_TEXT_KEY = "text"
 # A run does not continue from a checkpoint whose chats were converted by other rules.
 _CHAT_VERSION = 2
 _CHECKPOINT_SECONDS = 10.0
+# The last checkpoint from before the input that the present one is in.
+_EARLIER_CHECKPOINT_NAME = "earlier-checkpoint.json"
 _SHARD_DIRECTORY_NAME = "shards"
 
 
@@ -138,14 +140,18 @@ def tokenize_files(
         try:
             _write_corpus(corpus, encoder, options, writer, progress, staging, report_progress)
         except DataChangedError:
-            _delete_checkpoint(staging)
+            _rewind_checkpoint(staging, progress.position.input_index)
             raise
-        _delete_checkpoint(staging)
         writer.finish_shards()
         if not (token_count := sum(shard.token_count for shard in writer.shards)):
+            _delete_checkpoint(staging)
             raise InputError(f"{', '.join(patterns)}: there is no text to tokenize")
-        sync_path(shard_directory)
-        publish_output(shard_directory, output, is_directory)
+
+        def finish_staging() -> None:
+            _delete_checkpoint(staging)
+            writer.delete_temporary_files()
+
+        publish_output(shard_directory, output, is_directory, finish_staging)
         hash_output(output)
     return TokenizeResult(
         str(output),
@@ -182,8 +188,7 @@ def _locate_tokenizer(name: str) -> tuple[str, str | None, list[str]]:
 
 def _load_progress(staging: Path, settings: str, corpus: Corpus, skips_invalid: bool) -> _Progress:
     """Return the checkpoint in `staging` if its settings and inputs match, or else a new state."""
-    with suppress(FileNotFoundError, msgspec.DecodeError):
-        progress = msgspec.json.decode((staging / CHECKPOINT_NAME).read_bytes(), type=_Progress)
+    while (progress := _read_checkpoint(staging)) is not None:
         depends_on_skipping = progress.skipped_count > 0 or progress.is_inside_document
         if (
             progress.settings == settings
@@ -192,7 +197,9 @@ def _load_progress(staging: Path, settings: str, corpus: Corpus, skips_invalid: 
         ):
             progress.skips_invalid = skips_invalid
             return progress
-        warn_user("an interrupted run had other inputs or options, so this one starts again")
+        _rewind_checkpoint(staging, progress.position.input_index)
+        if _read_checkpoint(staging) is None:
+            warn_user("an interrupted run had other inputs or options, so this one starts again")
     _delete_checkpoint(staging)
     for directory in filter(Path.is_dir, staging.iterdir()):
         shutil.rmtree(directory)
@@ -244,9 +251,29 @@ def _store_progress(
     if progress.inputs_hash is not None:
         writer.sync_files()
         sync_path(staging / _SHARD_DIRECTORY_NAME)
+        stored = _read_checkpoint(staging)
+        if stored is not None and stored.position.input_index < progress.position.input_index:
+            write_json(staging / _EARLIER_CHECKPOINT_NAME, stored)
         write_json(staging / CHECKPOINT_NAME, progress)
 
 
+def _read_checkpoint(staging: Path) -> _Progress | None:
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode((staging / CHECKPOINT_NAME).read_bytes(), type=_Progress)
+    return None
+
+
+def _rewind_checkpoint(staging: Path, input_index: int) -> None:
+    """Leave a checkpoint from before the input `input_index`, or none."""
+    while (stored := _read_checkpoint(staging)) and stored.position.input_index >= input_index:
+        try:
+            (staging / _EARLIER_CHECKPOINT_NAME).replace(staging / CHECKPOINT_NAME)
+        except FileNotFoundError:
+            _delete_checkpoint(staging)
+    sync_path(staging)
+
+
 def _delete_checkpoint(staging: Path) -> None:
-    (staging / CHECKPOINT_NAME).unlink(missing_ok=True)
+    for name in (_EARLIER_CHECKPOINT_NAME, CHECKPOINT_NAME):
+        (staging / name).unlink(missing_ok=True)
     sync_path(staging)

@@ -112,12 +112,12 @@ def find_bare_urls(urls: Iterable[str], stored_files: Iterable[TokenFile]) -> se
 def _resolve_patterns(directory: Path, table: SourceTable) -> tuple[list[str], list[str]]:
     """Return the absolute training and validation patterns of `table`."""
     return (
-        [_resolve_pattern(directory, pattern) for pattern in table.paths],
-        [_resolve_pattern(directory, pattern) for pattern in table.validation_paths],
+        [resolve_pattern(directory, pattern) for pattern in table.paths],
+        [resolve_pattern(directory, pattern) for pattern in table.validation_paths],
     )
 
 
-def _resolve_pattern(directory: Path, pattern: str) -> str:
+def resolve_pattern(directory: Path, pattern: str) -> str:
     """Return the absolute `pattern`, with the glob characters in `directory` escaped."""
     if is_url(pattern):
         return pattern

@@ -16,8 +16,8 @@ from msgspec.structs import asdict, replace
 from soapstone.jobs.compare import format_changes, list_resume_changes
 from soapstone.models.overrides import SPELLINGS
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Invocation, Job, Optimizer
-from soapstone.spec.job_file import LENGTH_KEYS
+from soapstone.spec.job import Invocation, Job, Optimizer, Resources
+from soapstone.spec.job_file import LENGTH_KEYS, JobFile, normalize_skip_steps
 from soapstone.spec.settings import find_value, get_override_key
 
 _EXCLUSIVE_KEYS = (LENGTH_KEYS, ("data.paths", "data.sources"), ("model.config", "model.init_from"))
@@ -42,7 +42,7 @@ def build_invocation(
         source = replace(previous.invocation, overrides=())
     elif origin is not None:
         source = _get_source_invocation(table, *origin)
-    candidates = _remove_replaced((*source.kept_overrides, *source.overrides))
+    candidates = remove_replaced((*source.kept_overrides, *source.overrides))
     keys = [
         *map(get_override_key, (*candidates, *overrides)),
         *LENGTH_KEYS,
@@ -53,12 +53,52 @@ def build_invocation(
     hashes |= {key: value for key in keys if (value := _hash_setting(table, key))}
     edits = [f"{key}=edited" for key in keys if hashes.get(key) != source.file_hashes.get(key)]
     kept = tuple(item for item in candidates if not _is_replaced(item, [*edits, *overrides]))
+    if redacted_keys := [get_override_key(item) for item in kept if "REDACTED" in item]:
+        raise InputError(
+            f"--resume-from: the job had --set {', '.join(redacted_keys)}, with a URL whose query "
+            "or password is not stored; pass that --set again"
+        )
     return Invocation(tuple(overrides), kept, hashes)
+
+
+def list_unrecorded_overrides(invocation: Invocation, file: JobFile, origin: Job) -> list[str]:
+    """Return the settings that a program gave `origin`, and that `file` would undo.
+
+    `file` has the overrides of `invocation`. Of its other keys, those without an edit stay.
+    """
+
+    def list_settings(
+        job: Job | JobFile, resources: Resources, **training: object
+    ) -> dict[str, Any]:
+        tables = {
+            "training": training,
+            "optimizer": asdict(job.optimizer),
+            # A location is no setting to keep: Slurm chooses one, and a path may be relative.
+            "checkpoint": asdict(replace(job.checkpoint, backup_url=None)),
+            "resources": asdict(resources),
+            "plan": asdict(replace(job.plan, splits={})),
+        }
+        settings = dict(_iterate_values({"seed": job.seed} | tables))
+        if seconds := settings.pop("resources.time_limit_seconds", None):
+            settings["resources.time_limit"] = f"{seconds:f}s"
+        return settings
+
+    if not (old_hashes := origin.invocation.file_hashes):
+        return []
+    old = list_settings(origin, origin.resources, skip_steps=origin.skip_steps)
+    skip_steps = normalize_skip_steps(file.training.skip_steps)
+    new = list_settings(file, file.resources.build_resources(), skip_steps=skip_steps)
+    settings = (
+        f"{key}={json.dumps(old[key]) if key in old else ''}"
+        for key in old | new
+        if old.get(key) != new.get(key) and old_hashes.get(key) == invocation.file_hashes.get(key)
+    )
+    return [item for item in settings if not _is_replaced(item, invocation.overrides)]
 
 
 def add_overrides(job: Job, overrides: Sequence[str]) -> Job:
     """Return `job` with a record of the `overrides` that an update has applied to it."""
-    recorded = _remove_replaced((*job.invocation.overrides, *overrides))
+    recorded = remove_replaced((*job.invocation.overrides, *overrides))
     return replace(job, invocation=replace(job.invocation, overrides=recorded))
 
 
@@ -88,13 +128,13 @@ def refuse_unrecorded_changes(origin: Job, job: Job) -> None:
 def _get_source_invocation(table: dict[str, Any], origin: Job, step: int) -> Invocation:
     """Return the overrides of `origin` that a resume after `step` can use.
 
-    Those are all but a length that `origin` has reached, and URLs that an export has redacted.
+    Those are all but a length that `origin` has reached.
     """
     invocation = origin.invocation
     overrides = (*invocation.kept_overrides, *invocation.overrides)
     if not invocation.file_hashes:
         overrides = (*_infer_overrides(table, origin), *overrides)
-    overrides = tuple(item for item in _remove_replaced(overrides) if "REDACTED" not in item)
+    overrides = remove_replaced(overrides)
     if step >= origin.last_step:
         overrides = tuple(o for o in overrides if get_override_key(o) not in ("steps", "tokens"))
     return Invocation(overrides, file_hashes=invocation.file_hashes)
@@ -121,7 +161,7 @@ def _infer_overrides(table: dict[str, Any], job: Job) -> list[str]:
     return sorted(item for item in settings - defaults if item.startswith(prefixes))
 
 
-def _remove_replaced(overrides: Sequence[str]) -> tuple[str, ...]:
+def remove_replaced(overrides: Sequence[str]) -> tuple[str, ...]:
     """Return those of `overrides` that no later override replaces."""
     return tuple(o for n, o in enumerate(overrides) if not _is_replaced(o, overrides[n + 1 :]))
 

@@ -23,7 +23,12 @@ from soapstone.jobs.ineffective_keys import (
     warn_of_replaced_settings,
     warn_of_unused_weights,
 )
-from soapstone.jobs.invocation import build_invocation, refuse_unrecorded_changes
+from soapstone.jobs.invocation import (
+    build_invocation,
+    list_unrecorded_overrides,
+    refuse_unrecorded_changes,
+    remove_replaced,
+)
 from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.length import apply_length
 from soapstone.jobs.lost_masks import refuse_lost_masks
@@ -86,6 +91,11 @@ def resolve_job(
     pinned = previous or (origin[0] if origin else None)
     with _mention_kept_overrides(invocation):
         file = convert_job_file(path, table, [*invocation.kept_overrides, *overrides])
+        if previous is None and origin is not None:
+            unrecorded = list_unrecorded_overrides(invocation, file, origin[0])
+            kept_overrides = remove_replaced((*invocation.kept_overrides, *unrecorded))
+            invocation = replace(invocation, kept_overrides=kept_overrides)
+            file = convert_job_file(path, table, [*kept_overrides, *overrides])
         if not reads_data and file.epochs is not None:
             raise InputError(f"{path}: epochs = {file.epochs} needs the data; use --set steps=N")
         with prefix_errors(path):

@@ -1,6 +1,7 @@
 """The settings of a submitted job that can change, because no committed result depends on them."""
 
 from collections.abc import Sequence
+from functools import reduce
 from pathlib import Path
 
 import msgspec
@@ -8,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from soapstone.data.locations import locate_file
 from soapstone.jobs.invocation import add_overrides
+from soapstone.jobs.relocation import is_location_key, relocate_files
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Job, PlanConstraints
@@ -38,13 +40,17 @@ _FIXED_KEYS = set(JobFile.__struct_fields__) - {"name", "checkpoint", "resources
 
 def update_settings(job: Job, overrides: Sequence[str]) -> Job:
     """Return `job` after the `key=value` `overrides` of the settings that can change."""
+    locations = [item for item in overrides if is_location_key(get_override_key(item))]
+    overrides = [item for item in overrides if item not in locations]
     for override in overrides:
         key = get_override_key(override)
         if key.partition(".")[0] in _FIXED_KEYS and key != "training.skip_steps":
             raise InputError(
                 f"--set {override}: only name, resources.*, plan.* and checkpoint.* can change, "
-                "and training.skip_steps; `submit --resume-from` starts a job with other settings"
+                "and training.skip_steps and the paths of unchanged token files; "
+                "`submit --resume-from` starts a job with other settings"
             )
+    job = reduce(relocate_files, locations, job)
     resources = asdict(job.resources)
     if (seconds := resources.pop("time_limit_seconds")) is not None:
         resources["time_limit"] = f"{seconds:f}s"
