@@ -39,6 +39,8 @@ It is now the workers' own figure.
 
 ## SIGTERM
 
+[Later rules](handovers.md) replace the exits without copies and without a controller that this section describes.
+
 A leaving node is a drained node whose mark lives in its session instead of the registry, so nobody has to undrain it. Unlike a drained
 node it takes no second copies, even if no other host can. Then the job pauses after its commit, and the node exits without waiting for copies.
 

@@ -23,6 +23,8 @@ moves, and only one of its two copies: 12 bytes a parameter for two kept steps. 
 No new transfer was needed. `Repair` adds a third copy, as it does for a second rack, and `Trimming` verifies two and deletes the other. A fault at any moment leaves
 two or three copies. Trimming only had to learn which pair to prefer.
 
+If racks leave no other pair, a shard [keeps a third copy](bugs/one-host-rack-shares-pairs.md).
+
 ## Balance
 
 Sending each shard to the least loaded node gives some nodes two shares and others none, because both holders of one pair can receive. So one holder of each shard
