@@ -10,6 +10,6 @@ of status requests got 503.
 **Fix.** A member's own request that takes over 0.2 s moves it to the end of the order. Timing the store's whole call was rejected: the call includes the
 wait for a slow witness, so the healthy members would be demoted in turn.
 
-**Cost.** None measured. If etcd's leader is slow, every member is, and this does not help.
+**Cost.** None measured. If etcd's leader is slow, every member is, and [only another leader helps](slow-etcd-leader.md).
 
 **Test.** `tests/controller/metadata/test_slow_member.py`.

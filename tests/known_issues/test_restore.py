@@ -2,6 +2,9 @@
 
 import pytest
 
+from soapstone.controller.log.witness_sets import NodeRoles
+from soapstone.controller.metadata.store import DeposedError
+from tests.support.metadata_log import LogCluster, create_replica
 from tests.support.simulation.events import ViolationError
 from tests.support.simulation.history import History, list_cases
 
@@ -27,3 +30,40 @@ LIMITS = {
 @pytest.mark.parametrize("text", list_cases(LIMITS))
 def test_a_restore_without_evidence_undoes_nothing(text, monkeypatch):
     History(1, monkeypatch).run(f"{text}; wait 20")
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no clock shows the freeze")
+def test_a_controller_that_froze_with_its_clock_shows_no_old_step(monkeypatch):
+    history = History(1, monkeypatch)
+    history.run_events(f"nodes 3; {PAUSED_JOB}; freeze_controller 20")
+    frozen, queue = history.world.controllers[-1], history.world.queue
+    frozen.log._get_time = lambda: queue.now - 20
+    history.run_events("take_over; resume; train 9")
+    queue.run_for(frozen.frozen_until - 1 - queue.now)
+    history.run_events("kill all; kill_controller; restore live; wait 10")
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="the new cluster looks like any other")
+def test_a_command_on_new_nodes_survives_the_return_of_an_earlier_cluster():
+    cluster = LogCluster()
+    old_names = set(cluster.replicas)
+    cluster.store.entries = {}
+    cluster.replicas["new"] = create_replica("new")
+    cluster.connected_names = {"new"}
+    cluster.take_over(has_stored_replicas=None)
+    cluster.log.update_nodes(NodeRoles(frozenset(["new"])))
+    cluster.write_entries({"accounts": b"ada"})
+    for name in sorted(old_names):
+        cluster.connect_node(name)
+    with pytest.raises(DeposedError):
+        cluster.run_for(1)
+    cluster.take_over(has_stored_replicas=None)
+    cluster.run_until(lambda: cluster.log.is_serving)
+    assert cluster.store.entries["accounts"] == b"ada"
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the set may have been released")
+def test_a_failover_can_withdraw_a_proposed_witness_set(monkeypatch):
+    History(1, monkeypatch).run_events(
+        "nodes 3; drain 0 1 2; wait 3; start 3 4 5; wait_for_proposal; kill 3 4 5; failover; served"
+    )

@@ -33,19 +33,19 @@ def build_hello(name, replica, **fields):
 class LogCluster:
     """`requests` has every (node name, request) that a connected node has handled."""
 
-    def __init__(self, node_count=3, seed=0):
+    def __init__(self, node_count=3, seed=0, start_time=0.0, has_job=True):
         self.store = MemoryStore()
         self.replicas = {f"node{i}": create_replica(f"{seed}-{i}") for i in range(node_count)}
         self.connected_names = set(self.replicas)
         self.requests = []
-        self.now = 0.0
+        self.now = start_time
         self._random = random.Random(seed)
         self._outbox = deque()
         self.take_over()
         self.run_until(lambda: self.log.is_serving)
         self.log.update_nodes(NodeRoles(frozenset(self.replicas)))
         self.run_until(lambda: len(self.log.get_status().witnesses) == node_count)
-        self.write_entries({"jobs/first": b""})
+        self.write_entries({"jobs/first": b""} if has_job else {})
 
     def take_over(self, token="token", **evidence):
         metadata = Metadata(self.store)

@@ -8,7 +8,7 @@ from soapstone.controller.metadata.store import DeposedError
 from soapstone.controller.metadata.values import decode_stored, encode_stored
 from soapstone.protocol.registry import Account, Registry
 from soapstone.protocol.witness import EPOCH_END_COUNT, MAX_PAGE_BYTES, Append
-from tests.support.metadata_log import LogCluster, create_replica
+from tests.support.metadata_log import LogCluster, build_hello, create_replica
 
 
 @pytest.fixture
@@ -252,3 +252,23 @@ def test_a_witness_with_a_lost_transaction_is_reported(cluster, lost_count, take
     cluster.connect_node("node0")
     cluster.run_for(1)
     assert cluster.log.get_status().diverged_nodes == (("node0",) if lost_count else ())
+
+
+@pytest.mark.parametrize("has_job", [True, False])
+def test_a_stand_in_gives_way_although_its_clock_was_set_back(has_job):
+    cluster = LogCluster(start_time=1000.0, has_job=has_job)
+    cluster.write_entries({"accounts": b"ada"})
+    log_id = cluster.log.state.log_id
+    cluster.now = 0.0
+    cluster.store.entries = {}
+    cluster.connected_names = set()
+    cluster.take_over(has_stored_replicas=None)
+    wait_for_service(cluster)
+    hello = build_hello("other", create_replica("other"), has_joined=True, joined_log_id=log_id)
+    cluster.log.handle_message("other", hello)
+    with pytest.raises(DeposedError, match="has joined this cluster before"):
+        cluster.run_for(1)
+    cluster.connected_names = set(cluster.replicas)
+    cluster.take_over(has_stored_replicas=None)
+    wait_for_service(cluster)
+    assert cluster.store.entries["accounts"] == b"ada"

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from soapstone.controller.log.quorum import get_seniority
 from soapstone.protocol.witness import (
     LogState,
     Page,
@@ -77,11 +78,15 @@ class Peer:
         return state if not self.hello.has_other_secret and may_replace(state, reference) else None
 
     def predates(self, state: LogState | None) -> bool:
-        """Return whether the node has joined an older log, for which `state` only stands in."""
+        """Return whether the node has joined an older log, for which `state` only stands in.
+
+        Until `state` has a witness, any other log counts as older, whatever the clocks were.
+        """
         log_id = self.hello.joined_log_id
         if log_id is None or state is None or self.hello.has_other_secret:
             return False
-        return state.is_provisional and log_id < state.log_id
+        is_older = log_id < state.log_id if state.witness_sets else log_id != state.log_id
+        return state.is_provisional and is_older
 
     def is_unaware(self, state: LogState) -> bool:
         """Return whether the replica is of the history of `state`, and names itself as a witness.
@@ -106,7 +111,7 @@ def may_replace(state: LogState, reference: LogState | None) -> bool:
     """Return whether `reference`, which has another log id, may stand in for lost metadata."""
     if reference is None:
         return True
-    is_older = state.log_id < reference.log_id
+    is_older = get_seniority(state) > get_seniority(reference)
     return reference.is_provisional and (is_older or not state.is_provisional)
 
 

@@ -39,14 +39,19 @@ def get_order(state: LogState) -> Position:
     return state.position
 
 
+def get_seniority(state: LogState) -> tuple[bool, int]:
+    """Return the key that orders provisional logs. One without a witness has released nothing."""
+    return bool(state.witness_sets), -int(state.log_id, 16)
+
+
 def select_highest(states: Sequence[LogState]) -> LogState:
     """Return the one of `states` that wins a takeover, or the first of several equal ones.
 
     Only a log's latest state says whether it is provisional: its first job may not be released.
     """
 
-    def get_rank(state: LogState) -> tuple[bool, int, Position]:
-        seniority = -int(state.log_id, 16) if state.is_provisional else 0
+    def get_rank(state: LogState) -> tuple[bool, tuple[bool, int], Position]:
+        seniority = get_seniority(state) if state.is_provisional else (False, 0)
         return not state.is_provisional, seniority, state.position
 
     latest: dict[str, LogState] = {}
