@@ -87,7 +87,7 @@ def test_a_controller_that_starts_empty_gives_way_to_the_nodes_that_follow(launc
         shutil.rmtree(first.directory / REPLICA_DIRECTORY_NAME)
         damage_metadata(controller, "lost")
         controller.start()
-        assert client.list_users() == {}
+        assert_refused(cluster, "no node has stored")
         first.start()
         assert_refused(cluster, "none has connected")
         for member in (first, controller):

@@ -39,7 +39,8 @@ def examine_cluster(
             raise ClusterUnavailableError("the active controller has another version")
         reporting = [name for name, probe in probes.items() if probe.status.corrupt_member_count]
         health, metadata_findings = check_metadata(client.get_metadata_health, reporting)
-        findings += metadata_findings + assess_witnesses(health.log)
+        lacks_first_node = is_active and bool(health.log.problem) and not health.log.witnesses
+        findings += metadata_findings + ([] if lacks_first_node else assess_witnesses(health.log))
         if not is_active:
             raise ClusterUnavailableError("no controller is active")
         nodes = client.list_nodes()
@@ -51,6 +52,8 @@ def examine_cluster(
     }
     listeners |= {node.node.name: node.store_address for node in nodes if node.store_address}
     findings += assess_nodes(nodes) + check_ports(listeners) + assess_disks(nodes)
+    if lacks_first_node:  # No job can be read yet. Without nodes, their finding is the cause.
+        return findings + (assess_witnesses(health.log) if nodes else [])
     try:
         return findings + _check_replication(client) + _check_buckets(client)
     except ClusterUnavailableError as error:
