@@ -1,6 +1,7 @@
 """The planner's processes."""
 
 import asyncio
+import errno
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -19,6 +20,7 @@ from soapstone.protocol.encoding import (
     decompress_broadcast,
 )
 from soapstone.protocol.ranges import iterate_chunks
+from soapstone.protocol.record import Sizing
 from soapstone.protocol.speed import Speed
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.plan import Plan
@@ -164,7 +166,7 @@ def test_slow_first_plans_leave_a_planner_to_a_repair(monkeypatch):
 
     async def request_repair():
         planners = Planners()
-        first = SimpleNamespace(is_background=False, previous=None)
+        first = SimpleNamespace(is_background=False, previous=None, user="a")
         tasks = [asyncio.create_task(planners.plan(first)) for _ in range(10)]
         await asyncio.wait(tasks, timeout=0.01)
         repair = SimpleNamespace(is_background=False, previous=b"plan")
@@ -172,6 +174,56 @@ def test_slow_first_plans_leave_a_planner_to_a_repair(monkeypatch):
 
     monkeypatch.setattr(PlannerPool, "plan", answer_only_repairs)
     assert asyncio.run(request_repair()) == b"plan"
+
+
+def test_one_users_searches_delay_no_sizing_and_no_other_users_search(monkeypatch):
+    started_users = []
+
+    async def answer_unless_slow(pool, request):
+        async with pool._slots:
+            started_users.append(request.user)
+            if request.user == "busy":
+                await asyncio.Event().wait()
+            return Sizing(1, None, 0, 0.0)
+
+    async def send_requests():
+        planners = Planners()
+        busy, other = (
+            SimpleNamespace(is_background=False, previous=None, user=user)
+            for user in ("busy", "other")
+        )
+        tasks = [asyncio.create_task(planners.plan(busy)) for _ in range(20)]
+        await asyncio.sleep(0)
+        await asyncio.wait_for(planners.size_job(other), 60)
+        await asyncio.wait_for(planners.plan(other), 60)
+        tasks[0].cancel()
+        while len(started_users) < 7:
+            await asyncio.sleep(0)
+
+    monkeypatch.setattr(PlannerPool, "plan", answer_unless_slow)
+    asyncio.run(send_requests())
+    assert started_users[:7] == ["busy"] * 4 + ["other"] * 2 + ["busy"]
+
+
+def test_a_repair_outlasts_failed_starts_and_killed_planners(job, monkeypatch):
+    create_process = asyncio.create_subprocess_exec
+    faults = ["kill"] * 4 + ["ENOMEM"]
+
+    async def create_faulty_process(*arguments, **options):
+        if (fault := faults.pop() if faults else None) == "ENOMEM":
+            raise OSError(errno.ENOMEM, "Cannot allocate memory")
+        command = ("sh", "-c", "head -c 1 >/dev/null; kill -9 $$") if fault else arguments
+        return await create_process(*command, **options)
+
+    async def request_repair():
+        planners = Planners()
+        result = await planners.plan(build_request(job, "ab", Planning("data"), first.plan))
+        await planners.close()
+        return result
+
+    first = answer_request(build_request(job, "abc", Planning("data")))
+    monkeypatch.setattr(asyncio, "create_subprocess_exec", create_faulty_process)
+    assert set(asyncio.run(request_repair()).nodes) <= {"a", "b"} and not faults
 
 
 def test_an_eviction_is_compared_with_the_running_plan_at_the_measured_speeds(job):

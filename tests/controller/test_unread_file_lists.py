@@ -10,8 +10,7 @@ from soapstone.controller.job.run import Run
 from soapstone.controller.metadata import file_lists
 from soapstone.controller.metadata.store import Transaction
 from soapstone.protocol import specification_blobs
-from soapstone.protocol.encoding import decompress_value
-from soapstone.spec.job import Job, Resources
+from soapstone.spec.job import Resources
 from tests.support.metadata_writes import build_sweep_job
 from tests.support.recording_store import RecordingStore
 from tests.support.simulation import schedules
@@ -81,7 +80,7 @@ def requested_ids(monkeypatch):
         request_file_list(controller, job_id, segments)
 
     def start_checked_run(run, job, *arguments):
-        assert decompress_value(job, Job).data.files
+        assert job.data.files
         start_run(run, job, *arguments)
 
     monkeypatch.setattr(specification_blobs, "MIN_SEGMENT_BYTES", 1)

@@ -1,11 +1,14 @@
 """The supervisor, with a zygote whose workers end at once."""
 
 import asyncio
+from types import SimpleNamespace
+
+from msgspec.structs import replace
 
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.node.supervisor import Supervisor
-from soapstone.protocol.messages import StartWorker, StopWorker
+from soapstone.protocol.messages import JobReference, SpecificationPiece, StartWorker, StopWorker
 from soapstone.protocol.worker_messages import WorkerSettings
 
 SETTINGS = WorkerSettings(
@@ -39,6 +42,36 @@ def test_a_start_is_not_given_to_a_standby_that_is_being_reaped():
     supervisor = Supervisor(zygote, MemoryMeter([]), task_group)
     asyncio.run(restart_job())
     assert zygote.fork_count == 2
+
+
+def test_a_worker_is_started_only_with_its_whole_specification():
+    requests, starts = [], []
+    supervisor = Supervisor(
+        object(), MemoryMeter([]), SimpleNamespace(create_task=lambda c: c.close())
+    )
+
+    def start_worker(generation, specification_id):
+        reference = JobReference(specification_id, 4, None, ())
+        start = replace(build_start(generation), reference=reference)
+        supervisor.start_worker(start, SETTINGS, requests.append)
+        supervisor._worker.channel = SimpleNamespace(send=starts.append)
+        supervisor._worker.send_start()
+
+    def send_piece(generation, offset, content):
+        fields = {"generation": generation, "offset": offset, "content": content}
+        supervisor.handle_piece(SpecificationPiece(job_id="job", **fields))
+
+    start_worker(1, "first")
+    send_piece(1, 0, b"ab")
+    start_worker(2, "first")
+    send_piece(1, 2, b"xx")
+    send_piece(2, 0, b"xx")
+    assert not starts
+    send_piece(2, 2, b"cd")
+    start_worker(3, "first")
+    start_worker(4, "second")
+    assert [(start.generation, start.job) for start in starts] == [(2, b"abcd"), (3, b"abcd")]
+    assert [(item.generation, item.offset) for item in requests] == [(1, 0), (1, 2), (2, 2), (4, 0)]
 
 
 def test_the_cores_are_measured_only_while_no_worker_exists():

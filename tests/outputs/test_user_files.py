@@ -99,7 +99,7 @@ def test_an_export_keeps_the_initial_weights_of_any_job(job):
     client = create_autospec(Client, instance=True)
     overrides = ["model.config=", "model.init_from=base"]
     client.get_job.return_value = resolve_job(Path("job.toml"), overrides)
-    status = SimpleNamespace(job_id="job-2", state="queued")
+    status = SimpleNamespace(job_id="job-2", state="queued", initial_weight_directories=None)
     client.list_jobs.return_value = [status]
     with pytest.raises(InputError, match=r"\(model.init_from\) of the job job-2"):
         check_other_jobs(client, "job-1", directory)
@@ -108,6 +108,22 @@ def test_an_export_keeps_the_initial_weights_of_any_job(job):
     with pytest.raises(InputError, match="of the job job-2"):
         check_other_jobs(client, "job-1", directory)
     client.list_jobs.assert_called_with(limit=None)
+
+
+def test_an_export_fetches_only_the_jobs_that_may_start_from_its_directory(job):
+    directory = write_constant_model(job, Path("base"))
+    other_directory = write_constant_model(job, Path("other"))
+    Path("links").mkdir()
+    Path("links/model.safetensors").symlink_to(Path("base/model.safetensors").absolute())
+    client = create_autospec(Client, instance=True)
+    client.get_job.return_value = job
+    sources = [[], [other_directory], ["absent"], [directory], [other_directory, "links"]]
+    client.list_jobs.return_value = [
+        SimpleNamespace(job_id=index, initial_weight_directories=list(map(str, paths)))
+        for index, paths in enumerate(sources)
+    ]
+    check_other_jobs(client, "job-1", directory)
+    assert [call.args for call in client.get_job.call_args_list] == [(3,), (4,)]
 
 
 def test_simultaneous_tokenize_runs_leave_a_matching_pair():

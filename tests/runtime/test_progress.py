@@ -53,7 +53,7 @@ def worker(monkeypatch):
 
     monkeypatch.setattr(time, "clock_gettime", lambda _: 0)
     monkeypatch.setattr(worker_resources, "Engine", stop_set_up)
-    for name in ("decompress_value", "decompress_broadcast"):
+    for name in ("decode_job", "decompress_broadcast"):
         monkeypatch.setattr(worker_module, name, lambda *_: None)
     monkeypatch.setattr(pool, "start_threads", lambda *_: None)
     worker = build_worker()

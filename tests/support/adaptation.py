@@ -69,6 +69,9 @@ class ClosedLoop:
     def request_plan(self, request):
         self._requests.append(request)
 
+    def cancel_plans(self, job_id):
+        self._requests.clear()
+
     def run_step(self, speeds, model_error=1.0):
         """Return the time of one step, in which each node has `speeds.get(name, 1)`."""
         speeds = {name: speeds.get(name, 1.0) for name in self.counts}

@@ -52,6 +52,7 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     keeps_stages: bool = False
     # The nodes of `cluster` that the repair of `running` must leave out.
     omitted_nodes: tuple[str, ...] = ()
+    user: str = ""  # The job's owner, whose searches take turns with those of others.
 
 
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):
@@ -94,10 +95,14 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):
-    """Why there is no plan: the request cannot be met (`is_input_error`), or the planner failed."""
+    """Why there is no plan: the request cannot be met (`is_input_error`), or the planner failed.
+
+    It `was_killed` if a signal from elsewhere ended it, as under memory pressure.
+    """
 
     reason: str
     is_input_error: bool
+    was_killed: bool = False
 
 
 class HistoryRequest(msgspec.Struct, frozen=True):
@@ -169,6 +174,9 @@ class Environment(Protocol):
 
         The job's previous request with the same `is_background` may be cancelled.
         """
+
+    def cancel_plans(self, job_id: str) -> None:
+        """Stop planning for the job `job_id`, whose answers would be ignored."""
 
     def request_history(self, request: HistoryRequest) -> None:
         """Start reading, and later call `handle_history` with `request` and at least its rows."""

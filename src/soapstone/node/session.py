@@ -184,6 +184,8 @@ class Session:
             case messages.StartWorker():
                 self._has_stored_step = False
                 self.supervisor.start_worker(message, self.worker_settings, self._send_report)
+            case messages.SpecificationPiece():
+                self.supervisor.handle_piece(message)
             case messages.StopWorker(is_restarting=True):
                 self.supervisor.start_standby(message, self.worker_settings)
             case messages.StopWorker():
@@ -220,7 +222,7 @@ class Session:
         names = await list_unreached_stores(addresses, secret, request.timeout_seconds)
         self.channel.send(messages.StoresProbed(round_id=request.round_id, unreached_names=names))
 
-    def _send_report(self, report: messages.FromWorker) -> None:
+    def _send_report(self, report: messages.FromWorker | messages.ReadSpecification) -> None:
         if isinstance(report, messages.StepStored) and not self._has_stored_step:
             self._has_stored_step = True  # A job may end before the next periodic heartbeat.
             self._send_heartbeat(refresh_base=True)

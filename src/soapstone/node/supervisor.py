@@ -13,6 +13,7 @@ import msgspec
 
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.processes import describe_exit
+from soapstone.node.specification_download import SpecificationDownload
 from soapstone.node.worker_history import WorkerHistory
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
@@ -30,6 +31,7 @@ STANDBY_SECONDS = 30.0
 """A standby worker that has not been started by then is killed: its job has probably paused."""
 
 _FromWorker = messages.FromWorker | ProgressReport
+_Report = Callable[[messages.FromWorker | messages.ReadSpecification], None]
 
 
 class _Worker:
@@ -44,6 +46,7 @@ class _Worker:
         self.generation = generation
         self.arena_bytes = 0
         self.start: messages.StartWorker | None = None
+        self.complete_start: messages.StartWorker | None = None  # It has the whole job.
         self.process_id: int | None = None
         self.channel: Channel | None = None
 
@@ -51,7 +54,7 @@ class _Worker:
         self,
         start: messages.StartWorker,
         settings: WorkerSettings,
-        report: Callable[[messages.FromWorker], None],
+        report: _Report,
     ) -> None:
         self.history = WorkerHistory(start, settings.data_roots, time.monotonic())
         self.start = start
@@ -59,11 +62,10 @@ class _Worker:
         self.report = report
         self.progress = messages.WorkerProgress(job_id=start.job_id, generation=start.generation)
         self.progress_time = time.monotonic()
-        self.send_start()
 
     def send_start(self) -> None:
-        if self.start is not None and self.channel is not None:
-            self.channel.send(self.start)
+        if self.complete_start is not None and self.channel is not None:
+            self.channel.send(self.complete_start)
 
     def kill_process(self) -> None:
         if self.process_id is not None:
@@ -83,6 +85,7 @@ class Supervisor:
         self._task_group = task_group
         self._worker: _Worker | None = None
         self._zygote_lock = asyncio.Lock()
+        self._download = SpecificationDownload()
 
     @property
     def worker_id(self) -> int | None:
@@ -100,7 +103,7 @@ class Supervisor:
         self,
         start: messages.StartWorker,
         settings: WorkerSettings,
-        report: Callable[[messages.FromWorker], None],
+        report: _Report,
     ) -> None:
         """Replace the current worker, unless it is the one that `start` asks for."""
         if self._zygote is None:
@@ -111,6 +114,21 @@ class Supervisor:
         if worker.start is None:
             self._meter.reset_peak()  # Heartbeats name the new worker before it is forked.
             worker.assign_start(start, settings, report)
+            worker.complete_start = self._download.complete_start(start, report)
+            worker.send_start()
+
+    def handle_piece(self, piece: messages.SpecificationPiece) -> None:
+        """Take a piece of the specification that the current worker's start waits for."""
+        worker = self._get_worker(piece)
+        if (
+            worker
+            and worker.start
+            and not worker.complete_start
+            and self._download.add_piece(piece)
+        ):
+            worker.progress_time = time.monotonic()
+            worker.complete_start = self._download.complete_start(worker.start, worker.report)
+            worker.send_start()
 
     def start_standby(self, stop: messages.StopWorker, settings: WorkerSettings) -> None:
         """Keep the worker of `stop` for the next generation, or start one with as much memory."""
@@ -119,7 +137,7 @@ class Supervisor:
             self.stop_job_worker(stop.job_id, stop.generation)
             return
         if stop.keeps_process:
-            worker.start = None
+            worker.start = worker.complete_start = None
             worker.generation += 1
         else:
             settings = msgspec.structs.replace(settings, reserved_bytes=worker.arena_bytes)
@@ -135,7 +153,7 @@ class Supervisor:
             self.stop_worker()
         return running
 
-    def redirect_reports(self, report: Callable[[messages.FromWorker], None]) -> None:
+    def redirect_reports(self, report: _Report) -> None:
         """Pass the last stored step of the running worker, and its further reports, to `report`."""
         if (worker := self._worker) is not None:
             worker.report = report

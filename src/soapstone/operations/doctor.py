@@ -3,7 +3,6 @@
 import socket
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 from soapstone.client import Client, ClusterUnavailableError
@@ -15,9 +14,7 @@ from soapstone.operations.etcd_checks import check_etcd, check_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, JobSummary, LogStatus, NodeStatus
 from soapstone.protocol.checkpoint import Address
-from soapstone.protocol.record import FINAL_STATES
 from soapstone.protocol.versions import VERSIONS
-from soapstone.spec.errors import InputError
 from soapstone.spec.units import format_bytes
 
 MIN_FREE_DISK_FRACTION = 0.1
@@ -84,12 +81,7 @@ def assess_witnesses(log: LogStatus) -> list[Finding]:
 
 
 def _check_buckets(client: Client) -> list[Finding]:
-    urls = []
-    for status in client.list_jobs():
-        if status.state not in FINAL_STATES:
-            with suppress(InputError):  # The job was deleted after the listing.
-                urls.append(client.get_job(status.job_id).checkpoint.backup_url or "")
-    return check_lifecycle_rules(urls)
+    return check_lifecycle_rules(status.backup_url or "" for status in client.list_jobs())
 
 
 def assess_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:

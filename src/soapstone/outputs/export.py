@@ -2,6 +2,7 @@
 
 import contextlib
 import filecmp
+import functools
 import shutil
 import threading
 import time
@@ -32,7 +33,11 @@ from soapstone.models.export_layout import (
 )
 from soapstone.optimizer.state import sum_digests
 from soapstone.outputs.directory import OutputDirectory
-from soapstone.outputs.protection import check_export_directory, check_initial_weights
+from soapstone.outputs.protection import (
+    check_export_directory,
+    check_initial_weights,
+    may_replace_files,
+)
 from soapstone.protocol.api import PinnedState
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.storage.client import StateReader
@@ -51,8 +56,10 @@ def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
 
     A finished job needs them too, for `verify` and `rebuild`.
     """
+    is_affected = functools.cache(functools.partial(may_replace_files, directory))
     for status in client.list_jobs(limit=None) if has_weights(directory) else ():
-        if status.job_id != job_id:
+        sources = status.initial_weight_directories
+        if status.job_id != job_id and (sources is None or any(map(is_affected, sources))):
             try:
                 job = client.get_job(status.job_id)
             except InputError:  # The job was deleted after the listing.

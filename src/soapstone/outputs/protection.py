@@ -122,6 +122,17 @@ def check_initial_weights(path: Path, job_id: str, job: Job) -> None:
             )
 
 
+def may_replace_files(path: Path, source_directory: str) -> bool:
+    """Return whether an export to `path` may replace a file of `source_directory`."""
+    directory = Path(os.path.realpath(path))
+    try:
+        entries = list(Path(source_directory).iterdir())
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)
+    locations = (location for entry in entries for location in _list_locations(entry))
+    return any(_is_exported(location, directory, False) for location in locations)
+
+
 def check_output_directory(directory: OutputDirectory, job: Job, arguments: NamedPaths) -> None:
     """Refuse a directory in which the files of `job` would replace anything but earlier outputs.
 

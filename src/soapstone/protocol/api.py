@@ -137,6 +137,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     `validation_loss` and `loss_spike` are the latest ones. `overrides` are the `--set` arguments,
     without long ones and URLs. The users `shared_with` may export the job and resume from it.
     `ended_at` is in Unix seconds, and None unless the job has ended under this or a later release.
+    `backup_url` is that of an unfinished job. `initial_weight_directories` have the local files
+    that the job starts from; they are None for a job that release 4 or an earlier one archived.
     """
 
     job_id: str
@@ -182,6 +184,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     overrides: tuple[str, ...] = ()
     shared_with: tuple[str, ...] = ()
     ended_at: float | None = None
+    backup_url: str | None = None
+    initial_weight_directories: tuple[str, ...] | None = None
     are_copies_counted: bool = True
 
     @property

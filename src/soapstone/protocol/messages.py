@@ -50,7 +50,7 @@ from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
-from soapstone.spec.job import Ancestor
+from soapstone.spec.job import Ancestor, InitialState
 from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 from soapstone.spec.plan import Task
 from soapstone.spec.waits import WaitReason
@@ -504,11 +504,34 @@ class DeleteJob(Message, frozen=True, kw_only=True):
     job_id: str
 
 
+class JobReference(msgspec.Struct, frozen=True):
+    """The job of a compressed `Specification` of `byte_count` bytes, with two fields replaced."""
+
+    specification_id: str
+    byte_count: int
+    initial_state: InitialState | None
+    skip_steps: tuple[int, ...]
+
+
+class ReadSpecification(JobMessage, frozen=True, kw_only=True):
+    """Asks for the `SpecificationPiece` at `offset`, for the `StartWorker` of this generation."""
+
+    offset: int
+
+
+class SpecificationPiece(JobMessage, frozen=True, kw_only=True):
+    """Answers `ReadSpecification`."""
+
+    offset: int
+    content: bytes
+
+
 class StartWorker(JobMessage, frozen=True, kw_only=True):
     """Start a worker, and kill any other except the job's standby."""
 
-    # The `Job`, for `decompress_value`.
+    # For `job_transfer.decode_job`. With a `reference`, the agent puts the specification here.
     job: bytes
+    reference: JobReference | None = None
     # The `Plan`, for `decompress_broadcast`.
     plan: bytes
     # The worker's index among the nodes of the plan.
@@ -698,6 +721,7 @@ ToAgent = (
     | DiscardChunks
     | DeleteJob
     | StartWorker
+    | SpecificationPiece
     | StopWorker
     | ToWorker
 )
@@ -707,6 +731,7 @@ ToController = (
     | GrantsSet
     | LinksMeasured
     | StoresProbed
+    | ReadSpecification
     | Inventory
     | Inventories
     | CopyFinished

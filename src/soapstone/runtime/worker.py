@@ -16,7 +16,8 @@ from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state, verify_initial_state
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.encoding import decompress_broadcast, decompress_value
+from soapstone.protocol.encoding import decompress_broadcast
+from soapstone.protocol.job_transfer import decode_job
 from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
 from soapstone.runtime.commit_pacer import CommitPacer
 from soapstone.runtime.engine import Engine, StepHooks
@@ -148,7 +149,7 @@ class _Worker:
     def _train_job(self) -> None:
         start, settings, resources = self._start, self._settings, self._resources
         resources.start_listening(self._link)
-        job = decompress_value(start.job, Job)
+        job = decode_job(start)
         self._plan = decompress_broadcast(start.plan, Plan)
         if not resources.pools:
             pool.start_threads(settings.thread_count, settings.cpu_ids)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from soapstone.kernels.threadpool import pool
 from soapstone.protocol import messages
 from soapstone.protocol.encoding import decompress_broadcast
+from soapstone.protocol.job_transfer import is_same_job
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.runtime.engine import Engine
 from soapstone.runtime.reservation import MemoryReservation
@@ -47,7 +48,7 @@ class WorkerResources:
         if (
             isinstance(message, messages.StartWorker)
             and message.continues_step
-            and message.job == earlier.job
+            and is_same_job(message, earlier)
             and engine.can_continue(
                 decompress_broadcast(message.plan, Plan), message.node_index, message.step
             )
@@ -66,7 +67,7 @@ class WorkerResources:
         """Return an engine that has the last one's work on the step after `start.step`, if any."""
         carryover = self.engine.build_carryover(start.step) if self.engine else None
         self.engine = None
-        if carryover and self._engine_start and start.job != self._engine_start.job:
+        if carryover and self._engine_start and not is_same_job(start, self._engine_start):
             carryover.release_pages()
             carryover = None
         reservation = self._reservation

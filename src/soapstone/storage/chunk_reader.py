@@ -120,9 +120,13 @@ class ChunkReader:
             else:
                 self.verify_chunk(chunk)
 
-    def restore_indexes(self, job_id: str) -> None:
-        """Rewrite damaged indexes from memory, so that a restart finds every listed chunk."""
-        self._directory.submit_change(("indexes", job_id), partial(self._write_indexes, job_id))
+    def restore_indexes(self, job_id: str, segment_ids: frozenset[SegmentId] | None = None) -> None:
+        """Rewrite damaged indexes from memory, so that a restart finds every listed chunk.
+
+        `segment_ids` default to all segments of the job.
+        """
+        write_indexes = partial(self._write_indexes, job_id, segment_ids)
+        self._directory.submit_change(("indexes", job_id, segment_ids), write_indexes)
 
     def _write_index(self, chunk: StoredChunk) -> None:
         with self._catalog.lock:
@@ -131,11 +135,12 @@ class ChunkReader:
             index = self._catalog.jobs[chunk.job_id].build_index(chunk.segment_id)
         segment.restore_index(self._disk, self._catalog.get_path(chunk), index)
 
-    def _write_indexes(self, job_id: str) -> None:
+    def _write_indexes(self, job_id: str, segment_ids: frozenset[SegmentId] | None) -> None:
         with self._catalog.lock:
             if (job := self._catalog.jobs.get(job_id)) is None:
                 return
-            indexes = {s: job.build_index(s) for s, entries in job.entries.items() if entries}
+            selected = job.entries if segment_ids is None else segment_ids
+            indexes = {s: job.build_index(s) for s in selected if job.entries.get(s)}
         for segment_id, index in indexes.items():
             segment.restore_index(self._disk, job.get_path(segment_id), index)
 

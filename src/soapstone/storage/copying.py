@@ -43,10 +43,12 @@ def copy_chunks(
     def count_progress() -> None:
         store.disk.transferred_bytes += 1  # The controller abandons a copy if this stays constant.
 
-    store.reader.restore_indexes(job_id)
     with StateReader(
         request.source, secret, store.disk.timeout_seconds, request.checks_replay, count_progress
     ) as reader:
+        chains = (store.find_chain(job_id, key, number) for number in reader.chunk_numbers)
+        segment_ids = frozenset(chunk.segment_id for chain in chains for chunk in chain)
+        store.reader.restore_indexes(job_id, segment_ids)
         numbers = [number for number in reader.chunk_numbers if not has_valid_copy(number)]
         if not numbers:
             store.check_generation(job_id, request.generation)

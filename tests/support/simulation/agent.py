@@ -5,14 +5,15 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from soapstone.node.handover import CONTROLLER_TIMEOUT_SECONDS
+from soapstone.node.specification_download import SpecificationDownload
 from soapstone.node.supervisor import STANDBY_SECONDS
 from soapstone.node.worker_history import WorkerHistory
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.job_transfer import decode_job
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.protocol.versions import VERSIONS
-from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
 from tests.support.simulation import training
@@ -43,7 +44,8 @@ class Agent(Process):
         self.fence_seconds = self.discard_seconds = 0.0
         self._busy_until = defaultdict(float)
         self._heard_at = 0.0
-        self._timeout_seconds = None
+        self._timeout_seconds = self._pending_start = None
+        self._download = SpecificationDownload()
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
 
     def kill(self, is_silent=False):
@@ -84,6 +86,12 @@ class Agent(Process):
         standby = self.standby
         if standby and standby.job_id == job_id and standby.generation < max_generation:
             self._kill_standby(standby)
+
+    def _read_job(self, start):
+        complete = self._download.complete_start(start, self.send)
+        self._pending_start = None if complete else start
+        if complete:
+            self._start_worker(complete)
 
     def _start_worker(self, start):
         kept = self.standby
@@ -146,7 +154,14 @@ class Agent(Process):
                 self._answer_after(self.discard_seconds, self.store.discard, message)
             case messages.StartWorker():
                 if not (is_same_job and worker.generation >= message.generation):
-                    self._start_worker(message)
+                    self._read_job(message)
+            case messages.SpecificationPiece() if start := self._pending_start:
+                is_awaited = (start.job_id, start.generation) == (
+                    message.job_id,
+                    message.generation,
+                )
+                if is_awaited and self._download.add_piece(message):
+                    self._read_job(start)
             case messages.StopWorker(keeps_process=True) if (
                 is_same_job and worker.generation == message.generation
             ):
@@ -317,7 +332,7 @@ class Worker(Process):
         self._agent = agent
         self._world = agent.world
         self._start = start
-        self._job = decompress_value(start.job, Job)
+        self._job = decode_job(start)
         self._peers, owners = decompress_value(start.plan, tuple[list[str], list[int]])
         self._values = {c: c for c, owner in enumerate(owners) if owner == start.node_index}
         self._key = start.source.key if start.source else StateKey(start.step, start.generation)

@@ -150,6 +150,9 @@ class SimulatedController(Process):
             result,
         )
 
+    def cancel_plans(self, job_id):
+        """The answers still arrive, as one may that was already under way."""
+
     def request_history(self, request):
         arguments = request.job_id, request.steps[0] - 1, len(request.steps)
         self._call_later(

@@ -48,6 +48,11 @@ class FaultPolicy:
         self._counts: Counter[str] = Counter()
         self._histories: dict[str, FaultHistory] = defaultdict(FaultHistory)
 
+    @property
+    def has_faults(self) -> bool:
+        """Whether a fault has been counted since the last commit."""
+        return self._counts.total() > 0
+
     def reset(self) -> None:
         """Forget all faults, because the job has made progress or a user has resumed it."""
         self.warning = None

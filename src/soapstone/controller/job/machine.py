@@ -221,6 +221,8 @@ class JobMachine:
                 self.backups.handle_copy_finished(message)
             case messages.ChunksFound() | messages.ChunksDiscarded():
                 self.replicas.handle_report(name, message)
+            case messages.ReadSpecification() if self.run is not None:
+                self.run.send_piece(name, message)
             case messages.ChunksLost():
                 self._handle_loss(name, message)
             case _ if self.run is not None and isinstance(message, messages.FromWorker):
@@ -285,6 +287,7 @@ class JobMachine:
         self._execution.phase = get_initial_phase(self.record)
         if not self.is_active:
             self.policy.forget_silences()
+            self.plans.cancel_requests()
 
     def apply_restart(self, restart: Restart | None) -> None:
         """Call `restart` with the arguments that a component has asked for, if any."""

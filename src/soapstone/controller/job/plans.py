@@ -348,7 +348,9 @@ class PlanSelector:
             self._searched_offer = None
 
     def cancel_requests(self) -> None:
-        """Ignore the planner's pending answers, and ask again when a plan is needed."""
+        """End the pending requests, and ask again when a plan is needed."""
+        if self._awaited:
+            self._context.environment.cancel_plans(self._context.job_id)
         self._resized_offer = None
         self._awaited.clear()
 
@@ -476,6 +478,7 @@ class PlanSelector:
             running=self.current.outline.plan if is_compared and self.current else None,
             keeps_stages=previous is not None and (is_background or self.has_kept_workers),
             omitted_nodes=tuple(sorted(slow_speeds)),
+            user=writer.desired.owner,
         )
         self._awaited[is_background] = request
         self._link_version = self._context.membership.link_version

@@ -17,8 +17,10 @@ from soapstone.protocol import messages
 from soapstone.protocol.api import StepProfile
 from soapstone.protocol.checkpoint import Address, StateKey, StateLocation
 from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.job_transfer import PIECE_BYTES, build_reference
 from soapstone.protocol.ranges import count_chunks, merge_ranges
 from soapstone.protocol.record import JobRecord
+from soapstone.spec.job import Job
 from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 
 
@@ -97,6 +99,7 @@ class Run:
         self.encoded_placement = compress_value(self.placement)
         self._start = Start(0)
         self._kept_seconds: float | None = None
+        self._specification = b""  # What nodes may read until all workers have loaded.
         self._addresses: dict[str, Address] = {}
         self._loaded: dict[str, str] = {}
         self._reports: dict[str, messages.StepStored] = {}
@@ -118,7 +121,7 @@ class Run:
         seconds = self._context.environment.get_time() - self._phase_started_at
         return (self._kept_seconds or 0.0) + seconds * self.is_running
 
-    def start(self, job: bytes, start: Start, kept_seconds: float | None = None) -> None:
+    def start(self, job: Job, start: Start, kept_seconds: float | None = None) -> None:
         """Start a worker on every node of the plan.
 
         With `kept_seconds`, kept workers continue a step on which they have spent that time.
@@ -129,11 +132,20 @@ class Run:
         self.start_step = self.step
         self._start = start
         self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
+        writer = self._context.writer
+        specification_id = writer.desired.specification_id
+        encoded_job, reference = b"", None
+        if len(blob := writer.blobs[specification_id]) > PIECE_BYTES:
+            self._specification = blob
+            reference = build_reference(job, specification_id, len(blob))
+        else:
+            encoded_job = compress_value(job)
         for index, name in enumerate(self.outline.nodes):
             message = messages.StartWorker(
                 job_id=self._context.job_id,
                 generation=self.generation,
-                job=job,
+                job=encoded_job,
+                reference=reference,
                 plan=self.outline.plan,
                 node_index=index,
                 step=start.step,
@@ -191,6 +203,17 @@ class Run:
             case messages.WorkerFailed():
                 self._handle_failure(name, message)
         return None
+
+    def send_piece(self, name: str, request: messages.ReadSpecification) -> None:
+        """Answer the `request` of node `name`, which counts as progress."""
+        offset = request.offset
+        content = self._specification[offset : offset + PIECE_BYTES]
+        if request.generation == self.generation and content:
+            self.note_progress()
+            piece = messages.SpecificationPiece(
+                job_id=request.job_id, generation=self.generation, offset=offset, content=content
+            )
+            self._context.environment.send([name], piece)
 
     def handle_heartbeat(self, name: str, heartbeat: messages.Heartbeat) -> None:
         """Track the progress of the worker of node `name`."""
@@ -301,6 +324,7 @@ class Run:
             self.report_fault(Fault(kind, reason))  # type: ignore[arg-type]
             return
         self.is_running = True
+        self._specification = b""
         self.start_seconds = self._end_phase()
         self.running_at = self._phase_started_at
         self._broadcast(messages.RunSteps)

@@ -11,7 +11,6 @@ from soapstone.controller.job.run import Run
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.records.specification import SpecificationCache
 from soapstone.controller.replication.replicas import Replicas
-from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import InitialState
 
 
@@ -78,7 +77,7 @@ class Startup:
             return outcome
         run, start = outcome
         job = replace(job, data=self._specifications.get_specification().job.data)
-        run.start(compress_value(job), start, self.kept_seconds)
+        run.start(job, start, self.kept_seconds)
         self.continue_run(run)
         return run
 

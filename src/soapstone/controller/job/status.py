@@ -1,5 +1,6 @@
 """What the API reports about one job."""
 
+import posixpath
 from collections.abc import Mapping
 
 from soapstone.controller.backups.backup_schedule import list_missing_steps
@@ -8,6 +9,7 @@ from soapstone.controller.job.throughput import ThroughputSums, estimate_remaini
 from soapstone.controller.records.specification import decode_blob
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.data.roots import is_url
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState, StoredCheckpoint
 from soapstone.protocol.registry import Quarantine
@@ -60,13 +62,15 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         reason = "; ".join(filter(None, (reason, link_problem))) or None
     priority = 0
     overrides: tuple[str, ...] = ()
-    remaining_seconds = None
+    remaining_seconds = backup_url = weight_directories = None
     with machine.isolate_errors():
         job = machine.settings
         if record.specification_id != machine.record.specification_id:  # An update is pending.
             job = decode_blob(machine.writer.blobs, record.specification_id).job
         priority = job.resources.priority
         overrides = _list_overrides(job)
+        backup_url = None if state in FINAL_STATES else job.checkpoint.backup_url
+        weight_directories = _list_weight_directories(job)
         if row is not None and state == "running" and not record.is_recomputing:
             if run is not None:
                 interval = job.validate_every if job.validation else None
@@ -95,6 +99,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         validation_loss=record.validation_loss,
         loss_spike=record.loss_spike,
         overrides=overrides,
+        backup_url=backup_url,
+        initial_weight_directories=weight_directories,
         shared_with=tuple(owner.partition("#")[0] for owner in record.readers),
         plan_id=record.plan_id,
         nodes=run.outline.nodes if run else (),
@@ -144,6 +150,11 @@ def _count_copies(machine: JobMachine, stored: StoredCheckpoint) -> int | None:
     with machine.isolate_errors():
         count = survey.count_recorded_copies(stored)
     return count if count in range(COPY_COUNT) else None
+
+
+def _list_weight_directories(job: Job) -> tuple[str, ...]:
+    files = job.model.weights if job.initial_state is None else job.initial_state.weights
+    return tuple(sorted({posixpath.dirname(file.url) for file in files if not is_url(file.url)}))
 
 
 def _list_overrides(job: Job) -> tuple[str, ...]:

@@ -57,6 +57,8 @@ class Member:
     is_leaving: bool = False  # It has got SIGTERM, and exits once it has handed over.
     has_pooled_links: bool = False
     entry_counts: dict[str, int] = field(default_factory=dict)
+    # When the last fence that its store has answered was sent, and when the answer came.
+    last_fence_times: tuple[float, float] = (inf, -inf)
     failed_links: FailedLinks = field(default_factory=FailedLinks)  # Those of the whole cluster.
 
     def reaches_any(self, names: Iterable[str]) -> bool:

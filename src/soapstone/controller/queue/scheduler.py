@@ -163,8 +163,8 @@ def _find_light_jobs(
 ) -> set[str]:
     """Return one small new job of each light user whose other jobs hold no nodes.
 
-    It stays urgent until its first commit, so that two such jobs cannot keep displacing each other.
-    It has its user's highest priority, since a higher one would take over its nodes.
+    It stays urgent until its first commit or fault, so that two such jobs cannot keep displacing
+    each other. It has its user's highest priority, since a higher one would take over its nodes.
     """
     if not usages:
         return set()

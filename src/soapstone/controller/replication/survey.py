@@ -96,10 +96,16 @@ class Survey:
             self.fence(name for name, item in membership.members.items() if job_id in item.job_ids)
         deadline = self._context.environment.get_time() - self._context.timeouts.silence_seconds
         overdue = [name for name, sent_at in self._fence_sent_at.items() if sent_at < deadline]
+        overdue = [name for name in overdue if not self._is_answering_earlier(name, deadline)]
         for name in overdue:
             membership.exclude(name, UNFENCED_REASON)
         self._awaited.difference_update(overdue)
         self._send_fences(overdue)
+
+    def _is_answering_earlier(self, name: str, deadline: float) -> bool:
+        """Return whether the store is working through the fences of other jobs before this one."""
+        sent_at, answered_at = self._context.membership.members[name].last_fence_times
+        return sent_at <= self._fence_sent_at[name] and answered_at >= deadline
 
     def fence(self, names: Iterable[str]) -> bool:
         """Fence those of the nodes `names` that are not yet, and return whether all are fenced."""
@@ -125,7 +131,8 @@ class Survey:
         self._awaited.discard(name)
         self.unanswered.discard(name)
         if inventory.store_generation == self.generation:
-            del self._fence_sent_at[name]
+            times = self._fence_sent_at.pop(name), self._context.environment.get_time()
+            self._context.membership.members[name].last_fence_times = times
             self.fenced.add(name)
             self._context.membership.end_exclusion(name, UNFENCED_REASON)
         else:

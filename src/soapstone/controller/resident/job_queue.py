@@ -230,7 +230,7 @@ def _build_demand(
         user=user,
         is_protected=bool(held) and sweep_share is not None and view.is_protected,
         declined_count=machine.plans.declined_node_count,
-        is_new=record.latest is None,
+        is_new=record.latest is None and not machine.policy.has_faults,
         quantum_seconds=view.quantum_seconds,
     )
 

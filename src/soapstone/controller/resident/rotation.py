@@ -27,7 +27,10 @@ class JobRotation:
         self._woken_ids.update(job_ids)
 
     def select_jobs(self, machines: Mapping[str, JobMachine], now: float) -> list[JobMachine]:
-        """Return jobs with workers first, so that they leave a node before another job takes it."""
+        """Return jobs with workers first, so that they leave a node before another job takes it.
+
+        Their fences then also precede those of waiting jobs.
+        """
         job_ids = self._woken_ids
         self._woken_ids = set()
         if len(machines) <= UNROTATED_JOB_COUNT:
@@ -38,7 +41,7 @@ class JobRotation:
             )
             selected = [machines[job_id] for job_id in sorted(job_ids) if job_id in machines]
             selected.sort(key=lambda machine: machine.record.submitted_at)
-        self._selected = sorted(selected, key=lambda machine: machine.run is None)
+        self._selected = sorted(selected, key=lambda item: not (item.run or item.adoption))
         return self._selected
 
     def _find_due_jobs(self, machines: Mapping[str, JobMachine]) -> list[str]:

@@ -62,6 +62,8 @@ from soapstone.transport.outbox import Outbox
 
 logger = logging.getLogger(__name__)
 
+_FREQUENT_MESSAGES = (messages.Heartbeat, messages.StepStored, messages.ReadSpecification)
+
 TICK_SECONDS = 0.05
 MIN_ADVANCE_INTERVAL_SECONDS = 0.002
 USAGE_WRITE_SECONDS = 2.0
@@ -302,6 +304,11 @@ class ActiveController:
             self._plan_tasks[key].cancel()
         self._plan_tasks[key] = self._start_job_task(request.job_id, partial(self._plan, request))
 
+    def cancel_plans(self, job_id: str) -> None:
+        for is_background in (False, True):
+            if (task := self._plan_tasks.pop((job_id, is_background), None)) is not None:
+                task.cancel()
+
     def request_history(self, request: HistoryRequest) -> None:
         self._start_job_task(request.job_id, partial(self._read_history, request))
 
@@ -332,7 +339,7 @@ class ActiveController:
                 self.read_grants.handle_answer(name, message)
             if isinstance(message, messages.WorkerFailed):
                 self._log_failure(name, message)
-            if not isinstance(message, messages.Heartbeat | messages.StepStored):
+            if not isinstance(message, _FREQUENT_MESSAGES):
                 self._has_event.set()
 
     def _handle_unsent(self, message: object, error: Exception) -> None:
