@@ -13,7 +13,7 @@ def test_a_new_worker_does_not_report_the_peak_of_the_previous_one():
     idle_task_group = SimpleNamespace(create_task=lambda coroutine: coroutine.close())
     supervisor = Supervisor(object(), meter, idle_task_group)
     supervisor.start_worker(
-        SimpleNamespace(job_id="job-1", generation=1, step=0),
+        SimpleNamespace(job_id="job-1", generation=1, step=0, reference=None),
         SimpleNamespace(data_roots=None),
         print,
     )

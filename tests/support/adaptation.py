@@ -46,6 +46,7 @@ class ClosedLoop:
         writer = SimpleNamespace(
             desired=SimpleNamespace(
                 plan_id=None,
+                owner="user",
                 specification_id=hash_bytes(b""),
                 step=0,
                 pins=(),
