@@ -99,6 +99,7 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
         token_block=token_block,
         feature_block=feature_block,
         arithmetic_version=ARITHMETIC_VERSION,
+        gradient_version=3,
         precision=options.precision,
     )
 

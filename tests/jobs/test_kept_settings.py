@@ -99,7 +99,7 @@ def test_a_job_of_an_earlier_release_passes_on_what_the_file_does_not_set(tmp_pa
     assert get_values(job) == (1e6, 0.5, 0.1)
     assert list_changed_lines(job, stored) == [
         "changed: optimizer.learning_rate (was 0.1, now 0.003)",
-        "changed: gradient_version (was 1, now 2)",
+        "changed: gradient_version (was 1, now 3)",
     ]
     write_job_file(tmp_path, steps=9, config=config, model={"overrides": {"rope_theta": 2e6}})
     with pytest.raises(InputError, match=r"model\.overrides\.rope"):

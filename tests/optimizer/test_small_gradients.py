@@ -65,7 +65,7 @@ def test_a_stored_job_keeps_its_version_and_the_digest_of_its_release(tmp_path):
     assert run_reference(resolve_small_job(tmp_path, previous=stored))[-1][1] == (
         "1631d361c8af1fb9aded0782f9934045"
     )
-    assert resolve_small_job(tmp_path, origin=(stored, 2)).gradient_version == 2
+    assert resolve_small_job(tmp_path, origin=(stored, 2)).gradient_version == 3
 
 
 def test_a_repeated_submission_finds_a_job_of_the_earlier_version(tmp_path):

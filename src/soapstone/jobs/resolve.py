@@ -36,6 +36,7 @@ from soapstone.jobs.model_sources import resolve_model
 from soapstone.jobs.phases import apply_phases
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size
+from soapstone.models.float32_operators import select_float32_operators
 from soapstone.spec.errors import InputError, InputWarning, prefix_errors, refuse_invalid_unicode
 from soapstone.spec.job import Dataset, InputFile, Invocation, Job, Model
 from soapstone.spec.job_checks import check_document_ends
@@ -112,7 +113,7 @@ def resolve_job(
         check_document_ends(job)
         if previous is not None:
             check_same_files(previous, job, accepts_timestamps)
-            job = _restore_start(job, file, previous)
+            job = _restore_start(job.keep_arithmetic(previous), file, previous)
         elif origin is not None:
             job = apply_length(_continue_from(job, file, *origin, continues_epoch), file)
             refuse_unrecorded_changes(origin[0], job)
@@ -121,6 +122,8 @@ def resolve_job(
             if reads_data:
                 check_leading_padding(job)
                 warn_of_absent_eos_token(job)
+        if previous is None:
+            job = select_float32_operators(job, origin[0] if origin else None)
     warn_of_ineffective_keys(job)
     warn_of_replaced_settings(file)
     return job
@@ -203,7 +206,7 @@ def _build_job(
         z_loss=file.training.z_loss,
         document_attention=file.data.document_attention,
         arithmetic_version=ARITHMETIC_VERSION,
-        gradient_version=previous.gradient_version if previous else 2,
+        gradient_version=3,
         optimizer=file.optimizer,
         checkpoint=replace(file.checkpoint, backup_url=backup_url),
         resources=file.resources.build_resources(),

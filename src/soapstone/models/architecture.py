@@ -84,7 +84,7 @@ class Architecture(ABC):
         for index in range(self.layer_count):
             stream = self.add_layer(builder, f"layers.{index}", stream, index)
         builder.add_balancing_loss()
-        builder.add_loss(self.add_norm(builder, "final_norm", stream), self.is_tied)
+        builder.add_loss(self.add_norm(builder, "final_norm", stream))
         return builder.operators
 
     def complete_embedding(self, builder: GraphBuilder, tokens: Tensor) -> Tensor:

@@ -20,5 +20,6 @@ def build_graph(job: Job, cached_shard_count: int = 0) -> Graph:
         z_loss=job.z_loss,
         gradient_version=job.gradient_version,
         float32_attention_layers=job.float32_attention_layers,
+        has_float32_head=job.has_float32_head,
     )
     return Graph(model.list_operators(options), cached_shard_count)

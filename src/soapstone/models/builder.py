@@ -52,6 +52,7 @@ class BuildOptions(NamedTuple):
     z_loss: float = 0.0
     gradient_version: int = 1
     float32_attention_layers: tuple[int, ...] = ()
+    has_float32_head: bool = False
 
 
 class ExpertSettings(NamedTuple):
@@ -74,6 +75,7 @@ class ModelSizes(Protocol):
     kv_head_count: int
     head_size: int
     initial_deviation: float
+    is_tied: bool
 
 
 class GraphBuilder:
@@ -84,6 +86,7 @@ class GraphBuilder:
 
     def __init__(self, sizes: ModelSizes, options: BuildOptions) -> None:
         self._options = options
+        self._is_tied = sizes.is_tied
         self._initial_deviation = sizes.initial_deviation
         self.operators: list[Operator] = []
         self.hidden = self.create_dimension("hidden", sizes.hidden_size)
@@ -124,7 +127,9 @@ class GraphBuilder:
             self._padding = Padding(padding_index, 1)
         embedding = Embedding(
             name,
-            self.create_matrix(name, self._vocabulary),
+            self._create_head(name)
+            if self._is_tied
+            else self.create_matrix(name, self._vocabulary),
             lookup="inputs",
             token_block=self._options.token_block,
             padding_index=padding_index,
@@ -138,18 +143,24 @@ class GraphBuilder:
             Embedding(name, weight, lookup="positions", token_block=self._options.token_block)
         )
 
-    def add_loss(self, source: Tensor, is_tied: bool) -> None:
+    def add_loss(self, source: Tensor) -> None:
         """Append the head and the loss, which are the last operator."""
         (table,) = self.operators[0].parameters
         loss = LinearCrossEntropy(
             "head",
             source,
-            table if is_tied else self.create_matrix("head", self._vocabulary),
+            table if self._is_tied else self._create_head("head"),
             token_block=self._options.token_block,
-            precision=self._options.precision,
+            precision=Precision.FLOAT32
+            if self._options.has_float32_head
+            else self._options.precision,
             z_loss=self._options.z_loss,
         )
         self.operators.append(loss)
+
+    def _create_head(self, name: str) -> Parameter:
+        weight = self.create_matrix(name, self._vocabulary)
+        return replace(weight, is_quantized=False) if self._options.has_float32_head else weight
 
     def add_projection(self, name: str, source: Tensor, rows: Dimension, has_bias: bool) -> Tensor:
         """Project `source` from the hidden dimension to `rows`."""

@@ -39,7 +39,7 @@ _REPEATED_ROUNDING_ERROR = 1 / 256
 _EPSILON_ERROR = 1 / 32
 """An element's error of this fraction of `epsilon` is always tolerated."""
 
-_CLIPPING_MARGIN_BITS = 3
+_CLIPPING_MARGIN_BITS = 1
 _COUNT_BITS = 64
 _SUM_COUNT = 3
 

@@ -485,6 +485,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     precision: Precision = Precision.FLOAT32
     # The layers whose queries, keys and attention are float32 in every precision.
     float32_attention_layers: tuple[NonNegativeInt, ...] = ()
+    # Whether the logits and their gradient products are float32 in every precision.
+    has_float32_head: bool = False
     z_loss: LossWeight = 0.0
     document_attention: bool = False
     optimizer: Optimizer = Optimizer()
@@ -532,6 +534,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
             self,
             gradient_version=stored.gradient_version,
             float32_attention_layers=stored.float32_attention_layers,
+            has_float32_head=stored.has_float32_head,
         )
 
     def get_positions(self, step: int) -> range:

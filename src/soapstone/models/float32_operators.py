@@ -1,11 +1,11 @@
-"""Estimates the attention scores of a model from its weights, before any sample is read.
+"""Selects the operators of a job whose softmax has inputs too large for bfloat16, from its weights.
 
-A score's rounding error grows with the norms of its query and key. The estimates assume normalized
-inputs without a preferred direction; `optimizer/score_check.py` checks the real scores.
+A softmax turns an absolute rounding error into a relative one. The estimates assume normalized
+activations without a preferred direction; `optimizer/score_check.py` checks the real scores.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -26,6 +26,9 @@ from soapstone.spec.precision import Precision
 MAX_ROUNDED_SCORE = 64
 """Above this estimate, a layer's attention runs in float32 (journal/large-attention-scores.md)."""
 
+MAX_ROUNDED_LOGIT = 20
+"""If the terms of a logit have a larger estimated norm, the head runs in float32."""
+
 MAX_INITIAL_DEVIATION = 8
 """Random scores with a larger deviation make the gradient chaotic: any rounding replaces it."""
 
@@ -37,29 +40,50 @@ _SIDES = ("query", "key")
 Weights = Mapping[str, NDArray[np.float32]]
 
 
-def select_float32_layers(job: Job, origin: Job | None) -> Job:
-    """Return the new `job`, which may resume `origin`, with its `float32_attention_layers`.
+def select_float32_operators(job: Job, origin: Job | None) -> Job:
+    """Return the new `job`, which may resume `origin`, with the operators that need float32.
 
     Raise InputError if its random weights give scores that need float32 in all operators.
     """
     if job.precision == Precision.FLOAT32:
         return job
-    layers: tuple[int, ...] = ()
     if origin is None and job.model.weights:
-        layers = _find_large_layers(job)
-    elif origin is None:
+        return _inspect_weights(job)
+    if origin is None:
         _check_random_scores(job)
     elif origin.precision != Precision.FLOAT32 and origin.gradient_version >= 3:
-        layers = origin.float32_attention_layers
+        return replace(job.keep_arithmetic(origin), gradient_version=job.gradient_version)
     elif job.model.weights:
         with suppress(SoapstoneError):  # A resume does not need the initial weights.
-            layers = _find_large_layers(job)
-    return replace(job, float32_attention_layers=layers)
+            return _inspect_weights(job)
+    return job
 
 
-def _find_large_layers(job: Job) -> tuple[int, ...]:
-    """Return the layers whose scores are too large for bfloat16 with `job.model.weights`."""
+def _inspect_weights(job: Job) -> Job:
     graph = build_graph(job)
+    return replace(
+        job,
+        float32_attention_layers=_find_large_layers(job, graph),
+        has_float32_head=_estimate_logit_terms(job, graph) > MAX_ROUNDED_LOGIT,
+    )
+
+
+def _estimate_logit_terms(job: Job, graph: Graph) -> float:
+    """Return the expected norm of the terms of a logit, from the first rows of the head."""
+    norm, loss = graph.operators[-2:]
+    head, *_ = loss.parameters
+    arrays = _load_parameters(job, graph, norm.parameters)
+    squares = np.sum(
+        [np.square(array[:, 0], dtype=np.float64) for array in arrays.values()], axis=0
+    )
+    number, _, region = graph.chunks_by_parameter[head][0]
+    rows = np.empty((region.row_count, region.column_count), np.float32)
+    with refuse_unreadable_files():
+        load_initial_weights(job, graph, {number: rows.reshape(-1)})
+    return math.sqrt(np.einsum("ij,ij,j->", rows, rows, squares) / len(rows))
+
+
+def _find_large_layers(job: Job, graph: Graph) -> tuple[int, ...]:
     head_size = parse_architecture(job.model.config).head_size
     layers = []
     for index, (attention, weights) in enumerate(_iterate_layers(job, graph)):
@@ -99,29 +123,33 @@ def _select_parameters(graph: Graph, attention: Attention) -> dict[str, Paramete
 
 
 def _iterate_layers(job: Job, graph: Graph) -> Iterator[tuple[Attention, Weights]]:
-    """Yield each layer's attention and weights. A norm's weight is the factor that it applies."""
+    """Yield each layer's attention and weights."""
     layers = [(item, _select_parameters(graph, item)) for item in _list_attentions(graph)]
     layer_elements = sum(parameter.region.element_count for parameter in layers[0][1].values())
     group_size = max(1, _GROUP_ELEMENTS // layer_elements)
     for start in range(0, len(layers), group_size):
         group = layers[start : start + group_size]
-        arrays = {
-            parameter: np.empty((parameter.rows.size, parameter.region.column_count), np.float32)
-            for _, parameters in group
-            for parameter in parameters.values()
-        }
-        targets = {
-            number: array[region.row_start : region.row_stop].reshape(-1)
-            for parameter, array in arrays.items()
-            for number, _, region in graph.chunks_by_parameter[parameter]
-        }
-        with refuse_unreadable_files():
-            load_initial_weights(job, graph, targets)
-        for parameter, array in arrays.items():
-            if parameter.name.endswith("norm.weight"):
-                array += 1 - parameter.initial_mean
+        arrays = _load_parameters(job, graph, [p for _, named in group for p in named.values()])
         for attention, parameters in group:
             yield attention, {name: arrays[item] for name, item in parameters.items()}
+
+
+def _load_parameters(
+    job: Job, graph: Graph, parameters: Sequence[Parameter]
+) -> dict[Parameter, NDArray[np.float32]]:
+    """Return the initial values of `parameters`. A norm's weight is the factor that it applies."""
+    arrays = {p: np.empty((p.rows.size, p.region.column_count), np.float32) for p in parameters}
+    targets = {
+        number: array[region.row_start : region.row_stop].reshape(-1)
+        for parameter, array in arrays.items()
+        for number, _, region in graph.chunks_by_parameter[parameter]
+    }
+    with refuse_unreadable_files():
+        load_initial_weights(job, graph, targets)
+    for parameter, array in arrays.items():
+        if parameter.name.endswith("norm.weight"):
+            array += 1 - parameter.initial_mean
+    return arrays
 
 
 def _estimate_squares(weights: Weights, side: str, head_size: int) -> NDArray[np.float64]:
