@@ -82,9 +82,10 @@ def test_one_row_that_saturates_leaves_the_other_rows_their_grid(tmp_path, use_s
 @pytest.mark.parametrize("max_norm", [0.0, 1.0, 1e-2, 1e-5])
 def test_steady_steps_are_accurate_without_a_repetition(tmp_path, use_small_limit, max_norm):
     trainer = CountingTrainer(build_job(tmp_path, max_gradient_norm=max_norm), 1)
-    assert find_largest_error(trainer, 1) < 0.08
+    # In step 2, a token that step 1 did not have can still saturate its row.
+    assert max(find_largest_error(trainer, step) for step in (1, 2)) < 0.08
     trainer.computation_count = 0
-    assert max(find_largest_error(trainer, step) for step in (2, 3, 4)) < 0.08
+    assert max(find_largest_error(trainer, step) for step in (3, 4, 5)) < 0.08
     assert trainer.computation_count == 3
 
 
