@@ -87,3 +87,8 @@ def test_a_second_spike_without_a_later_step_keeps_the_step_from_before_the_firs
 def test_recent_steps_need_disk_and_default_settings_and_end_with_the_job(options):
     assert len(commit_losses([2.0] * 100, 600.0).pins) == 2
     assert commit_losses([2.0] * 100, 600.0, **options).pins == ()
+
+
+def test_a_large_spike_is_reported_before_the_trend_has_20_steps():
+    assert commit_losses([2.3, 2.3, 6.9]).loss_spike.first_step == 3
+    assert commit_losses([2.3, 2.3, 3.5, 1.8, 3.9]).loss_spike is None

@@ -12,7 +12,7 @@ import pytest
 from soapstone.local import slurm
 from soapstone.local.allocation import Allocation, StopReason
 from soapstone.local.machine_nodes import MachineNodes
-from soapstone.local.step_file import StepFile
+from soapstone.local.step_file import StepFile, StepState
 from soapstone.outputs.directory import DirectoryLockedError, OutputDirectory
 from soapstone.spec.errors import InputError
 
@@ -103,3 +103,13 @@ def test_the_lock_file_alone_keeps_other_commands_out(tmp_path, monkeypatch):
         with pytest.raises(DirectoryLockedError), OutputDirectory(tmp_path):
             pass
     assert not OutputDirectory(tmp_path).is_locked()
+
+
+def test_an_allocation_that_saves_recomputed_steps_is_not_idle(tmp_path):
+    results = []
+    for restart_count in range(5):
+        step_file = StepFile(replace(TASK, restart_count=restart_count), OutputDirectory(tmp_path))
+        with step_file.hold_lock():
+            step_file.append_state(StepState(0, has_saved_progress=restart_count == 1))
+        results.append(step_file.has_recent_progress())
+    assert results == [True, True, True, True, False]

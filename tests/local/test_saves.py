@@ -198,3 +198,17 @@ def test_a_requeue_does_not_renew_the_time_limit(tmp_path, monkeypatch):
     assert train.poll().state == "cancelled"
     train.world.run_command(job_commands.resume_job, train.job_id)
     assert train.machine.record.used_seconds == 0
+
+
+def test_the_progress_of_a_verification_is_saved_and_no_earlier_save_is_deleted(
+    tmp_path, monkeypatch
+):
+    train = SimulatedTrain(tmp_path, monkeypatch, 5)
+    train.train_until(lambda status: status.step > 40)
+    train.machine.writer.update(suspect_steps=(1, 40), is_verification_due=True)
+    train.train_until(lambda status: status.recomputation and status.recomputation.step >= 20)
+    assert min(train.list_saved_steps()) < 20
+    assert not train.save_all_steps()
+    first_step, _ = train.poll().suspect_steps
+    assert first_step > 20 and {first_step - 2, first_step - 1} & set(train.list_saved_steps())
+    assert train.saves.has_saved_progress

@@ -6,16 +6,24 @@ from soapstone.controller.backups.written_backups import build_backup_list
 from soapstone.controller.commands import job_commands, recomputation_commands
 from soapstone.controller.job.backup_source import BackupSearchResult
 from soapstone.controller.job.fault_kinds import Fault
-from soapstone.protocol.api import VerifyRequest
-from soapstone.protocol.messages import WriteBackup
-from soapstone.spec.job import Checkpoint
+from soapstone.protocol.api import PinRequest, VerifyRequest
+from soapstone.protocol.messages import Holding, WriteBackup
+from soapstone.protocol.record import Origin
+from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation import training
-from tests.support.simulation.actions import drop_messages, fail_over
+from tests.support.simulation.actions import drop_messages, fail_over, kill_nodes
 from tests.support.simulation.agent import Worker
-from tests.support.simulation.jobs import hold_job, start_job, update_checkpoint
+from tests.support.simulation.jobs import (
+    delete_job,
+    finish_job,
+    hold_job,
+    start_job,
+    update_checkpoint,
+)
 from tests.support.simulation.recomputation import (
     describe_backup,
     replace_nodes,
+    wait_for_recomputed_step,
     wait_for_result,
 )
 from tests.support.simulation.world import World
@@ -156,3 +164,68 @@ def test_an_urgent_backup_precedes_a_full_queue():
     world.queue.run_for(1)
     status = world.get_status(job_id)
     assert status.pending_backup_step == status.step
+
+
+def test_lost_pending_backups_yield_to_later_ones():
+    world = World(seed=1, node_count=2)
+    settings = Checkpoint(keep_latest=0, backup_url="s3://bucket", backup_every=2)
+    job_id = world.submit_job(training.build_job(60, checkpoint=settings))
+    world.wait_for_status(job_id)
+    machine = world.coordinator.jobs[job_id]
+    machine.backups.advance = lambda *_: None
+    world.wait_for_status(job_id, min_step=11)
+    world.run_command(job_commands.pin_step, job_id, "source", PinRequest())
+    hold_job(world, job_id)
+    for name, agent in list(world.agents.items()):
+        segments = agent.store.disk.segments[job_id]
+        for segment_id in [item for item in segments if item.key.step <= 8]:
+            del segments[segment_id]
+        world.restart_node(name)
+    del machine.backups.advance
+    world.run_command(job_commands.resume_job, job_id)
+    world.wait_for_status(job_id, "finished", seconds=200)
+    assert {f"s3://bucket/{job_id}/step-{step}" for step in (20, 30, 40)} <= set(world.backups)
+
+
+def test_a_rebuild_leaves_a_cancelled_job_cancelled():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, min_step=5)
+    world.run_command(job_commands.cancel_job, job_id)
+    world.queue.run_for(2)
+    step = replace_nodes(world, job_id)
+    world.run_command(recomputation_commands.rebuild_job, job_id)
+    wait_for_result(world, job_id)
+    world.queue.run_for(10)
+    status = world.get_status(job_id)
+    assert (status.state, status.step, status.copy_count) == ("cancelled", step, 2)
+
+
+def test_a_rebuild_without_an_origin_waits_for_the_holders_of_its_progress():
+    world = World(seed=1, node_count=7)
+    parent_id = start_job(world, last_step=10)
+    finish_job(world, parent_id)
+    settings = {"checkpoint": Checkpoint(keep_steps=(12,)), "resources": Resources(max_nodes=1)}
+    job = training.build_job(60, start_step=10, start_position=40, **settings)
+    job_id = world.submit_job(job, "child", Origin(parent_id, 10))
+    world.wait_for_status(job_id, min_step=35)
+    hold_job(world, job_id)
+    delete_job(world, parent_id)
+    machine = world.coordinator.jobs[job_id]
+    step = machine.record.step
+    survey = machine.replicas.survey
+    for name, chunks in survey.list_holdings(step)[machine.record.latest.checkpoint.key].items():
+        survey.remove_holding(name, Holding(machine.record.latest.checkpoint.key, chunks))
+        segments = world.agents[name].store.disk.segments[job_id]
+        for segment_id in [item for item in segments if item.key.step > 12]:
+            del segments[segment_id]
+        world.restart_node(name)
+        world.queue.run_for(2)
+    world.run_command(recomputation_commands.rebuild_job, job_id)
+    wait_for_recomputed_step(world, job_id, 20)
+    holders = [n for n, agent in world.agents.items() if agent.store.disk.segments.get(job_id)]
+    kill_nodes(world, holders)
+    world.queue.run_for(20)
+    assert world.coordinator.membership.log_problem is None
+    for name in holders:
+        world.restart_node(name)
+    world.wait_for_status(job_id, min_step=step + 1)

@@ -48,7 +48,8 @@ class Saves:
 
     `longest_seconds` is the duration of the slowest save, and `pending_count` saves are under way
     or waiting. Those in `directory` are deleted once they are neither among the newest nor of a
-    pinned step.
+    pinned step. A recomputation's progress is saved like a new step, and then sets
+    `has_saved_progress`.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class Saves:
     ) -> None:
         self.longest_seconds = 0.0
         self.pending_count = 0
+        self.has_saved_progress = False
         self._client = client
         self._job_id = status.job_id
         self._path = directory.saves_path / status.job_id
@@ -73,6 +75,7 @@ class Saves:
         self._is_periodic_save_pending = False
         self._pending_since: tuple[int, float] | None = None
         self._handled_state: object = None
+        self._progress_steps: set[int] = set()
         self._due_at = 0.0
 
     def rebuild_finished_job(self, report: Report) -> None:
@@ -118,8 +121,12 @@ class Saves:
         """Request the saves that are due, and delete the old ones that new ones have replaced."""
         self._measure_save(status)
         self._abandon_lost_backup(status)
-        is_due = status.step > self._requested_step and time.monotonic() >= self._due_at
-        is_due &= status.pending_backup_step is None
+        progress_step = _get_progress_step(status)
+        is_due = time.monotonic() >= self._due_at and status.pending_backup_step is None
+        if progress_step is None:
+            is_due &= status.step > self._requested_step
+        else:
+            is_due &= progress_step not in self._progress_steps
         state = (
             status.step,
             status.pending_backup_step,
@@ -139,7 +146,7 @@ class Saves:
                     self._client.back_up_step(self._job_id, step)
                     pending_steps.add(step)
         if is_due and not pending_steps:
-            self._request_periodic_save()
+            self._request_periodic_save(status)
         self.pending_count = len(pending_steps)
         self._prune_saves(status, backups)
         self._handled_state = state
@@ -151,10 +158,12 @@ class Saves:
         """
         deadline = time.monotonic() + timeout_seconds
         status = self._poll_status(follower)
+        self._request_progress_save(is_urgent=True)  # A pause ends a verification.
         if not status.is_final:
             self._client.pause_job(self._job_id)
             status = self._poll_status(follower)
-        if status.step == status.start_step or status.copy_count == 0 or _is_recomputing(status):
+        is_stored = status.copy_count != 0 and not _is_recomputing(status)
+        if status.step == status.start_step or not (is_stored or self._progress_steps):
             return False
         requested_steps: set[int] = set()
         worked_at = time.monotonic()
@@ -162,7 +171,10 @@ class Saves:
             backups = self._client.list_backups(self._job_id)
             self._report_save(status.step, backups, report)
             pending_steps = _list_pending_steps(backups)
-            unsaved_steps = self._list_unsaved_steps(_order_final_saves(backups), status, backups)
+            self.has_saved_progress |= not self._progress_steps.isdisjoint(backups.written_steps)
+            final_steps = sorted(self._progress_steps & pending_steps)
+            final_steps += _order_final_saves(backups) if is_stored else []
+            unsaved_steps = self._list_unsaved_steps(final_steps, status, backups)
             steps = [
                 step
                 for step in unsaved_steps
@@ -172,7 +184,7 @@ class Saves:
             if steps and steps[0] not in requested_steps:
                 self._client.back_up_step(self._job_id, steps[0], is_urgent=True)
                 requested_steps.add(steps[0])
-            has_work = bool(steps or pending_steps)
+            has_work = bool(steps or (is_stored and pending_steps))
             now = time.monotonic()
             worked_at = now if has_work and status.backup_error is None else worked_at
             is_done = status.are_copies_counted and not has_work
@@ -185,7 +197,7 @@ class Saves:
             if not _is_lost(step, status):
                 report(f"step {step} is not saved, and stays on this allocation's machines")
         self._prune_saves(status, backups)
-        return is_done and not unsaved_steps and status.suspect_steps is None
+        return is_stored and is_done and not unsaved_steps and status.suspect_steps is None
 
     def _poll_status(self, follower: JobFollower) -> JobStatus:
         """Return the job's status, even if the follower's short timeout expires."""
@@ -212,8 +224,23 @@ class Saves:
         if self._pending_since is None and step is not None:
             self._pending_since = step, now
 
-    def _request_periodic_save(self) -> None:
-        if (step := self._client.back_up_step(self._job_id).pending_backup_step) is not None:
+    def _request_progress_save(self, is_urgent: bool = False) -> None:
+        """Save the last recomputed step. The next one may replace it before the request arrives."""
+        refused_step = None
+        while (step := _get_progress_step(self._client.get_status(self._job_id))) != refused_step:
+            if step is None:
+                return
+            with suppress(InputError):
+                self._client.back_up_step(self._job_id, step, is_urgent=is_urgent)
+                self._progress_steps.add(step)
+                return
+            refused_step = step
+
+    def _request_periodic_save(self, status: JobStatus) -> None:
+        if _is_recomputing(status):
+            self._request_progress_save()
+            self._due_at = time.monotonic() + self._interval_seconds
+        elif (step := self._client.back_up_step(self._job_id).pending_backup_step) is not None:
             self._requested_step = step
             self._is_periodic_save_pending = True
             self._due_at = time.monotonic() + self._interval_seconds
@@ -252,7 +279,8 @@ class Saves:
         names = (path.name.removeprefix("step-") for path in self._path.glob("step-*"))
         steps = sorted(int(name) for name in names if name.isdecimal())
         newest_steps = sorted(set(backups.written_steps).intersection(steps))[-KEPT_SAVE_COUNT:]
-        if len(newest_steps) < KEPT_SAVE_COUNT or _is_recomputing(status):
+        may_be_loaded = _is_recomputing(status) or status.suspect_steps or status.wrong_step
+        if len(newest_steps) < KEPT_SAVE_COUNT or may_be_loaded:
             return
         for step in set(steps).difference(backups.pins.values()):
             if step < newest_steps[0]:
@@ -284,6 +312,13 @@ def _order_final_saves(backups: BackupList) -> list[int]:
     """
     named_steps = _list_kept_steps(backups, (KEPT_PREFIX, SPIKE_PREFIX))
     return list(dict.fromkeys((*named_steps, backups.step, *_list_kept_steps(backups))))
+
+
+def _get_progress_step(status: JobStatus) -> int | None:
+    """Return the last step that the active recomputation has stored, if there is one."""
+    current = status.recomputation
+    is_stored = current is not None and current.is_active and current.step >= current.first_step
+    return current.step if current and is_stored else None
 
 
 def _is_lost(step: int, status: JobStatus) -> bool:

@@ -46,9 +46,12 @@ def follow_saved_job(
 
     def save_job() -> bool:
         seconds = allocation.get_remaining_seconds() - REQUEUE_SECONDS if allocation else math.inf
+        is_saved = False
         with suppress(SoapstoneError):  # The controller may be gone.
-            return saves.save_all_steps(follower, display.show_message, seconds)
-        return False
+            is_saved = saves.save_all_steps(follower, display.show_message, seconds)
+        if allocation is not None:
+            allocation.has_saved_progress = saves.has_saved_progress
+        return is_saved
 
     saves.rebuild_finished_job(display.show_message)
     if allocation is None:

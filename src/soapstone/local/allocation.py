@@ -43,12 +43,14 @@ class Allocation:
     """One task's role in a distributed `train`. The controller listens on `interface`, if given.
 
     During `lead_tasks`, the caller sets `is_saved` once no store has a needed step, and
-    `needs_requeue` if the job should continue in another allocation.
+    `needs_requeue` if the job should continue in another allocation. `has_saved_progress` is that
+    of `StepState`.
     """
 
     def __init__(self, machine: MachineNodes, interface: str | None) -> None:
         self.machine = machine
         self.is_saved = False
+        self.has_saved_progress = False
         self.needs_requeue = False
         self._task = machine.task
         self._interface = interface
@@ -69,7 +71,11 @@ class Allocation:
                     yield
                 finally:
                     with suppress(OSError):  # A full disk must not hide the block's error.
-                        self._update_state(has_ended=True, is_saved=self.is_saved)
+                        self._update_state(
+                            has_ended=True,
+                            is_saved=self.is_saved,
+                            has_saved_progress=self.has_saved_progress,
+                        )
         finally:
             if self.is_saved:
                 self.machine.delete_stores()

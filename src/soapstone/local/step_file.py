@@ -26,12 +26,14 @@ class StepState(msgspec.Struct, frozen=True):
     """`row_count` is the length of `steps.jsonl` at the start, and `address` the controller's.
 
     Once the first task `has_ended`, the machines' stores may be deleted if the job `is_saved`.
+    It `has_saved_progress` if a recomputation continues from a later step in the next allocation.
     """
 
     row_count: int
     address: str | None = None
     has_ended: bool = False
     is_saved: bool = False
+    has_saved_progress: bool = False
 
 
 class StepFile:
@@ -77,11 +79,19 @@ class StepFile:
         return is_released
 
     def has_recent_progress(self) -> bool:
-        """Return False if the last `MAX_IDLE_ALLOCATION_COUNT` allocations have logged no step."""
-        prefix = _get_prefix(self._task, MAX_IDLE_ALLOCATION_COUNT - 1)
-        states = filter(None, map(_read_last_state, self.path.parent.glob(f"{prefix}*.jsonl")))
-        row_counts = [state.row_count for state in states]
+        """Return False if the last `MAX_IDLE_ALLOCATION_COUNT` allocations were in vain."""
+        if any(
+            state.has_saved_progress
+            for offset in range(MAX_IDLE_ALLOCATION_COUNT)
+            for state in self._read_states(offset)
+        ):
+            return True
+        row_counts = [state.row_count for state in self._read_states(MAX_IDLE_ALLOCATION_COUNT - 1)]
         return not row_counts or min(row_counts) < self._count_rows()
+
+    def _read_states(self, allocation_offset: int) -> Iterator[StepState]:
+        paths = self.path.parent.glob(f"{_get_prefix(self._task, allocation_offset)}*.jsonl")
+        return filter(None, map(_read_last_state, paths))
 
     def _create_directory(self) -> None:
         create_directory(self._directory.path)

@@ -33,13 +33,13 @@ def get_backup_root(job: Job) -> str | None:
 
 
 def schedule_backup(
-    writer: RecordWriter, job: Job, has_disk: bool, written_keys: Set[StateKey] = frozenset()
+    writer: RecordWriter, job: Job, has_disk: bool, dispensable_keys: Set[StateKey] = frozenset()
 ) -> None:
     """Pin the latest step if it is due for a backup, within the limit on waiting steps."""
     record = writer.desired
     if record.latest is not None and _is_due(job, record.step):
         pin_for_backup(writer, record.latest)
-        limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1, written_keys)
+        limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1, dispensable_keys)
 
 
 def schedule_adopted_backups(writer: RecordWriter, job: Job, previous_step: int) -> None:
@@ -54,14 +54,14 @@ def schedule_adopted_backups(writer: RecordWriter, job: Job, previous_step: int)
 def limit_waiting_steps(
     writer: RecordWriter,
     max_count: int = MAX_WAITING_STEP_COUNT,
-    written_keys: Set[StateKey] = frozenset(),
+    dispensable_keys: Set[StateKey] = frozenset(),
 ) -> None:
     """Give up all but the oldest `max_count` backups whose steps are stored only for them.
 
-    Those of `written_keys` lack only a confirmation, and are given up first.
+    Those of `dispensable_keys` are given up first.
     """
     pins = list_waiting_pins(writer.desired)
-    pins.sort(key=lambda pin: pin.stored.checkpoint.key in written_keys)
+    pins.sort(key=lambda pin: pin.stored.checkpoint.key in dispensable_keys)
     abandon_backups(writer, pins[max_count:])
 
 

@@ -30,7 +30,7 @@ from soapstone.controller.records.digests import CommittedDigests
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
-from soapstone.controller.replication.survey import Survey
+from soapstone.controller.replication.survey import Availability, Survey
 from soapstone.data.roots import is_url
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
@@ -125,6 +125,15 @@ class Backups:
             for key, item in self._visibilities.items()
             if item.failure_count or (is_training and item.is_awaiting_host(membership))
         }
+
+    def list_dispensable_keys(self, survey: Survey) -> set[StateKey]:
+        """Return the keys of the pending backups that are written, or whose steps are lost."""
+        pins = list_backup_pins(self._context.writer.desired.pins)
+        return self.list_unconfirmed_keys().union(
+            pin.stored.checkpoint.key
+            for pin in pins
+            if survey.get_availability(pin.stored.checkpoint) is Availability.MISSING
+        )
 
     def schedule_check(self) -> None:
         """Have the next backup look for the missing ones, also if a check is under way."""

@@ -27,7 +27,7 @@ def get_max_backup_step(machine: JobMachine, resumes_job: bool) -> int:
     """
     record = machine.record
     step = max(list_lost_steps(machine), default=0)
-    may_train = resumes_job and record.wrong_step is None and not machine.context.is_sealed
+    may_train = resumes_job and record.wrong_step is None and _may_resume(machine)
     return step if may_train and step == record.step < record.last_step else step - 1
 
 
@@ -65,12 +65,13 @@ def rebuild_job(
     """Recompute the newest stored step that has lost a chunk, from the newest earlier state.
 
     That state may be the backup that was `found`, whose digest must be the history's.
-    If the lost step is the committed one and the command `resumes_job`, the job trains afterwards.
+    If the lost step is the committed one and the command `resumes_job`, the job trains afterwards,
+    unless it is cancelled.
     """
     record = machine.record
     survey = machine.replicas.survey
     lost_steps = list_lost_steps(machine)
-    resumes_job = resumes_job and not machine.context.is_sealed
+    resumes_job = resumes_job and _may_resume(machine)
     if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:
         current = machine.recomputer.current
         is_included = not survey.is_complete or max(lost_steps, default=0) <= current.last_step
@@ -155,6 +156,10 @@ def cancel_verification(machine: JobMachine) -> None:
         if machine.recomputer.current.is_automatic:
             machine.writer.update(is_verification_due=False)
         machine.apply_restart(machine.recomputer.finish("cancelled by a user", is_cancelled=True))
+
+
+def _may_resume(machine: JobMachine) -> bool:
+    return not machine.context.is_sealed and machine.record.visible_state != "cancelled"
 
 
 def _begin_recomputation(

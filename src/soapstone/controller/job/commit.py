@@ -49,7 +49,13 @@ class Committer:
         is_due = checkpoint_steps.is_checkpoint_step(job, stored.step)
         is_due |= loss_spikes.is_recent_step_due(context.writer.desired, step.seconds)
         has_disk = is_due and _has_disk(context, run)
-        commit_step(context, job, stored, has_disk, self._backups.list_unconfirmed_keys())
+        commit_step(
+            context,
+            job,
+            stored,
+            has_disk,
+            self._backups.list_dispensable_keys(self._replicas.survey),
+        )
         self._record_workers(run, step, stored.checkpoint.row)
         if not step.metrics.is_skipped:
             run.throughput.add_step(step.seconds, step.metrics.target_tokens)
@@ -126,7 +132,7 @@ def commit_step(
     job: Job,
     latest: StoredCheckpoint,
     has_disk: bool,
-    written_keys: Set[StateKey] = frozenset(),
+    dispensable_keys: Set[StateKey] = frozenset(),
 ) -> None:
     """Store `latest` in the record, with its history row, and keep it if it is due."""
     writer = context.writer
@@ -148,4 +154,4 @@ def commit_step(
             trained_seconds=writer.desired.trained_seconds + row.step_seconds,
         )
     writer.append_row(row)
-    schedule_backup(writer, job, has_disk, written_keys)
+    schedule_backup(writer, job, has_disk, dispensable_keys)

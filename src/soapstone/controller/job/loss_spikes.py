@@ -18,6 +18,7 @@ _WINDOW_STEPS = 20
 _MIN_DEVIATIONS = 8.0
 _MIN_RELATIVE_RISE = 0.1
 _MIN_RISE = 0.1
+_MIN_EARLY_RISE = 1.0
 _MAX_SPIKE_STEPS = 200  # After these, the loss has a new level.
 
 
@@ -31,7 +32,9 @@ def observe_loss(job: Job, record: JobRecord, latest: StoredCheckpoint) -> JobRe
     if loss is None:
         return replace(record, loss_trend=trend)
     min_rise = max(_MIN_DEVIATIONS * trend.deviation, _MIN_RELATIVE_RISE * trend.mean, _MIN_RISE)
-    if trend.step_count < _WINDOW_STEPS or loss <= trend.mean + min_rise:
+    if trend.step_count < _WINDOW_STEPS:  # As after a rollback. The deviation is not known yet.
+        min_rise = max(min_rise, trend.mean, _MIN_EARLY_RISE)
+    if trend.step_count == 0 or loss <= trend.mean + min_rise:
         return replace(record, loss_trend=_add_loss(trend, loss))
     spike = record.loss_spike
     if spike is None or latest.step - spike.last_step > _WINDOW_STEPS:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.job.backup_source import FILE_FAULT_KINDS, BackupSearchSchedule
 from soapstone.controller.job.commit import build_checkpoint
+from soapstone.controller.job.digest_votes import Decision, DigestVotes
 from soapstone.controller.job.execution import Execution
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.parent import ParentJob
@@ -20,6 +21,7 @@ from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.membership import abbreviate_list
 from soapstone.controller.records.digests import CommittedDigests
 from soapstone.controller.records.participation import Participation
 from soapstone.controller.replication.replicas import Replicas
@@ -46,7 +48,7 @@ MAX_MISMATCH_COUNT = 6
 class Recomputer:
     """Advances the record's `recomputation`.
 
-    A committed step is wrong only if two recomputations agree with each other and not with it.
+    After a recomputation has differed from the committed step, `DigestVotes` decide.
     """
 
     def __init__(
@@ -204,8 +206,8 @@ class Recomputer:
         """Compare `step` with the history, and keep it if it is equal."""
         number = step.metrics.step
         expected = self.digests.get_digest(number)
-        if expected not in (None, step.digest):
-            return self._handle_mismatch(run, step)
+        if expected is not None and (restart := self._compare_digest(run, step, expected)):
+            return restart
         stored = build_checkpoint(self._context, job, job_hash, run, step)
         is_shared = any(number in self._participation.get_steps(n) for n in run.outline.nodes)
         later_pins = [
@@ -310,13 +312,12 @@ class Recomputer:
 
         If the job cannot do without all of them, it gives up half, which divides the work anew.
         """
-        deviating = [name for name in self._deviating_nodes if name in usable]
-        original = [name for name in self._list_original_nodes() if name in usable]
-        if self._has_waited or (deviating and len(original) > max_count):
-            original = []
-        selected = _select_all_or_half(original, max_count)
-        others = [name for name in deviating if name not in selected]
-        return selected + _select_all_or_half(others, max_count - len(selected))
+        original = [] if self._has_waited else self._list_original_nodes()
+        selected: list[str] = []
+        for group in (sorted(self._last_voters), self._deviating_nodes, original):
+            names = [name for name in group if name in usable and name not in selected]
+            selected += _select_all_or_half(names, max_count - len(selected))
+        return selected
 
     def pin_verified_step(self, max_step: int) -> str:
         """Keep the newest stored step up to the correct `max_step`, and say how to continue."""
@@ -350,7 +351,8 @@ class Recomputer:
 
     def _reset_attempts(self) -> None:
         self.backup_schedule = BackupSearchSchedule(self._context)
-        self._mismatches: list[tuple[int, str]] = []
+        self._votes: DigestVotes | None = None
+        self._last_voters: frozenset[str] = frozenset()  # The next vote should be without them.
         self._deviating_nodes: tuple[str, ...] = ()
         self._waiting_since = self._context.environment.get_time()
         self._has_waited = False
@@ -423,20 +425,58 @@ class Recomputer:
         pins = tuple(replace(pin, stored=restore(pin.stored)) for pin in record.pins)
         self._writer.update(latest=record.latest and restore(record.latest), pins=pins)
 
-    def _handle_mismatch(self, run: Run, step: StoredStep) -> Restart:
+    def _compare_digest(self, run: Run, step: StoredStep, expected: str) -> Restart | None:
+        """Return None if the recomputed `step` confirms the committed digest `expected`."""
         number = step.metrics.step
-        digests = [digest for other, digest in self._mismatches if other == number]
-        if step.digest in digests:
-            return self._declare_wrong(number, step.digest)
-        if len(digests) + 1 == MAX_MISMATCH_COUNT:
+        votes = self._votes if self._votes and self._votes.step == number else None
+        is_match = step.digest == expected
+        if is_match and (votes is None or not self._may_confirm_itself(run, number)):
+            self._last_voters = frozenset()
+            return None
+        original_nodes = self._participation.list_nodes(number, number)
+        is_known = original_nodes and number not in self._participation.get_adopted_steps()
+        votes = votes or DigestVotes(number, expected, original_nodes if is_known else None)
+        self._votes = votes
+        decision = votes.add_vote(step.digest, run.outline.nodes)
+        self._last_voters = votes.common_nodes[step.digest]
+        if not is_match:
+            self._deviating_nodes = tuple(sorted(self._last_voters))
+        if decision is Decision.ACCEPT:
+            self._last_voters = frozenset()
+            return None if is_match else self._declare_wrong(number, step.digest)
+        if decision is Decision.TIE:
+            return self._declare_tie(votes)
+        if len(votes.counts) > MAX_MISMATCH_COUNT:
             error = (
                 f"{MAX_MISMATCH_COUNT} recomputations of step {number} differ from each other and "
                 "from the committed digest, so the nodes that computed them are unreliable"
             )
             return self.finish(error)
-        self._mismatches.append((number, step.digest))
-        self._deviating_nodes = run.outline.nodes
         return Restart("queued", f"step {number} has another digest; computing it once more")
+
+    def _may_confirm_itself(self, run: Run, step: int) -> bool:
+        """Return whether a node of `run` may have repeated its share of the committed `step`.
+
+        Fewer nodes divide the work in another way. Only a user's `verify` doubts the original ones.
+        """
+        if self.current.purpose != "verify" or self.current.is_automatic:
+            return False
+        row = self.digests.get_row(step)
+        return row is None or run.outline.node_count >= row.node_count
+
+    def _declare_tie(self, votes: DigestVotes) -> Restart:
+        results = (
+            f"{digest} with {abbreviate_list(sorted(votes.common_nodes[digest]))}"
+            for digest, count in votes.counts.items()
+            if count > 1
+        )
+        restart = self.finish(
+            f"step {votes.step} has the digests {' and '.join(results)}. One of these nodes is "
+            "defective, and only a further node can tell which"
+        )
+        bounds = (votes.step, *(self._writer.desired.suspect_steps or ()))
+        self._set_suspect_steps(min(bounds), max(bounds))
+        return restart
 
     def _declare_wrong(self, step: int, digest: str) -> Restart:
         record = self._writer.desired

@@ -23,25 +23,20 @@ class SourceSelector:
         """Return the checkpoint to load, or None for the initial weights or a backup."""
         record = self._writer.desired
         if record.is_recomputing:
-            current = self._recomputer.current
-            if current.is_automatic:
-                source = self.find_expected_state(current.step)
-            else:
-                is_verifying = current.purpose == "verify"
-                max_step = current.step if is_verifying else current.last_step - 1
-                source = self.find_earlier_state(max_step)
-            backup = self._recomputer.get_backup()
-            is_later = backup and isinstance(source, Source) and source.stored.step >= backup[0]
-            return source if backup is None or is_later else None
+            max_step = self._get_max_source_step()
+            if (backup := self._recomputer.get_backup()) is None:
+                return self.find_expected_state(max_step)
+            source = self.find_earlier_state(max_step)
+            return source if self.get_step(source) >= backup[0] else None
         if record.latest is not None:
             return Source(self._replicas.survey, record.latest)
         return self.find_earlier_state(record.start_step)
 
     def find_source_step(self) -> int:
-        """Return the step of the state that `find_source` stands for."""
-        source = self.find_source()
+        """Return the step of the newest complete state or backup that a recomputation may load."""
         backup = self._recomputer.get_backup()
-        return backup[0] if source is None and backup else self.get_step(source)
+        step = self.get_step(self.find_earlier_state(self._get_max_source_step()))
+        return max(step, backup[0]) if backup else step
 
     def get_step(self, source: Source | BlockedReason | None) -> int:
         """Return the step of `source`, or the job's `start_step` if it is no checkpoint."""
@@ -81,12 +76,20 @@ class SourceSelector:
     def must_end_recomputation(self) -> bool:
         """Return whether missing chunks end the recomputation, instead of pausing the job.
 
-        Nobody would repeat an automatic one, so it waits for holders that may return.
+        Nobody would repeat an automatic one, or notice the end of a stopped job's rebuild. So those
+        wait for holders that may return.
         """
         recomputer = self._recomputer
-        return recomputer.may_fail_alone and not (
-            recomputer.current.is_automatic and _is_expected(self.find_source())
-        )
+        if not recomputer.may_fail_alone:
+            return False
+        current = recomputer.current
+        is_stopped_rebuild = current.purpose == "rebuild" and current.previous is not None
+        may_wait = current.is_automatic or is_stopped_rebuild
+        return not (may_wait and _is_expected(self.find_source()))
+
+    def _get_max_source_step(self) -> int:
+        current = self._recomputer.current
+        return current.step if current.purpose == "verify" else current.last_step - 1
 
 
 def _is_expected(source: Source | BlockedReason | None) -> bool:

@@ -44,8 +44,13 @@ class CommittedDigests:
 
     def get_digest(self, step: int) -> str | None:
         """Return the digest of `step`, or None if the history lacks it."""
+        row = self.get_row(step)
+        return None if row is None else row.digest
+
+    def get_row(self, step: int) -> HistoryRow | None:
+        """Return the row of `step`, or None if the history lacks it."""
         if step in self._rows:
-            return self._rows[step].digest
+            return self._rows[step]
         record = self._writer.desired
         committed = [record.latest, *(pin.stored for pin in record.list_lasting_pins())]
-        return next((s.checkpoint.row.digest for s in committed if s and s.step == step), None)
+        return next((s.checkpoint.row for s in committed if s and s.step == step), None)
