@@ -205,7 +205,9 @@ def test_a_response_that_is_cut_anywhere_is_repeated():
         assert Client(",".join([address] * len(RESPONSE)), TOKEN, 120).list_users() == {}
 
 
-@pytest.mark.parametrize("name", ["recomputation-progress", "verified-1"])
+@pytest.mark.parametrize(
+    "name", ["recomputation-progress", "verified-1", "recent-step-1", "before-spike-1"]
+)
 def test_the_names_of_the_controllers_pins_are_reserved(controller, name):
     with pytest.raises(InputError, match="reserved"):
         controller.client.pin_step(controller.client.submit_job(build_job()), name)

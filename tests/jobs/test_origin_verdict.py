@@ -1,6 +1,7 @@
 """`train` and `reference` read the verdicts on the steps that their job descends from."""
 
 import warnings
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
@@ -145,3 +146,21 @@ def test_a_deleted_origin_directory_is_no_job_id(tmp_path, monkeypatch):
     with pytest.warns(InputWarning, match="continuing from the stored state.*/job-1"):
         options.check_same_origin(directory, job)
     options.check_verdict(job, directory)
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_save_gets_the_verdict_of_its_directory(controller, tmp_path, monkeypatch, is_linked):
+    source = create_source(controller, wrong_step=5)
+    directory = OutputDirectory(tmp_path.resolve() / "run")
+    reference = directory.saves_path / source.job_id / "step-5"
+    reference.mkdir(parents=True)
+    directory.state_path.mkdir()
+    directory.job_path.touch()
+    if is_linked:
+        (tmp_path / "link").symlink_to(reference)
+        reference = tmp_path / "link"
+    open_job = Mock(return_value=nullcontext((controller.client, source.job_id)))
+    monkeypatch.setattr(origin, "open_job", open_job)
+    with pytest.raises(InputError, match="first wrong step is step 5"):
+        check_verdict(None, str(reference), source)
+    open_job.assert_called_once_with(str(directory.path), None, None)

@@ -1,14 +1,17 @@
 """The saves of a `train` under Slurm, against the controller of a simulated cluster."""
 
 import math
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 
+from soapstone.cli import connection
 from soapstone.cli.saves import Saves, add_save_directory
 from soapstone.controller.backups.written_backups import build_backup_list
 from soapstone.controller.commands import job_commands, recomputation_commands
 from soapstone.controller.job import status as job_status
+from soapstone.local import sharing
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.jobs import hold_job
@@ -212,3 +215,15 @@ def test_the_progress_of_a_verification_is_saved_and_no_earlier_save_is_deleted(
     first_step, _ = train.poll().suspect_steps
     assert first_step > 20 and {first_step - 2, first_step - 1} & set(train.list_saved_steps())
     assert train.saves.has_saved_progress
+
+
+def test_verify_shares_the_cluster_of_a_running_allocation(tmp_path, monkeypatch):
+    directory = OutputDirectory(tmp_path)
+    directory.state_path.mkdir()
+    directory.job_path.touch()
+    description = sharing.ClusterDescription("127.0.0.1:1", "token", nodes=[])
+    monkeypatch.setattr(sharing, "share_cluster", lambda _: nullcontext(description))
+    monkeypatch.setattr(connection, "_get_job_id", lambda *_: "job-1")
+    monkeypatch.setattr(connection, "BUSY_TIMEOUT_SECONDS", 0)
+    with directory, connection.connect_job(str(tmp_path), None, None, True, True) as opened:
+        assert opened.is_shared

@@ -16,6 +16,7 @@ from soapstone.node import backup_destination, backup_process, backup_uploads, b
 from soapstone.node.background_process import MIN_CPU_SECONDS, NICENESS, BackgroundProcess
 from soapstone.node.backup_service import BackupService
 from soapstone.protocol.encoding import compress_value
+from soapstone.spec.errors import InputError
 from soapstone.storage.errors import StoreError
 from tests.support import stores
 from tests.support.backups import run_backup, run_backup_in_process
@@ -138,6 +139,14 @@ def test_a_check_finds_no_backup_with_another_digest(store, backup_request):
 def test_a_check_finds_no_backup_with_a_malformed_manifest(backup_request, tmp_path, content):
     (tmp_path / "backups/step-2").mkdir(parents=True)
     (tmp_path / "backups/step-2" / MANIFEST_NAME).write_bytes(content)
+    check = replace(backup_request, checked_steps=(2,), is_check_only=True)
+    assert backup_destination.inspect_destination(check, Mock()).absent_steps == (2,)
+
+
+def test_a_check_finds_no_backup_with_an_unreadable_manifest(backup_request, tmp_path, monkeypatch):
+    (tmp_path / "backups/step-2").mkdir(parents=True)
+    (tmp_path / "backups/step-2" / MANIFEST_NAME).write_text('{"digest": "a"}')
+    monkeypatch.setattr(backup_destination, "read_file", Mock(side_effect=InputError("I/O error")))
     check = replace(backup_request, checked_steps=(2,), is_check_only=True)
     assert backup_destination.inspect_destination(check, Mock()).absent_steps == (2,)
 

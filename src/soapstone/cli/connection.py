@@ -124,7 +124,8 @@ def _open_directory(
     from soapstone.local.sharing import share_cluster
 
     with share_cluster(directory) as shared:
-        if shared is not None and (shared.nodes or not needs_workers):
+        # Under Slurm, the cluster of `train` has workers but lists none of their nodes.
+        if shared is not None and (shared.nodes or not (needs_workers and shared.is_temporary)):
             client = Client(shared.address, shared.token, ca_file=shared.ca_file)
             job_id = _get_job_id(client, directory)
             yield JobConnection(client, job_id, shared.is_temporary, is_shared=True)

@@ -58,6 +58,15 @@ def _apply_verdict(
         warn_user(f"the job's initial weights are not known to be right: {verdict.warning}")
 
 
+def _find_save_owner(reference: str | None) -> str | None:
+    """Return DIR if `reference` leads to `DIR/saves/JOB_ID/step-N`, and otherwise `reference`."""
+    if reference is None or is_url(reference):
+        return reference
+    saves_path = Path(os.path.realpath(get_absolute_url(reference))).parent.parent
+    is_save = OutputDirectory(saves_path.parent).saves_path == saves_path
+    return str(saves_path.parent) if is_save and not is_train_directory(reference) else reference
+
+
 @dataclasses.dataclass(frozen=True)
 class OriginOptions:
     """The values of `--resume-from` and of the options that go with it."""
@@ -129,7 +138,8 @@ class OriginOptions:
         """Refuse to train or export `job` if a step that it descends from has proved wrong.
 
         This asks the cluster at `address`, and the directory of `train` that `--resume-from` names,
-        or has named for the job's `directory`. Either may be gone, or hold other jobs now.
+        or has named for the job's `directory`, also through one of its saves. Either may be gone,
+        or hold other jobs now.
         """
         ancestors = list_backup_ancestors(job)
         # If the job has no initial state, the record belongs to a job that it has replaced.
@@ -138,7 +148,7 @@ class OriginOptions:
             ancestors = ancestors or (Ancestor(origin_id, job.start_step),)
             self._require_cluster_verdict(origin_id, ancestors)
             return
-        reference = self.reference or recorded
+        reference = _find_save_owner(self.reference or recorded)
         # A copied initial state may lack `ancestors`.
         if reference is not None and is_train_directory(reference) and job.initial_state:
 

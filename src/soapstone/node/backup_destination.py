@@ -85,13 +85,12 @@ def inspect_destination(request: WriteBackup, on_progress: ProgressCallback) -> 
         if not (manifest if is_compared else exists(f"{url}/{MANIFEST_NAME}")):
             absent_steps.append(step)
         elif not is_compared:
-            with suppress(InputError):  # A bucket may be write-only.
-                if (summary := _read_summary(url)) and summary.digest:
-                    step_digests.append((step, summary.digest))
-                    if not summary.writer_nodes:
-                        writerless_steps.append(step)
-                else:
-                    absent_steps.append(step)
+            if (summary := _read_summary(url)) and summary.digest:
+                step_digests.append((step, summary.digest))
+                if not summary.writer_nodes:
+                    writerless_steps.append(step)
+            else:
+                absent_steps.append(step)
     writer_nodes = manifest.writer_nodes if manifest else ()
     return BackupReport(
         tuple(absent_steps), writer_nodes, tuple(step_digests), tuple(writerless_steps)
@@ -123,8 +122,8 @@ def _find_manifest(url: str) -> Manifest | None:
 
 
 def _read_summary(url: str) -> _ManifestSummary | None:
-    """Return the digest and writer of the backup at `url`, or None if its manifest is malformed."""
-    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+    """Return the digest and writer of the backup at `url`, or None if they cannot be read."""
+    with suppress(InputError, msgspec.DecodeError, UnicodeDecodeError):
         return msgspec.json.decode(read_file(f"{url}/{MANIFEST_NAME}"), type=_ManifestSummary)
     return None
 

@@ -15,6 +15,7 @@ from soapstone.controller.commands.idempotency import check_repetition, hash_sub
 from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.coordination.origins import needs_origin
 from soapstone.controller.job import updates
+from soapstone.controller.job.loss_spikes import RECENT_PREFIX, SPIKE_PREFIX
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import VERIFIED_PREFIX
 from soapstone.controller.job.sealing import SEALED_REASON
@@ -280,7 +281,7 @@ def pin_step(
     """Keep a stored step under the pin `name`, for the job's owner or for `reader`."""
     _check_pin_name(name)
     _check_prefixes(name, retention.KEPT_PREFIX, retention.LISTED_PREFIX, retention.BACKUP_PREFIX)
-    _check_prefixes(name, VERIFIED_PREFIX, PROGRESS_PIN)
+    _check_prefixes(name, VERIFIED_PREFIX, PROGRESS_PIN, RECENT_PREFIX, SPIKE_PREFIX)
     lifetime_seconds = request.lifetime_seconds
     if lifetime_seconds is not None and lifetime_seconds <= 0:
         raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")
