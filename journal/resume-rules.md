@@ -102,3 +102,13 @@ step number.
 | The tokenizer's files were edited | Refused, with `--resume-from` too |
 | `model.tokenizer` names another tokenizer | Exports get that one, with a warning |
 | A hub id has a new revision | The submitted revision stays |
+
+## Revisions after the fourth release
+
+Three decisions above were replaced; `bugs/` has each in full.
+
+| Earlier | Now | Entry |
+|---|---|---|
+| An added file is new data, whatever it holds | A copy of a begun file is refused | [resume-trains-copied-file](bugs/resume-trains-copied-file.md) |
+| The job file wins over a job without a record | A difference needs `--set` | [resume-drops-unrecorded-settings](bugs/resume-drops-unrecorded-settings.md) |
+| An update is compared with the last read | Also with the read that it was made from | [stale-update-after-second-read](bugs/stale-update-after-second-read.md) |

@@ -199,7 +199,7 @@ def test_a_lasting_partition_between_workers_is_avoided():
     ("kind", "reason", "is_input_error"),
     [
         ("input", "simulated input", True),
-        ("data_changed", r"node\d: simulated data_changed", False),
+        ("data_changed", r"step 6 failed 2 times: node\d: simulated data_changed", False),
         ("overflow", "step 6 failed 2 times: simulated overflow", False),
     ],
 )

@@ -163,7 +163,8 @@ def _read_messages(
         # Gemma's templates print the assistant as `model`, whose replies would not be trained.
         is_named = isinstance(role, str) and role != "model" and template.has_literal(role)
         if role not in _ROLES and not is_named:
-            raise InvalidRecordError(f"{subject} without a 'role' of {', '.join(_ROLES)}")
+            found = "" if role is None else f", but with {role!r}"
+            raise InvalidRecordError(f"{subject} without a 'role' of {', '.join(_ROLES)}{found}")
         if message.get("content") is None and not any(map(message.get, CALL_KEYS)):
             raise InvalidRecordError(f"{subject} without 'content'")
         if message.get("weight") not in (None, 0, 1):

@@ -182,8 +182,8 @@ class JobFile(msgspec.Struct, frozen=True, kw_only=True):
     steps: PositiveInt | None = None
     """The last step. Steps count from 1."""
     tokens: PositiveInt | None = None
-    """The length in target tokens, rounded up to whole steps. With document packing, samples count
-    at their mean length."""
+    """The length in tokens, masked ones too, rounded up to whole steps. With document packing,
+    samples count at their mean length."""
     epochs: PositiveInt | None = None
     """The length in passes over the data. The last batch may be short."""
     model: ModelTable

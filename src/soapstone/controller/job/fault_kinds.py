@@ -37,7 +37,8 @@ class FaultRule(NamedTuple):
 
 FAULT_RULES: dict[FaultKind, FaultRule] = {
     "input": FaultRule(FaultCause.JOB, max_attempts=1),
-    "data_changed": FaultRule(FaultCause.JOB, max_attempts=1),
+    # One node's copy or page cache may be damaged, so a second node must find a change too.
+    "data_changed": FaultRule(FaultCause.JOB, max_attempts=2, max_move_count=2),
     "overflow": FaultRule(FaultCause.JOB, max_attempts=2, max_move_count=5),
     "memory": FaultRule(FaultCause.JOB, max_attempts=3),
     "data_unavailable": FaultRule(FaultCause.JOB, suspicion_count=2),

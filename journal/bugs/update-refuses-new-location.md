@@ -1,0 +1,7 @@
+# No command gave a job's files a new location
+
+- **Found by:** an independent model tester, clients.
+- **Symptom:** After a move, or once a signed URL had expired, `update --set data.paths=...` was refused and the job stayed paused.
+- **Cause:** All of `[data]` counted as fixed.
+- **Fix:** `jobs/relocation.py` freezes the new paths with the job's settings, and accepts them if their content is the job's.
+- **Tests:** `tests/jobs/test_kept_settings.py::test_an_update_gives_unchanged_files_another_location`.
