@@ -13,8 +13,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from soapstone.client import Client, ClusterUnavailableError
-from soapstone.controller.job.loss_spikes import RECENT_PREFIX, SPIKE_PREFIX
-from soapstone.controller.replication.retention import BACKUP_PREFIX, KEPT_PREFIX
+from soapstone.controller.replication.retention import (
+    BACKUP_PREFIX,
+    KEPT_PREFIX,
+    RECENT_PREFIX,
+    SPIKE_PREFIX,
+)
 from soapstone.data.urls import get_absolute_url
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.follow import JobFollower

@@ -15,14 +15,17 @@ from soapstone.controller.commands.idempotency import check_repetition, hash_sub
 from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.coordination.origins import needs_origin
 from soapstone.controller.job import updates
-from soapstone.controller.job.loss_spikes import RECENT_PREFIX, SPIKE_PREFIX
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import VERIFIED_PREFIX
 from soapstone.controller.job.sealing import SEALED_REASON
 from soapstone.controller.records import ancestry
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.replication import retention
-from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
+from soapstone.controller.replication.retention import (
+    ORIGIN_PIN_PREFIX,
+    RECENT_PREFIX,
+    SPIKE_PREFIX,
+)
 from soapstone.controller.resident import admission
 from soapstone.controller.shared_calls import InProgressError
 from soapstone.jobs.compare import format_changes, list_model_changes
@@ -128,6 +131,8 @@ def check_limits(
         has_new_skips = updates.has_new_skips(machine.job, job)
         if state in FINAL_STATES and not (state == "failed" and has_new_skips):
             return
+        others = (other for other in coordinator.jobs.values() if other is not machine)
+        admission.check_disk_growth(machine, job, others, coordinator.membership.list_writable())
     _check_quotas(coordinator, job_id, job, user, sizing)
 
 

@@ -48,13 +48,17 @@ class Committer:
         stored = build_checkpoint(context, job, self._specifications.get_fingerprint(), run, step)
         is_due = checkpoint_steps.is_checkpoint_step(job, stored.step)
         is_due |= loss_spikes.is_recent_step_due(context.writer.desired, step.seconds)
-        has_disk = is_due and _has_disk(context, run)
+        has_disk = is_due and _has_disk(context, self._replicas, run)
+        previous = context.writer.desired
         commit_step(
             context,
             job,
             stored,
             has_disk,
             self._backups.list_dispensable_keys(self._replicas.survey),
+        )
+        self._replicas.optional_steps.finish_commit(
+            job, self._replicas.survey, run.outline, run.step_bytes, previous
         )
         self._record_workers(run, step, stored.checkpoint.row)
         if not step.metrics.is_skipped:
@@ -87,7 +91,7 @@ def find_end(record: JobRecord, job: Job) -> Restart | None:
     return None
 
 
-def _has_disk(context: JobContext, run: Run) -> bool:
+def _has_disk(context: JobContext, replicas: Replicas, run: Run) -> bool:
     """Return whether the holders of `run` have the disk space to keep another step.
 
     Heartbeats may not yet count the steps that were pinned since `silence_seconds` before the
@@ -102,7 +106,10 @@ def _has_disk(context: JobContext, run: Run) -> bool:
         for pin in context.writer.desired.pins
         if abs(now - pin.stored.checkpoint.row.committed_at) < max_age
     }
-    return retention.has_disk_for_checkpoint(holders, run.outline.state_bytes, len(recent_steps))
+    reserved_bytes = replicas.count_other_jobs_bytes({member.disk_name for member in holders})
+    return retention.has_disk_for_checkpoint(
+        holders, run.outline.state_bytes, len(recent_steps), reserved_bytes
+    )
 
 
 def build_checkpoint(

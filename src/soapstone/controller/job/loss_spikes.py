@@ -5,11 +5,10 @@ See journal/loss-spikes.md.
 
 from msgspec.structs import replace
 
+from soapstone.controller.replication.retention import RECENT_PREFIX, SPIKE_PREFIX
 from soapstone.protocol.record import JobRecord, LossSpike, LossTrend, Pin, StoredCheckpoint
 from soapstone.spec.job import Job
 
-RECENT_PREFIX = "recent-step-"
-SPIKE_PREFIX = "before-spike-"
 RECENT_INTERVAL_SECONDS = 1500.0
 RECENT_PIN_COUNT = 2
 SPIKE_PIN_COUNT = 2

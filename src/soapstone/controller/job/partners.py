@@ -7,6 +7,8 @@ from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS
 from soapstone.controller.replication.placement import choose_partners
 from soapstone.controller.replication.retention import count_copy_peak_bytes
+from soapstone.controller.replication.small_disks import fit_partners
+from soapstone.protocol.ranges import count_chunks
 from soapstone.spec.job import Job
 
 
@@ -33,8 +35,13 @@ class PartnerSelector:
         share_bytes = count_copy_peak_bytes(job, outline) // len(owners)
         writable = membership.list_writable()
         preferred = [member for member in writable if member.node.name not in avoided_nodes]
-        partners = choose_partners(owners, preferred, self.current, share_bytes)
-        return partners or choose_partners(owners, writable, self.current, share_bytes)
+        sizes = outline.owned_bytes or tuple(map(count_chunks, outline.owned_chunks))
+        scale = count_copy_peak_bytes(job, outline) / max(1, sum(sizes))
+        shares = {name: int(scale * size) for name, size in zip(outline.nodes, sizes, strict=True)}
+        for candidates in (preferred, writable):
+            if partners := choose_partners(owners, candidates, self.current, share_bytes):
+                return fit_partners(partners, shares, membership.known, candidates)
+        return None
 
     def decide_restart(
         self, job: Job, outline: PlanOutline, avoided_nodes: Collection[str]

@@ -1,12 +1,14 @@
 """The stored state of one job: its generation, its copies, and what stores may delete."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
+from soapstone.controller.replication.optional_steps import OptionalSteps
 from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.repair import CopyRepair
+from soapstone.controller.replication.retention import MAX_SHARE_RATIO
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
 from soapstone.protocol.checkpoint import CheckpointMetadata
@@ -43,6 +45,7 @@ class Replicas:
         self._paused_steps = paused_steps
         self._reserve_taken_at: dict[str, float] = {}  # Shared by the repairs of all generations.
         self._loading_since = inf
+        self.optional_steps = OptionalSteps(context)
         self._is_new = context.writer.confirmed is None
         record = context.writer.desired
         self._inherited_key = record.latest.checkpoint.key if record.latest else None
@@ -59,6 +62,19 @@ class Replicas:
     def is_idle(self) -> bool:
         """Whether every store has answered, and no copy or deletion is running or due."""
         return self.survey.is_complete and self.repair.is_idle and self.trimming.is_idle
+
+    def count_other_jobs_bytes(self, disk_names: Iterable[str]) -> dict[str, int]:
+        """Return, by disk, the space for the next steps of the running jobs and of a paused one."""
+        context = self._context
+        running_bytes = context.membership.sum_step_bytes()
+        for name, byte_count in context.membership.step_bytes.get(context.job_id, {}).items():
+            running_bytes[context.membership.members[name].disk_name] -= byte_count
+        now = context.environment.get_time()
+        return {
+            disk: int(MAX_SHARE_RATIO * running_bytes[disk])
+            + self._paused_steps.count_max_bytes(disk, context.job_id, now)
+            for disk in disk_names
+        }
 
     def detect_conflict(self, name: str, confirmed: CheckpointMetadata | None) -> bool:
         """Return whether the checkpoint that node `name` has `confirmed` is the first conflict."""

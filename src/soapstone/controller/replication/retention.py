@@ -1,6 +1,6 @@
 """Which committed steps stay stored. All functions are pure."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -22,6 +22,8 @@ from soapstone.spec.job import MAX_LISTED_STEPS, Job
 KEPT_PREFIX = "kept-"
 LISTED_PREFIX = "keep-step-"
 BACKUP_PREFIX = "backup-"
+RECENT_PREFIX = "recent-step-"
+SPIKE_PREFIX = "before-spike-"
 ORIGIN_PIN_PREFIX = "origin-"
 # A job keeps this many origin pins that only a `rebuild` or `verify` of their jobs would read.
 MAX_SPARE_ORIGIN_COUNT = 8
@@ -34,17 +36,24 @@ MAX_SHARE_RATIO = 1.5
 
 
 def has_disk_for_checkpoint(
-    holders: Sequence[Member], state_bytes: int, unreported_count: int = 0
+    holders: Sequence[Member],
+    state_bytes: int,
+    unreported_count: int = 0,
+    reserved_bytes: Mapping[str, int] = {},
 ) -> bool:
     """Return whether `holders` can keep one more state of `state_bytes` and still train.
 
     Their heartbeats may not yet count the `unreported_count` most recently kept states.
+    Other jobs need `reserved_bytes`, by `disk_name`.
     """
     disk_count = len({member.disk_name for member in holders})
     required_bytes = (
         (REQUIRED_FREE_STEPS + unreported_count) * COPY_COUNT * state_bytes / disk_count
     )
-    return all(member.heartbeat.free_disk_bytes >= required_bytes for member in holders)
+    return all(
+        member.heartbeat.free_disk_bytes >= required_bytes + reserved_bytes.get(member.disk_name, 0)
+        for member in holders
+    )
 
 
 def count_copy_peak_bytes(job: Job, outline: PlanOutline) -> int:

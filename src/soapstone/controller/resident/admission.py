@@ -22,7 +22,12 @@ from soapstone.spec.units import format_bytes
 LIVE_STEP_COUNT = 2
 MAX_UNFINISHED_JOBS = 1000
 
-_UNCHARGED_PREFIXES = (retention.BACKUP_PREFIX, retention.ORIGIN_PIN_PREFIX)
+_UNCHARGED_PREFIXES = (
+    retention.BACKUP_PREFIX,
+    retention.ORIGIN_PIN_PREFIX,
+    retention.RECENT_PREFIX,
+    retention.SPIKE_PREFIX,
+)
 _SNAPSHOT_PREFIXES = (retention.KEPT_PREFIX, retention.LISTED_PREFIX)
 
 
@@ -135,9 +140,28 @@ def find_exceeded_quotas(
     }
 
 
-def compute_disk_demand(machine: JobMachine) -> DiskDemand:
-    """Return the disk space that an active job needs beyond what it stores."""
-    job = machine.settings
+def check_disk_growth(
+    machine: JobMachine, job: Job, others: Iterable[JobMachine], members: Sequence[Member]
+) -> None:
+    """Raise InputError if the update to `job` claims disk space that started `others` have."""
+    needed_bytes = compute_disk_demand(machine, job).unwritten_bytes
+    previous = compute_disk_demand(machine)
+    if not (members and previous.has_started) or needed_bytes <= previous.unwritten_bytes:
+        return
+    demands = (compute_disk_demand(other) for other in others if other.queue_view.needs_nodes)
+    claimed_bytes = sum(demand.unwritten_bytes for demand in demands if demand.has_started)
+    free_bytes = _sum_free_bytes(members)
+    if claimed_bytes and needed_bytes > free_bytes - claimed_bytes:
+        raise InputError(
+            f"job {job.name!r} would need {format_bytes(needed_bytes)} more disk space, and other "
+            f"jobs have claimed {format_bytes(claimed_bytes)} of the free "
+            f"{format_bytes(free_bytes)}; lower checkpoint.keep_latest"
+        )
+
+
+def compute_disk_demand(machine: JobMachine, job: Job | None = None) -> DiskDemand:
+    """Return the disk space that an active job needs beyond what it stores, or would as `job`."""
+    job = job or machine.settings
     sizes = _get_sizes(machine)
     required_count = checkpoint_steps.count_required_checkpoints(job)
     needed_bytes = min(_count_running_bytes(sizes, required_count), count_peak_bytes(job, sizes))
@@ -154,17 +178,20 @@ def find_disk_shortages(demands: Sequence[DiskDemand], members: Sequence[Member]
 
     Space that started jobs are yet to write does not count as free.
     """
-    disks = {member.disk_name: member.heartbeat.free_disk_bytes for member in members}
-    free_bytes = sum(disks.values()) - sum(d.unwritten_bytes for d in demands if d.has_started)
+    free_bytes = _sum_free_bytes(members) - sum(d.unwritten_bytes for d in demands if d.has_started)
     shortages = {}
     for job_id, needed_bytes, has_started, has_nodes in demands:
         if has_started:
             continue
-        if disks and needed_bytes > max(0, free_bytes):
+        if members and needed_bytes > max(0, free_bytes):
             shortages[job_id] = f"waiting for {format_bytes(needed_bytes)} of free disk space"
         elif has_nodes:
             free_bytes -= needed_bytes
     return shortages
+
+
+def _sum_free_bytes(members: Sequence[Member]) -> int:
+    return sum({member.disk_name: member.heartbeat.free_disk_bytes for member in members}.values())
 
 
 def _is_uncharged(pin_name: str) -> bool:
