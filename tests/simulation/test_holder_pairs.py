@@ -83,7 +83,12 @@ def test_a_moved_step_takes_the_same_space_on_every_node(node_count, rack_count)
     heartbeat = messages.Heartbeat(free_disk_bytes=nodes[0].disk_bytes)
     members = {
         node.name: SimpleNamespace(
-            node=node, heartbeat=heartbeat, joined_at=0, is_draining=False, is_reliable_holder=True
+            node=node,
+            heartbeat=heartbeat,
+            joined_at=0,
+            is_draining=False,
+            is_reliable_holder=True,
+            reaches_any=lambda names: True,
         )
         for node in nodes
     }
