@@ -50,3 +50,10 @@ would make `list_jobs(None)` skip jobs. So the order by end is a second sorted l
 
 Only an attempt shows that a file is back, and a paused job kept its fault as its reason until then, even through hours in the queue. That was
 deliberate for one case, in which it avoids the idle nodes on which it failed. In every other case it is now `queued`.
+
+## Why the last events can be lost
+
+An event begins in the memory of the controller that notices it, so a crash before any write loses it, in every design. Writing it with its job's record, the
+third option above, closes that window only for events that have a record write. `node_lost` has none when it matters most: while too few witnesses are
+connected, no write can be released at all. Such an event can be hidden, which the first design did and which made `events` hang, or shown and possibly lost.
+All other events are shown only once they are stored. The next controller records `node_missing` for a node that is still absent.

@@ -22,7 +22,7 @@ needs the same loop, with a comparison at every step.
   With `is_recomputing`, a step of the current generation is obsolete only once a later one is pinned.
 - **A mismatch proves nothing.** The verifying node may be the defective one. The step is repeated from the pin,
   without the nodes of that run if possible, and is wrong only if two recomputations agree. After six different
-  digests there is no verdict.
+  digests there is no verdict. Since then, the rule also asks [who computed them](bugs/one-node-decides-verdict.md).
 - **Other nodes.** Avoiding all original nodes but the `min_nodes` that the job needs would put a job that had the
   whole cluster on a handful. It gives up half instead, which also divides the work differently, and a mismatch
   moves it to the other half. The first fallback for busy nodes also kept half of the originals away; a job with

@@ -29,8 +29,9 @@ The sealed record first advances to the newest step that a store has confirmed a
 successors could not start: the lost history has already deleted the step that the accepted copy knows. With no complete step
 the job waits. Starting from step 0 was rejected, because a holder that returns a minute later would make that a waste of days.
 
-Adopted steps are not marked suspect, although the metadata lacked them. Verifying them costs as much as training them again,
-and a defective node repeats its report at every join, which makes them suspect. What remains is a lost `verify` result.
+Adopted steps are not marked suspect merely because the metadata lacked them. Verifying them costs as much as training them again,
+and a defective node repeats its report at every join, which makes them suspect. A lost `verify` result
+[returns from the stores, or makes all steps suspect](bugs/successor-trains-on-wrong-step.md).
 
 The first version had three mistakes, all about recomputations, which `tests/simulation/test_succession.py` now covers. A successor
 started from the first step of its predecessor's rebuild, because the progress pin counted as a complete step. A job that was sealed

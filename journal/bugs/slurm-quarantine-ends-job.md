@@ -1,0 +1,15 @@
+# Under Slurm, a verification longer than an allocation never ended
+
+**Found by.** An independent model tester, operator's tools: `slurm_quarantine_ends_job`.
+
+**Symptom.** After a quarantine, every allocation began to verify from step 1, and after three of them the job was not requeued.
+
+**Cause.** An automatic verification read no backup, its progress was not saved, and only new rows of `steps.jsonl` counted as progress.
+
+**Fix.** It starts from the newest save before the suspect steps. A recomputed step equals the committed one, so `train` saves the progress as an
+ordinary save, periodically and before the allocation ends. An allocation that has done so is not idle.
+
+**Cost.** No save is deleted until the recomputation has ended and no step is suspect.
+
+**Test.** `test_the_progress_of_a_verification_is_saved_and_no_earlier_save_is_deleted` in `tests/local/test_saves.py`, and
+`test_an_allocation_that_saves_recomputed_steps_is_not_idle` in `tests/local/test_allocation.py`.

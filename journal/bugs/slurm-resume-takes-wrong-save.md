@@ -1,0 +1,13 @@
+# `--resume-from` took the save of a step that its directory knew to be wrong
+
+**Found by.** An independent model tester, operator's tools: `slurm_resume_takes_wrong_save`.
+
+**Symptom.** `verify DIR` had proved a step wrong, and a job from `DIR/saves/JOB/step-N` trained and exported without a warning.
+
+**Cause.** A directory was asked for its verdicts only if `--resume-from` named it, and the manual tells Slurm users to name a save.
+
+**Fix.** A reference that leads into `DIR/saves`, also through a link, gets the verdicts of `DIR`.
+
+**What remains.** A save at the job's own `backup_url`, or a copy of one, does not name its directory.
+
+**Test.** `test_a_save_gets_the_verdict_of_its_directory` in `tests/jobs/test_origin_verdict.py`.
