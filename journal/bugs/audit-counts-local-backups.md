@@ -18,3 +18,8 @@
   The remainder is in `tests/known_issues/test_storage.py`.
 
 **Later.** The migration lists such steps as missing, and the next backup checks them (`tests/simulation/test_migrated_backups.py`).
+
+**A further attempt.** With `MAX_UNMOUNTED_HOST_COUNT = 0`, a backup that only one of two or three hosts finds stays missing. Three cases of
+`test_no_backup_that_another_host_finds_is_reported` then list all of a job's existing backups as missing. A manifest of the first release names no writer, so
+"the only host with the mount" and "the only host without it" give the same answers on every host, and no rule can be right for both. The limit is in the
+manual again, and `tests/known_issues/test_lost_records.py` shows it. `rebuild` does not rely on the list: it reads each backup before it uses one.

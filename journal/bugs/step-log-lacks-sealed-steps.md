@@ -19,4 +19,4 @@
 step. If both lack a row, only computing that step gives it, from a stored step before the gap, and the lost history has normally deleted all but the kept ones.
 Keeping every row on the stores was the design before the replicated log, and caused [104 of 490 bugs](../sealed-jobs.md). For the same reason, a revocation
 that only the lost witnesses had cannot be told from none. Revoking every token would be safe, but would stop the clients of every user on the day that they
-need their jobs, so the command tells the operator to check. `tests/known_issues/test_accepted_loss.py` shows the gap.
+need their jobs, so the command tells the operator to check. `tests/known_issues/test_lost_records.py` shows the gap.

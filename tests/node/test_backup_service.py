@@ -61,3 +61,32 @@ def test_hung_backups_time_out_and_delay_no_other_destination(
         assert hung_writers.empty()
     finally:
         is_released.set()
+
+
+@pytest.mark.parametrize("backup_url", ["/shared", "s3://bucket"])
+def test_only_a_backup_to_a_path_outlasts_its_session(monkeypatch, tmp_path, backup_url):
+    is_released = threading.Event()
+    cancellations = queue.Queue()
+
+    def write_slowly(store, request, secret, is_cancelled, on_progress):
+        cancellations.put(is_cancelled)
+        is_released.wait()
+        return BackupReport()
+
+    monkeypatch.setattr(backup_service, "back_up_state", write_slowly)
+    service = backup_service.BackupService(
+        SimpleNamespace(disk=Disk(tmp_path, TIMEOUT_SECONDS)), SECRET
+    )
+    replies = queue.Queue()
+    request = build_request("job", backup_url, "ada", TIMEOUT_SECONDS)
+    try:
+        service.start_backup(request, lambda _: None)
+        is_cancelled = cancellations.get(timeout=TIMEOUT_SECONDS)
+        service.detach_backups()
+        urls = service.list_running_urls()
+        service.start_backup(request, replies.put)
+        expected = ((request.url,), False) if backup_url == "/shared" else ((), True)
+        assert (urls, is_cancelled.is_set()) == expected
+    finally:
+        is_released.set()
+    assert replies.get(timeout=TIMEOUT_SECONDS).error is None

@@ -1,6 +1,7 @@
 """A recomputation starts from the job's newest usable backup, and moves on to a later one."""
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.backups.written_backups import build_backup_list
 from soapstone.controller.commands import job_commands, recomputation_commands
@@ -229,3 +230,17 @@ def test_a_rebuild_without_an_origin_waits_for_the_holders_of_its_progress():
     for name in holders:
         world.restart_node(name)
     world.wait_for_status(job_id, min_step=step + 1)
+
+
+@pytest.mark.parametrize("name", ["node0", "node2"])
+def test_a_new_controller_asks_the_node_that_is_still_writing_a_backup(name):
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups"))
+    hold_job(world, job_id)
+    machine = world.coordinator.jobs[job_id]
+    url = f"/backups/{job_id}/step-{machine.record.step}"
+    member = world.coordinator.membership.members[name]
+    member.join = replace(member.join, backup_urls=(url,))
+    world.run_command(job_commands.back_up_step, job_id, None)
+    world.run_until(lambda: url in world.backups)
+    assert [writers[0] for writers in world.backup_writers.values()] == [name]

@@ -197,6 +197,7 @@ class _Agent:
                 is_container=host.is_container,
                 draining=options.store_only,
                 is_leaving=self._handover.is_leaving,
+                backup_urls=self._backups.list_running_urls(),
                 needs_link_measurement=not (
                     node.loopback or node.round_trip_ms or options.network_gbit_s
                 ),

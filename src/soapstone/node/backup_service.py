@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import asdict, replace
 
+from soapstone.data.roots import is_url
 from soapstone.node.backup_destination import BackupReport
 from soapstone.node.backup_messages import FollowerTask
 from soapstone.node.backups import (
@@ -57,10 +58,15 @@ class BackupService:
         start_daemon("backup-cleanup", clean_destinations)
 
     def start_backup(self, request: WriteBackup, reply: Reply) -> None:
-        """Start `request` in place of its job's earlier backup. Another thread calls `reply`."""
-        if earlier := self._attempts.get(request.job_id):
-            earlier.is_cancelled.set()
-        attempt = _Attempt(request, self._get_destination(request))
+        """Start `request` in place of its job's earlier backup. Another thread calls `reply`.
+
+        If an earlier session has requested the same backup, `request` waits for it instead.
+        """
+        earlier = self._attempts.get(request.job_id)
+        if earlier and not (earlier.is_detached and earlier.running_url == request.url):
+            earlier.cancel()
+            earlier = None
+        attempt = _Attempt(request, self._get_destination(request), earlier)
         self._attempts[request.job_id] = attempt
         start_daemon("backup", lambda: attempt.write_backup(self._store, self._secret))
         start_daemon("backup-timeout", lambda: reply(attempt.wait_for_answer()))
@@ -79,10 +85,19 @@ class BackupService:
         finally:
             destination.slots.release()
 
-    def cancel_backups(self) -> None:
-        """Make the backups started so far fail at their next chunk."""
+    def detach_backups(self) -> None:
+        """Let the backups to paths outlast the session, and cancel those to URLs.
+
+        Another node may get the same request meanwhile, and only a path is published atomically.
+        """
         for attempt in self._attempts.values():
-            attempt.is_cancelled.set()
+            attempt.is_detached = True
+            if is_url(attempt.running_url or ""):
+                attempt.cancel()
+
+    def list_running_urls(self) -> tuple[str, ...]:
+        """Return the URLs of the backups that this node is leading."""
+        return tuple(filter(None, (item.running_url for item in self._attempts.values())))
 
     def _get_destination(self, request: WriteBackup) -> _Destination:
         backup_url = posixpath.dirname(posixpath.dirname(request.url))
@@ -91,10 +106,17 @@ class BackupService:
 
 
 class _Attempt:
-    """One request. Its thread waits for a child that a frozen file system may keep from ending."""
+    """One request. Its thread waits for a child that a frozen file system may keep from ending.
 
-    def __init__(self, request: WriteBackup, destination: _Destination) -> None:
+    It begins once the `earlier` attempt has ended, and then normally finds the backup complete.
+    """
+
+    def __init__(
+        self, request: WriteBackup, destination: _Destination, earlier: "_Attempt | None"
+    ) -> None:
         self.is_cancelled = threading.Event()
+        self.is_detached = False
+        self._earlier = earlier
         self._request = request
         self._destination = destination
         self._has_slot = False
@@ -102,8 +124,23 @@ class _Attempt:
         self._result: Future[None] = Future()
         self._report = BackupReport()
 
+    @property
+    def running_url(self) -> str | None:
+        """The URL of the request, until the attempt has ended or is cancelled."""
+        return None if self._result.done() or self.is_cancelled.is_set() else self._request.url
+
+    def cancel(self) -> None:
+        """Make this attempt, and those that it waits for, fail at their next chunk."""
+        self.is_cancelled.set()
+        if (earlier := self._earlier) is not None:
+            earlier.cancel()
+
     def write_backup(self, store: ChunkStore, secret: str) -> None:
         try:
+            while self._earlier is not None and self._earlier.running_url is not None:
+                wait([self._earlier._result], POLL_SECONDS)
+                self._progressed_at = time.monotonic()  # That attempt has a timeout of its own.
+            self._earlier = None
             while not self._destination.slots.acquire(timeout=POLL_SECONDS):
                 self._check_cancelled()
             self._record_progress()

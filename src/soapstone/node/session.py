@@ -126,7 +126,7 @@ class Session:
             self.service.set_grants(())  # No revocation would reach this node.
             self.supervisor.keep_running_worker()
             self.service.cancel_copies()
-            self.backups.cancel_backups()
+            self.backups.detach_backups()
 
     def announce_handover(self) -> None:
         """Tell the controller that the node is leaving, without waiting for the next heartbeat."""

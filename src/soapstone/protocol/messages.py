@@ -126,6 +126,8 @@ class Join(Message, frozen=True, kw_only=True):
     worker: RunningWorker | None = None
     # True once the node has got SIGTERM.
     is_leaving: bool = False
+    # The backups that have outlived the previous session. A `WriteBackup` of one waits for it.
+    backup_urls: tuple[str, ...] = ()
 
 
 class Welcome(Message, frozen=True, kw_only=True):

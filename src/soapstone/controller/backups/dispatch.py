@@ -294,6 +294,8 @@ class Backups:
                     < state_bytes + RESERVED_STEP_COUNT * step_bytes[member.disk_name]
                 )
             )
+        step_url = self._build_step_url(url, pin.stored.step)
+        members.sort(key=lambda member: step_url not in member.join.backup_urls)
         writer = members[failure_count % len(members)]
         target = writer.node.name
         timeout_seconds = context.timeouts.stall_seconds * _get_backoff_factor(failure_count)
@@ -310,7 +312,7 @@ class Backups:
             digest=checkpoint.row.digest,
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
             optimizer_scalars=checkpoint.row.metrics.optimizer_scalars,
-            url=self._build_step_url(url, pin.stored.step),
+            url=step_url,
             user=record.user,
             ancestors=extend_ancestors(record, pin.stored.step, context.membership.cluster_id),
             account_id=record.account_id,
