@@ -30,6 +30,7 @@ from soapstone.cli import (
     tokenize,
     train,
 )
+from soapstone.cli.interrupts import InterruptHandler
 from soapstone.cli.paths import refuse_urls
 from soapstone.spec.errors import InputError, InputWarning, SoapstoneError, refuse_invalid_unicode
 from soapstone.spec.terminal_text import escape_controls
@@ -118,10 +119,11 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # Names may not fit the locale.
     # A signal is the normal end of a service, also of one that has not installed its handlers yet.
-    is_service = sys.argv[1:2] in (["node"], ["controller"])
-    handler = (lambda *_: os._exit(0)) if is_service else signal.default_int_handler
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, handler)
+    if sys.argv[1:2] in (["node"], ["controller"]):
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(signal_number, lambda *_: os._exit(0))
+    else:
+        InterruptHandler().install()
     warnings.simplefilter("default", InputWarning)
     warnings.formatwarning = lambda message, *_, **__: escape_controls(f"warning: {message}\n")
     try:
