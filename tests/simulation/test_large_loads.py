@@ -10,6 +10,7 @@ from soapstone.controller.job import run
 from soapstone.protocol import messages
 from soapstone.protocol.job_transfer import PIECE_BYTES
 from soapstone.spec.job import Checkpoint, InputFile, Resources, TokenFile
+from soapstone.storage.record_file import RecordFile
 from tests.support.simulation.agent import Agent
 from tests.support.simulation.controller import SimulatedController
 from tests.support.simulation.jobs import finish_job, hold_job, start_job
@@ -72,6 +73,24 @@ def test_the_listing_has_what_doctor_and_export_need_of_each_job():
     job_id = start_job(world, model=model, checkpoint=Checkpoint(backup_url="url"))
     assert world.get_status(job_id).backup_url == "url"
     assert finish_job(world, job_id).initial_weight_directories == ("/a", "/b")
+
+
+def test_the_stores_can_record_a_step_of_the_deepest_model(tmp_path):
+    world = World(seed=1, node_count=2)
+    statistics = tuple((name, (0.1,) * 2048) for name in ("gradients", "weights", "loads"))
+    for agent in world.agents.values():
+
+        def send_message(message, send=agent.send):
+            if isinstance(message, messages.StepStored):
+                message = replace(message, metrics=replace(message.metrics, statistics=statistics))
+            send(message)
+
+        agent.send = send_message
+    job_id = submit_job(world, "a", last_step=3)
+    assert finish_job(world, job_id).latest.metrics.statistics == statistics
+    record = world.agents["node0"].store.disk.records[job_id]
+    RecordFile(tmp_path / "record").write_record(record)
+    assert RecordFile(tmp_path / "record").read_record().confirmed.key.step == 3
 
 
 def test_the_search_of_a_job_that_stops_is_cancelled(monkeypatch):

@@ -4,10 +4,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from soapstone.protocol.checkpoint import CheckpointMetadata
 from soapstone.protocol.record import Pin
 
 MAX_REASON_LENGTH = 4000
 MAX_PINNED_LOSS_COUNT = 16
+# A store's record has 32 KiB, of which this many statistics take 9.
+MAX_CONFIRMED_STATISTIC_COUNT = 1024
 
 
 def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
@@ -36,6 +39,14 @@ def shorten_text(text: str, max_length: int) -> str:
         return text
     length = max_length // 2 - 2
     return f"{text[:length]}...{text[-length:]}"
+
+
+def shorten_confirmed(checkpoint: CheckpointMetadata) -> CheckpointMetadata:
+    """Return `checkpoint` without statistics that would not fit in the record of a store."""
+    metrics = checkpoint.row.metrics
+    if sum(len(values) for _, values in metrics.statistics) <= MAX_CONFIRMED_STATISTIC_COUNT:
+        return checkpoint
+    return replace(checkpoint, row=replace(checkpoint.row, metrics=replace(metrics, statistics=())))
 
 
 def _shorten_pin(pin: Pin) -> Pin:

@@ -5,6 +5,7 @@ from math import inf
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
+from soapstone.controller.records.record_size import shorten_confirmed
 from soapstone.controller.replication.optional_steps import OptionalSteps
 from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.repair import CopyRepair
@@ -170,7 +171,7 @@ class Replicas:
         retain = Retain(
             job_id=record.job_id,
             generation=record.generation,
-            confirmed=checkpoint,
+            confirmed=shorten_confirmed(checkpoint),
             is_recomputing=record.is_recomputing,
             protected_generation=(
                 record.generation if self._context.is_sealed else record.protected_generation
