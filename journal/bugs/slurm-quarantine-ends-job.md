@@ -9,6 +9,9 @@
 **Fix.** It starts from the newest save before the suspect steps. A recomputed step equals the committed one, so `train` saves the progress as an
 ordinary save, periodically and before the allocation ends. An allocation that has done so is not idle.
 
+A new controller also suspected all steps of the node. It now leaves out those up to the last stored step before the node's stored clean time. That time
+is stored only every ten minutes, so the script's job of two minutes is still verified from step 1, about 50 steps in each allocation.
+
 **Cost.** No save is deleted until the recomputation has ended and no step is suspect.
 
 **Test.** `test_the_progress_of_a_verification_is_saved_and_no_earlier_save_is_deleted` in `tests/local/test_saves.py`, and

@@ -67,9 +67,8 @@ def test_rebuild_starts_from_the_newest_backup_that_has_the_committed_digest(tmp
     weights[-1] ^= 1
     (directory / "step-9/model.safetensors").write_bytes(weights)
 
-    assert "the backup of step 9 did not load" in run_command("rebuild", run, status=1).stderr
-    (directory / "step-9/state.json").unlink()
-    run_command("rebuild", run)
+    messages = run_command("rebuild", run).stderr
+    assert "step-12 is not usable" in messages and "backed-up step 9 has digest" in messages
     recomputation = json.loads(run_command("status", run, "--json").stdout)["recomputation"]
     assert (recomputation["first_step"], recomputation["matched_step"]) == (7, 14)
     run_command("export", run, "--output", tmp_path / "model")

@@ -5,7 +5,7 @@ import pytest
 from soapstone.controller.archive import archiver
 from soapstone.controller.commands import job_commands, node_commands
 from soapstone.controller.commands.recomputation_commands import cancel_verification
-from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT
+from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol.api import PinRequest
 from soapstone.protocol.messages import StepWork
@@ -156,3 +156,14 @@ def test_an_earlier_wrong_step_releases_the_step_that_was_taken_for_verified(wor
     assert run_verification(world, job_id).wrong_step == 14
     names = {pin.name for pin in world.checker.records[job_id].pins}
     assert names == {"kept-10", "kept-20", "verified-13"}
+
+
+def test_a_new_controller_suspects_no_kept_step_from_before_the_stored_clean_time():
+    world = World(seed=1, node_count=3)
+    job_id = start_job_on_faulty_node(world)
+    record = world.coordinator.jobs[job_id].record
+    clean_time = record.find_checkpoint(10).checkpoint.row.committed_at + 0.01
+    world.coordinator.queue.update_registry(clean_times={"node0": clean_time})
+    world.coordinator.membership.checks = CheckLedger()
+    quarantine_node(world)
+    assert world.coordinator.jobs[job_id].record.suspect_steps == (11, record.step)

@@ -20,7 +20,8 @@ def find_suspect_steps(
 ) -> SuspectSteps | None:
     """Return the steps of the job that the `quarantine` of node `name` makes suspect.
 
-    A range that it lists has none of the steps that the job has adopted since.
+    A range that it lists has none of the steps that the job has adopted since. Otherwise they begin
+    after the last stored step that was committed before the node's clean time.
     """
     listed = quarantine.find_suspect_steps(record.job_id)
     row = record.latest.checkpoint.row if record.latest else None
@@ -31,6 +32,15 @@ def find_suspect_steps(
         bounds = (listed.first_step, listed.last_step, *adopted[:1], *adopted[-1:])
         return SuspectSteps(record.job_id, min(bounds), max(bounds))
     steps = participation.get_possible_steps(name)
+    clean_step = max(
+        (
+            stored.step
+            for stored in record.list_checkpoints()
+            if not quarantine.is_unchecked(stored.checkpoint.row.committed_at)
+        ),
+        default=0,
+    )
+    steps = range(max(steps.start, clean_step + 1), steps.stop)
     return SuspectSteps(record.job_id, steps[0], steps[-1]) if steps else None
 
 

@@ -22,6 +22,7 @@ from soapstone.spec.job import Job
 POLL_SECONDS = 0.2
 # Each read starts a process. After this many failures at one location, the search leaves it.
 MAX_FAILED_READ_COUNT = 8
+MAX_REPORTED_ERROR_COUNT = 3
 
 JobWork = Callable[[], Coroutine[Any, Any, None]]
 
@@ -70,8 +71,9 @@ class BackupSearch:
             steps = range(best.step + 1, query.steps.stop) if best else query.steps
             narrowed = query._replace(steps=steps)
             best = await self._search_location(record, job, location, narrowed, errors) or best
-        error_step = max((step for step in errors if best is None or step > best.step), default=0)
-        return BackupSearchResult(best, errors.get(error_step))
+        later_steps = sorted(step for step in errors if best is None or step > best.step)
+        error = "; ".join(errors[step] for step in later_steps[::-1][:MAX_REPORTED_ERROR_COUNT])
+        return BackupSearchResult(best, error or None)
 
     async def _run_due_search(self, machine: JobMachine) -> None:
         schedule = machine.recomputer.backup_schedule
