@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from soapstone.atomic_files import write_json
 from soapstone.local import slurm
 from soapstone.local.allocation import Allocation, StopReason
 from soapstone.local.machine_nodes import MachineNodes
@@ -113,3 +114,21 @@ def test_an_allocation_that_saves_recomputed_steps_is_not_idle(tmp_path):
             step_file.append_state(StepState(0, has_saved_progress=restart_count == 1))
         results.append(step_file.has_recent_progress())
     assert results == [True, True, True, True, False]
+
+
+@pytest.mark.parametrize("is_temporary", [False, True])
+def test_a_job_is_requeued_while_a_verification_has_its_directory(
+    tmp_path, monkeypatch, is_temporary
+):
+    requeued_tasks = []
+    monkeypatch.setattr(slurm, "StopSignals", lambda: SimpleNamespace(has_arrived=lambda _: False))
+    monkeypatch.setattr(slurm, "requeue_job", requeued_tasks.append)
+    directory = OutputDirectory(tmp_path)
+    description = {"address": "", "token": "", "nodes": [], "is_temporary": is_temporary}
+    write_json(directory.cluster_path, description)
+    for restart_count in range(5):
+        task = replace(TASK, restart_count=restart_count)
+        allocation = Allocation(MachineNodes(task, directory, tmp_path, None, None, None), None)
+        with pytest.raises(DirectoryLockedError), allocation.lead_tasks():
+            raise DirectoryLockedError("another soapstone command is using the directory")
+    assert len(requeued_tasks) == (5 if is_temporary else 0)

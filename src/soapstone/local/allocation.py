@@ -19,7 +19,9 @@ from soapstone.local import slurm
 from soapstone.local.launcher import START_TIMEOUT_SECONDS, EmbeddedCluster, RemoteNodes
 from soapstone.local.machine_nodes import MachineNodes
 from soapstone.local.member import LocalMember, stop_members
+from soapstone.local.sharing import has_temporary_cluster
 from soapstone.local.step_file import MAX_IDLE_ALLOCATION_COUNT, StepFile, StepState
+from soapstone.outputs.directory import DirectoryLockedError
 from soapstone.spec.errors import SoapstoneError
 
 POLL_SECONDS = 0.25
@@ -64,7 +66,11 @@ class Allocation:
 
     @contextmanager
     def lead_tasks(self) -> Iterator[None]:
-        """Run the block as the first task. The other tasks end with it."""
+        """Run the block as the first task. The other tasks end with it.
+
+        The job is requeued for as long as a command such as `verify` has the directory.
+        """
+        is_displaced = False
         try:
             with self._step_file.hold_lock():
                 try:
@@ -76,11 +82,14 @@ class Allocation:
                             is_saved=self.is_saved,
                             has_saved_progress=self.has_saved_progress,
                         )
+        except DirectoryLockedError:
+            is_displaced = has_temporary_cluster(self.machine.directory)
+            raise
         finally:
             if self.is_saved:
                 self.machine.delete_stores()
-            if self.needs_requeue:
-                self._requeue_job()
+            if self.needs_requeue or is_displaced:
+                self._requeue_job(needs_progress=not is_displaced)
 
     def create_cluster(self) -> EmbeddedCluster:
         """Return the cluster that the first task runs."""
@@ -147,7 +156,7 @@ class Allocation:
     def _update_state(self, **changes: object) -> None:
         self._step_file.append_state(replace(self._read_state(), **changes))
 
-    def _requeue_job(self, prefix: str = "") -> None:
+    def _requeue_job(self, prefix: str = "", needs_progress: bool = True) -> None:
         """Requeue the Slurm job, unless Slurm has cancelled it or it makes no progress.
 
         Outside a grace time, SIGTERM means that the job is cancelled or already requeued.
@@ -155,7 +164,7 @@ class Allocation:
         try:
             if self._signals.has_arrived(signal.SIGTERM) and not slurm.is_in_grace_time(self._task):
                 return
-            if not self._step_file.has_recent_progress():
+            if needs_progress and not self._step_file.has_recent_progress():
                 raise SoapstoneError(f"{MAX_IDLE_ALLOCATION_COUNT} allocations have logged no step")
             print(f"{prefix}requeuing job {self._task.job_id}", flush=True)
             slurm.requeue_job(self._task)

@@ -62,6 +62,14 @@ def share_cluster(directory: OutputDirectory) -> Iterator[ClusterDescription | N
         yield description
 
 
+def has_temporary_cluster(directory: OutputDirectory) -> bool:
+    """Return whether `cluster.json` is that of a command such as `verify`, on any machine."""
+    with suppress(OSError, ValueError):
+        content = directory.cluster_path.read_bytes()
+        return msgspec.json.decode(content, type=ClusterDescription).is_temporary
+    return False
+
+
 def wait_for_readers(directory: OutputDirectory) -> None:
     """Return once no command is in `share_cluster`, and remove `cluster.json`."""
     deadline = time.monotonic() + READER_TIMEOUT_SECONDS
