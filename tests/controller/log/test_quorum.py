@@ -4,9 +4,13 @@ from collections import Counter
 from itertools import combinations
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.log import quorum
+from soapstone.controller.log.stored_log import Head
+from soapstone.controller.log.takeover import has_enough_witnesses
 from soapstone.protocol.witness import LogState, Position, Witness
+from tests.support.metadata_log import build_hello, create_replica
 
 
 def select_witnesses(host_count, nodes_per_host=1, rack_count=1):
@@ -51,3 +55,11 @@ def test_witnesses_are_spread_evenly_over_racks(rack_count, expected):
     members = select_witnesses(40, 2, rack_count)
     assert sorted(Counter(item.rack for item in members).values()) == expected
     assert quorum.count_hosts(members) == quorum.WITNESS_COUNT
+
+
+@pytest.mark.parametrize("host_count", range(3))
+def test_a_controller_whose_witnesses_are_retired_still_needs_two_hosts(host_count):
+    members = select_witnesses(2)
+    state = replace(build_state(members), retired_ids=tuple(item.replica_id for item in members))
+    hellos = [build_hello(name, create_replica(name)) for name in "ab"[:host_count]]
+    assert has_enough_witnesses(Head(state), hellos) == (host_count == 2)

@@ -272,3 +272,11 @@ def test_a_stand_in_gives_way_although_its_clock_was_set_back(has_job):
     cluster.take_over(has_stored_replicas=None)
     wait_for_service(cluster)
     assert cluster.store.entries["accounts"] == b"ada"
+
+
+def test_a_deposed_controller_reports_no_witness_of_its_successor(cluster):
+    deposed = cluster.log
+    cluster.take_over()
+    cluster.write_entries({"jobs/a": b"1"})
+    deposed.handle_message("node0", cluster.replicas["node0"].status)
+    assert deposed.get_status().diverged_nodes == ()

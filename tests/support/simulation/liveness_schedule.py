@@ -127,7 +127,8 @@ class LivenessSchedule:
         """Drain or undrain a node by an ordinary command, which a blocked log does not store."""
         name = self._choose_agent().name
         controller = self.world.find_current_controller()
-        if controller and controller.log.get_status().problem is None:
+        is_known = controller and name in controller.coordinator.membership.known
+        if is_known and controller.log.get_status().problem is None:
             coordinator = controller.coordinator
             set_drained(coordinator, [name], name not in coordinator.queue.registry.drained_nodes)
             self._has_drained = True

@@ -414,7 +414,10 @@ class MetadataLog:
 
     def _is_diverged(self, peer: Peer) -> bool:
         assert self.state is not None
-        return not peer.is_foreign(self.state) and has_other_history(peer.status.state, self.state)
+        other = peer.status.state
+        if other is None or peer.is_foreign(self.state) or is_ahead(other, self.state):
+            return False  # A replica that is ahead ends this term, and the next one judges it.
+        return has_other_history(other, self.state)
 
     def _describe_witness(self, witness: Witness) -> WitnessStatus:
         peer = self.peers.get(witness.name)

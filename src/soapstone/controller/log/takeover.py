@@ -276,8 +276,11 @@ def has_enough_witnesses(head: Head, hellos: Collection[WitnessHello]) -> bool:
     peers = [Peer(hello, hello.status) for hello in hellos if hello.status.error is None]
     states = [state for peer in peers if (state := peer.get_own_state(head.state))]
     best = quorum.select_highest([*states, *filter(None, [head.state])]) if states else head.state
+    host_count = quorum.count_hosts(peer.witness for peer in peers if not peer.is_foreign(best))
     if best is None or not best.witness_sets:
-        return any(not peer.is_foreign(best) for peer in peers)
+        return host_count > 0
+    if host_count < min(quorum.COPY_COUNT, quorum.count_hosts(best.witness_sets[-1])):
+        return False  # Retired witnesses are not awaited, but others must replace them.
     replica_ids = {peer.status.replica_id for peer in peers}
     names = {peer.hello.name for peer in peers}
     replaced = (item for item in quorum.list_witnesses(best) if item.name in names)

@@ -133,11 +133,13 @@ class Controller:
     async def _win_election(self) -> Term:
         """Take over once the pulse has stopped, or at once from this controller's own last term.
 
-        The pulse of a blocked controller does not count while this one could release writes.
+        The pulse of a blocked controller does not count while this one could release writes. That
+        must last twice as long, because this one may notice the same dead nodes one probe later.
         """
         timeouts = self.options.timeouts
         observed: Leadership | None = None
-        renewed_at = 0.0
+        changed_at = 0.0
+        unblocked_at = 0.0
         while True:
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
             self.standby_reason = STANDBY_REASON
@@ -147,9 +149,12 @@ class Controller:
                 self._has_seen_active |= observed is not None
                 is_same_term = observed is not None and observed.term == leadership.term
                 if not (is_same_term and leadership.is_blocked and await self._has_witnesses()):
-                    renewed_at = time.monotonic()
+                    unblocked_at = time.monotonic()
+                changed_at = time.monotonic()
                 observed = leadership
-            is_silent = time.monotonic() - renewed_at > self._get_silence_seconds()
+            silent_seconds = time.monotonic() - changed_at
+            blocked_seconds = time.monotonic() - unblocked_at
+            is_silent = max(silent_seconds, blocked_seconds / 2) > self._get_silence_seconds()
             if self._is_vacant(leadership.term) or is_silent or self.options.etcd is None:
                 await self._prepare_store()
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
