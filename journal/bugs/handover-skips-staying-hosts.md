@@ -1,6 +1,6 @@
 # A handover skipped the last host, and waited for a drained one
 
-**Found by.** Independent model testers, core and leads: `handover_skips_last_host`, `handover_waits_for_drained_host`.
+**Found by.** Independent model testers, core and leads: `handover_skips_last_host`, `slow_fence_ends_handover`, `handover_waits_for_drained_host`.
 
 **Symptom.** Two of three nodes got SIGTERM, logged "has handed over" within a second, and took the only copies of three steps with them. With one of three
 hosts drained, a handover copied nothing and took its whole grace period.

@@ -5,6 +5,7 @@ import pytest
 from soapstone.local import machine
 from soapstone.node.options import NodeOptions
 from soapstone.node.topology import add_siblings
+from soapstone.spec.errors import InputError
 from tests.support import topologies
 from tests.support.topologies import TWO_EPYCS, TWO_XEONS, Topology, install_topology
 
@@ -81,3 +82,24 @@ def test_a_directory_keeps_the_nodes_that_it_stores(monkeypatch, tmp_path, names
         (tmp_path / "state" / name).mkdir(parents=True)
         (tmp_path / "state" / name / "identity.json").touch()
     assert machine.choose_host_node_count(tmp_path / "state") == expected
+
+
+@pytest.mark.parametrize(
+    ("stored_paths", "accepted_counts"),
+    [
+        ((), [1, 2, 3, 4]),
+        ((".",), [1]),
+        (("node0", "node1", "node2"), [3, 4]),
+        ((".", "node0", "node1"), [1, 2, 3, 4]),  # An earlier release has allowed the change.
+    ],
+)
+def test_no_count_hides_a_stored_node(tmp_path, stored_paths, accepted_counts):
+    for path in stored_paths:
+        (tmp_path / path).mkdir(exist_ok=True)
+        (tmp_path / path / "identity.json").touch()
+    for count in range(1, 5):
+        if count in accepted_counts:
+            assert machine.choose_host_node_count(tmp_path, count) == count
+        else:
+            with pytest.raises(InputError, match=f"--count {count} would leave out stores"):
+                machine.choose_host_node_count(tmp_path, count)

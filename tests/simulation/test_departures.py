@@ -11,7 +11,7 @@ from tests.support.simulation.actions import drop_messages, fail_over
 from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.jobs import finish_job, hold_job, start_job
 from tests.support.simulation.training import build_job
-from tests.support.simulation.world import World
+from tests.support.simulation.world import World, build_node
 
 
 def terminate_nodes(world, names, seconds=30):
@@ -165,3 +165,22 @@ def test_chunks_are_copied_during_a_long_load(is_leaving):
         world.queue.run_for(3 * world.timeouts.stall_seconds)
     assert count_staying_copies(world, job_id) == 2
     assert machine.run is run and not run.is_running
+
+
+@pytest.mark.parametrize("slow_count", [1, 2])
+def test_a_handover_does_not_wait_for_slow_targets(slow_count):
+    world = World(seed=1, node_count=2)
+    job_id, names = store_job(world)
+    for index in range(slow_count + 2):
+        world.add_node(build_node(f"target{index}"))
+    world.queue.run_for(60)
+
+    def count_progress(store):
+        store.progress_count += 1
+        world.queue.schedule(1.0, count_progress, store)
+
+    for index in range(slow_count):
+        drop_messages(world.agents[f"target{index}"], messages.CopyChunks)
+        count_progress(world.agents[f"target{index}"].store)
+    terminate_nodes(world, names)
+    assert count_staying_copies(world, job_id) == 2

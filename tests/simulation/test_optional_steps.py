@@ -46,6 +46,29 @@ def test_the_oldest_optional_steps_make_room_for_a_run(settings, state_count, ex
     assert list_pin_steps(world, job_id) == expected_steps
 
 
+@pytest.mark.parametrize("keep_every", [1, 3])
+def test_new_kept_steps_of_a_shrunk_job_take_the_space_of_older_ones(keep_every):
+    world = World(seed=1, node_count=6)
+    job_id = start_job(world, 16 * keep_every, 1000, checkpoint=Checkpoint(keep_every=keep_every))
+    hold_job(world, job_id)
+    world.queue.run_for(30)
+    disks = limit_disks(world, job_id, 0)
+    for disk in disks:
+        disk.capacity_bytes = STATE_BYTES - disk.count_free_bytes()
+    world.queue.run_for(2)
+    job = replace(world.coordinator.jobs[job_id].job, resources=Resources(max_nodes=1))
+    world.run_command(job_commands.update_job, job_id, api.Specification(job))
+    world.run_command(job_commands.resume_job, job_id)
+    last_step = world.get_status(job_id).step + 40
+
+    def has_trained():
+        assert min(disk.count_free_bytes() for disk in disks) >= 0
+        return world.get_status(job_id).step >= last_step
+
+    world.run_until(has_trained, interval_seconds=0.02)
+    assert list_pin_steps(world, job_id)
+
+
 def begin_spikes_at(monkeypatch, steps):
     def observe_loss(job, record, latest):
         is_due = latest.step in steps

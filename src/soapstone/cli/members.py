@@ -242,7 +242,7 @@ def run_node(
 
     if not address:
         raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
-    count = count or choose_host_node_count(directory)
+    count = choose_host_node_count(directory, count)
     _check_port_range(port, count)
     node_options = NodeOptions(
         directory=str(directory.absolute()),

@@ -16,6 +16,7 @@ from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import LOOPBACK_GBIT_S
 from soapstone.node.topology import count_numa_sockets, divide_cores, list_cores
 from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.errors import InputError
 from soapstone.spec.units import format_bytes
 from soapstone.storage.identity import IDENTITY_FILE_NAME
 
@@ -116,14 +117,24 @@ def choose_node_count(core_count: int, memory_bytes: int, socket_count: int = 1)
     return socket_count << max(0, (max_count // socket_count).bit_length() - 1)
 
 
-def choose_host_node_count(directory: Path) -> int:
-    """Return the number of nodes that `directory` stores, or else one for each socket."""
-    if (directory / IDENTITY_FILE_NAME).exists():
-        return 1
+def choose_host_node_count(directory: Path, requested_count: int | None = None) -> int:
+    """Return `requested_count`, or else the number of nodes in `directory`, or of sockets.
+
+    Raises InputError if `requested_count` would start the host without a store that it has.
+    """
+    has_single_node = (directory / IDENTITY_FILE_NAME).exists()
     suffixes = (p.parent.name[len("node") :] for p in directory.glob(f"node*/{IDENTITY_FILE_NAME}"))
     # A single node would use `directory` itself.
-    counts = [max(2, int(suffix) + 1) for suffix in suffixes if suffix.isdecimal()]
-    return max(counts, default=count_numa_sockets(list_cores()))
+    group_count = max((max(2, int(s) + 1) for s in suffixes if s.isdecimal()), default=0)
+    stored_count = 1 if has_single_node else group_count
+    if requested_count is None or not stored_count:
+        return requested_count or stored_count or count_numa_sockets(list_cores())
+    if not (has_single_node if requested_count == 1 else 0 < group_count <= requested_count):
+        raise InputError(
+            f"--count {requested_count} would leave out stores in {directory}, which was used with "
+            f"--count {group_count or 1}; to change that, drain those nodes and empty the directory"
+        )
+    return requested_count
 
 
 def _measure_file_bytes(directory: Path) -> int:

@@ -32,7 +32,7 @@ def list_optional_pins(job: Job, record: JobRecord) -> list[Pin]:
     return pins + (kept[:-1] if job.checkpoint.keep_every else kept)
 
 
-def remove_pins(record: JobRecord, removed: list[Pin]) -> dict[str, object]:
+def _remove_pins(record: JobRecord, removed: list[Pin]) -> dict[str, object]:
     """Return the changes of `record` that remove pins. Its spike then names no released step."""
     changes: dict[str, object] = {"pins": tuple(p for p in record.pins if p not in removed)}
     spike = record.loss_spike
@@ -44,13 +44,14 @@ def remove_pins(record: JobRecord, removed: list[Pin]) -> dict[str, object]:
 class OptionalSteps:
     """Releases the oldest optional steps that make room on the disks of a run, or else none.
 
-    `step_bytes` are those of `Run`. Heartbeats count a release late, so none follows another within
-    `silence_seconds`.
+    `step_bytes` are those of `Run`. Heartbeats count a release late. For `silence_seconds` after
+    one, the spare space of each disk is therefore carried forward instead of read from them.
     """
 
     def __init__(self, context: JobContext) -> None:
         self._context = context
         self._released_at = -inf
+        self._spare_bytes: dict[str, float] = {}
 
     def prepare_run(
         self, job: Job, survey: Survey, outline: PlanOutline, step_bytes: Mapping[str, int]
@@ -67,8 +68,12 @@ class OptionalSteps:
             disk: max(size, (2 + log_ratio) * size - (1 + log_ratio) * freed_bytes[disk])
             for disk, size in self._sum_by_disk(step_bytes).items()
         }
-        is_short = self._release_steps(job, survey, outline, needed_bytes)
-        return not (is_short and self._has_recent_release())
+        spare_bytes = self._read_spare_bytes(needed_bytes)
+        if min(spare_bytes.values(), default=0) >= 0:
+            return True
+        if not self._has_recent_release():
+            self._release_steps(job, survey, outline, spare_bytes)
+        return not self._has_recent_release()
 
     def finish_commit(
         self,
@@ -83,45 +88,58 @@ class OptionalSteps:
         names = {pin.name for pin in previous.pins}
         if record.step == record.last_step or all(pin.name in names for pin in record.pins):
             return
-        steps = {stored.step for stored in record.list_checkpoints()}
-        dropped = [stored for stored in previous.list_checkpoints() if stored.step not in steps]
-        freed_bytes = self._count_bytes(survey, outline, dropped)
-        # Heartbeats may not count the committed step yet. A pinned one needs two beside it.
-        step_count = 2 + any(pin.stored == record.latest for pin in record.pins)
-        needed_bytes = {
-            disk: step_count * size - freed_bytes[disk]
-            for disk, size in self._sum_by_disk(step_bytes).items()
+        sizes = self._sum_by_disk(step_bytes)
+        if self._has_recent_release() and sizes.keys() <= self._spare_bytes.keys():
+            old_steps = {pin.stored.step: pin.stored for pin in previous.pins}
+            steps = {pin.stored.step for pin in record.pins}
+            unpinned = (stored for step, stored in old_steps.items() if step not in steps)
+            freed_bytes = self._count_bytes(survey, outline, unpinned)
+            added_count = len(steps - old_steps.keys())
+            spare_bytes = {
+                disk: self._spare_bytes[disk] + freed_bytes[disk] - added_count * size
+                for disk, size in sizes.items()
+            }
+        else:
+            steps = {stored.step for stored in record.list_checkpoints()}
+            dropped = (stored for stored in previous.list_checkpoints() if stored.step not in steps)
+            freed_bytes = self._count_bytes(survey, outline, dropped)
+            # Heartbeats may not count the committed step yet. A pinned one needs two beside it.
+            step_count = 2 + any(pin.stored == record.latest for pin in record.pins)
+            spare_bytes = self._read_spare_bytes(
+                {disk: step_count * size - freed_bytes[disk] for disk, size in sizes.items()}
+            )
+        self._release_steps(job, survey, outline, spare_bytes)
+
+    def _read_spare_bytes(self, needed_bytes: Mapping[str, float]) -> dict[str, float]:
+        """Return, by disk, the free space beyond `needed_bytes`. It is negative for a shortage."""
+        return {
+            member.disk_name: member.heartbeat.free_disk_bytes - needed_bytes[member.disk_name]
+            for member in self._context.membership.members.values()
+            if member.disk_name in needed_bytes
         }
-        self._release_steps(job, survey, outline, needed_bytes)
 
     def _release_steps(
-        self, job: Job, survey: Survey, outline: PlanOutline, needed_bytes: Mapping[str, float]
-    ) -> bool:
-        """Return whether the heartbeats show less free space than `needed_bytes`, by disk."""
-        shortages = {
-            member.disk_name: shortage
-            for member in self._context.membership.members.values()
-            if (
-                shortage := needed_bytes.get(member.disk_name, 0) - member.heartbeat.free_disk_bytes
-            )
-            > 0
-        }
+        self, job: Job, survey: Survey, outline: PlanOutline, spare_bytes: dict[str, float]
+    ) -> None:
+        """Release steps so that none of `spare_bytes` is negative, if that is possible."""
+        self._spare_bytes = spare_bytes
         writer = self._context.writer
         record = writer.desired
         # A recomputation starts from an earlier step, and suspect steps will need one.
-        if not shortages or self._has_recent_release() or record.is_recomputing:
-            return bool(shortages)
+        if record.is_recomputing or record.suspect_steps:
+            return
         released: list[Pin] = []
-        for pins in () if record.suspect_steps else self._group_optional_pins(job):
+        for pins in self._group_optional_pins(job):
+            if not (short_disks := [disk for disk, size in spare_bytes.items() if size < 0]):
+                break
             freed_bytes = self._count_bytes(survey, outline, [pins[0].stored])
-            if any(freed_bytes[disk] for disk in shortages):
+            if any(freed_bytes[disk] for disk in short_disks):
                 released += pins
-                remaining = ((disk, size - freed_bytes[disk]) for disk, size in shortages.items())
-                shortages = {disk: size for disk, size in remaining if size > 0}
-        if not shortages:
+                spare_bytes = {disk: size + freed_bytes[disk] for disk, size in spare_bytes.items()}
+        if released and min(spare_bytes.values()) >= 0:
             self._released_at = self._context.environment.get_time()
-            writer.update(**remove_pins(record, released))
-        return True
+            self._spare_bytes = spare_bytes
+            writer.update(**_remove_pins(record, released))
 
     def _group_optional_pins(self, job: Job) -> list[list[Pin]]:
         """Return the pins of each earlier step that has only optional ones, oldest step first."""

@@ -30,8 +30,12 @@ from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.checkpoint import ChunkShard, StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
-from soapstone.protocol.ranges import merge_ranges
+from soapstone.protocol.ranges import merge_ranges, subtract_ranges
 from soapstone.protocol.record import StoredCheckpoint
+
+SLOW_RATE_FRACTION = 0.1
+# If the source is the slow part, each further copy of a chunk only shares its rate.
+MAX_SLOW_COPY_COUNT = 2
 
 
 class Transfer:
@@ -42,7 +46,17 @@ class Transfer:
         self._context = context
         self._timeout_seconds = timeout_seconds
         self._progress_count = context.membership.members[target].heartbeat.store_progress_count
-        self._progressed_at = context.environment.get_time()
+        self._progressed_at = self._started_at = context.environment.get_time()
+        self._first_progress_count = self._progress_count
+
+    def is_slow(self) -> bool:
+        """Return whether the target's store has worked far below its profile since the start."""
+        member = self._context.membership.members[self.target]
+        seconds = member.heartbeat_at - self._started_at
+        byte_count = member.heartbeat.store_progress_count - self._first_progress_count
+        expected_rate = min(1e6 * member.node.disk_write_mb_s, 1e9 / 8 * member.node.network_gbit_s)
+        is_measured = seconds >= self._context.timeouts.repair_seconds
+        return is_measured and byte_count < SLOW_RATE_FRACTION * expected_rate * seconds
 
     def has_stalled(self) -> bool:
         """Return whether the target's store has made no progress for `timeout_seconds`."""
@@ -93,6 +107,7 @@ class CopyRepair:
     and the full one gets no copy for the stall timeout. A target that has failed is tried last.
     What fits nowhere else takes the reserved space, unless the job is about to need it.
     The space for the step of another, paused job is taken last, unless that adds a rack.
+    While a node is leaving, no round waits for a slow copy, and other targets get its chunks too.
     With no copy missing, the newest kept step gets third copies as `pairs` describes.
     `reserve_taken_at` has, by node, the time of the job's last copy into reserved disk space.
     """
@@ -116,6 +131,7 @@ class CopyRepair:
         self._failed_targets: set[str] = set()
         self._full_until = 0.0
         self._copies: dict[int, Copy] = {}
+        self._slow_ids: set[int] = set()
         self._checked_versions: tuple[object, ...] | None = None
         self._retry_at = 0.0
         self._copied_keys: set[StateKey] = set()
@@ -150,13 +166,16 @@ class CopyRepair:
         """
         self._expire_copies()
         self._expire_full_targets()
+        self._find_slow_copies()
         versions = self._get_versions()
-        if self._copies or versions == self._checked_versions or not self._survey.is_complete:
+        is_round_running = len(self._copies) > len(self._slow_ids)
+        if is_round_running or versions == self._checked_versions or not self._survey.is_complete:
             return
+        busy_nodes = busy_nodes | {copy.transfer.target for copy in self._copies.values()}
         if self._context.environment.get_time() < self._retry_at:
             return
         self._checked_versions = versions
-        self._first_attempt_ids.clear()
+        self._first_attempt_ids &= self._slow_ids
         checkpoints = self._context.writer.desired.list_checkpoints()
         for stored in checkpoints:
             self._start_copies(stored, busy_nodes)
@@ -340,6 +359,20 @@ class CopyRepair:
         for copy_id, copy in list(self._copies.items()):
             if copy.transfer.has_stalled():
                 self._abandon_copy(copy_id)
+
+    def _find_slow_copies(self) -> None:
+        self._slow_ids &= self._copies.keys()
+        for copy_id, copy in self._copies.items() if self._context.membership.leaving else ():
+            if copy_id in self._slow_ids or not copy.transfer.is_slow():
+                continue
+            key, chunks = copy.holding.key, copy.holding.chunks
+            others = (self._copies[other_id].holding for other_id in self._slow_ids)
+            count = sum(
+                h.key == key and subtract_ranges(chunks, h.chunks) != chunks for h in others
+            )
+            if count < MAX_SLOW_COPY_COUNT:
+                self._slow_ids.add(copy_id)
+                self._checked_versions = None
 
     def _expire_full_targets(self) -> None:
         """Offer copies to the full targets again, once their timeout has passed.
