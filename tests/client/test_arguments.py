@@ -24,3 +24,9 @@ def test_an_invalid_ca_file_is_refused(tmp_path, name, reason):
 def test_an_address_with_credentials_is_refused():
     with pytest.raises(InputError, match="is not of the form"):
         Client("https://user@127.0.0.1:1", "secret")
+
+
+@pytest.mark.parametrize("host", ["127.0.0..1", ".example", "a" * 64])
+def test_an_address_with_an_invalid_label_is_refused(host):
+    with pytest.raises(InputError, match="is not of the form"):
+        Client(f"{ADDRESS},{host}:1", "secret")

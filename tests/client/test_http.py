@@ -94,6 +94,13 @@ def test_a_reply_that_is_cut_at_any_byte_is_retried(monkeypatch):
     assert len(server.requests) == len(EMPTY_LIST) + 1
 
 
+@pytest.mark.parametrize("status", [502, 504])
+def test_a_gateway_error_leads_to_the_next_address(status):
+    error = b"HTTP/1.1 %d Gateway\r\nContent-Length: 0\r\n\r\n" % status
+    with serve_replies(error) as proxy, serve_replies(EMPTY_LIST) as server:
+        assert Client(f"{proxy.address},{server.address}", "secret").list_nodes() == []
+
+
 def test_an_error_names_the_cause_for_each_address():
     with serve_replies(b"") as server, pytest.raises(ClusterUnavailableError) as caught:
         Client(server.address, "secret", timeout_seconds=0.5).list_nodes()

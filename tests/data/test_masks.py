@@ -136,3 +136,20 @@ def test_a_server_that_denies_absent_files_may_hide_a_mask(server):
     server.override_answer = lambda r: None if r.path == "/a.bin" else (403, b"", {})
     with pytest.warns(InputWarning, match="denies the request for a loss mask"):
         resolve(f"data.paths={server.url}/a.bin")
+
+
+def test_a_query_that_selects_a_version_does_not_hide_the_mask(server):
+    server.override_answer = lambda r: "?" in r.path and r.path != "/a.bin?v=1" and (404, b"", {})
+    (file,) = resolve(f"data.paths={server.url}/a.bin?v=1").data.files
+    assert (file.index.url, file.mask.url) == (f"{server.url}/a.idx", f"{server.url}/a.bin.loss")
+
+
+def test_a_link_that_ignores_the_name_is_not_its_own_sidecar(server):
+    def select_token_file(request):
+        request.path = "/a.bin"
+
+    server.override_answer = select_token_file
+    setting = f"data.paths={server.url}/a.bin?key=a"
+    with pytest.raises(InputError, match="loss_masks = false"):
+        resolve(setting)
+    assert resolve(setting, "data.loss_masks=false").data.files[0].index is None

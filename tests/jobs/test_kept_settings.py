@@ -186,3 +186,17 @@ def test_an_update_gives_unchanged_files_another_location(tmp_path, monkeypatch)
     (tmp_path / "other.bin").write_bytes(moved.read_bytes()[2:])
     with pytest.raises(InputError, match="other files than the job's"):
         update_settings(job, ["data.paths=other.bin"])
+
+
+def test_an_update_moves_several_sources_at_once(tmp_path):
+    job = resolve_job(write_recipe(tmp_path / "old", steps=9))
+    (tmp_path / "old").rename(tmp_path / "new")
+    overrides = []
+    for key, data in (("paths", job.data), ("validation_paths", job.validation)):
+        for part in data.list_parts() if data else ():
+            urls = [data.files[n].file.url.replace("/old/", "/new/") for n in part.file_indices]
+            overrides.append(f"{part.table_key}.{key}={urls}")
+    assert len(overrides) > 1
+    updated = update_settings(job, overrides)
+    assert compute_job_fingerprint(updated) == compute_job_fingerprint(job)
+    assert all("/new/" in file.url for file in updated.data.list_input_files())

@@ -30,6 +30,7 @@ def parse_address(address: str) -> SplitResult:
         url = urlsplit(address if "://" in address else f"https://{address}")
         if "://" not in address and is_loopback(url.hostname or ""):
             url = url._replace(scheme="http")
+        (url.hostname or "").encode("idna")  # It refuses an empty or too long label.
         if url.scheme in ("http", "https") and url.hostname and url.port and "@" not in url.netloc:
             return url
     except ValueError:

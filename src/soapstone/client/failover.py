@@ -28,6 +28,13 @@ ATTEMPT_TIMEOUT_SECONDS = 3.0
 MIN_UPLOAD_BYTES_PER_SECOND = 250_000
 REQUEST_ID_BYTES = 8
 
+# A proxy gives the other two for a controller that is down or silent.
+_UNAVAILABLE_STATUSES = (
+    HTTPStatus.SERVICE_UNAVAILABLE,
+    HTTPStatus.BAD_GATEWAY,
+    HTTPStatus.GATEWAY_TIMEOUT,
+)
+
 
 class _Delivery(NamedTuple):
     """The active controller's response. If `is_retry`, an earlier attempt may have applied."""
@@ -117,7 +124,7 @@ class RequestSender:
                     is_retry = True
                     untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
                     continue
-                if response.status != HTTPStatus.SERVICE_UNAVAILABLE:
+                if response.status not in _UNAVAILABLE_STATUSES:
                     self._active_index = index
                     return _Delivery(response, is_retry)
                 is_retry = True

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterable
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from threading import Lock
 
 import numpy as np
@@ -15,7 +15,7 @@ from soapstone.data.indexes import Offsets
 from soapstone.data.sample_table import SampleTable
 from soapstone.data.token_source import Tokens, TokenSource
 from soapstone.spec.errors import CorruptionError, DataChangedError, InputError
-from soapstone.spec.job import Dataset, Segment
+from soapstone.spec.job import Dataset, Segment, TokenFile
 
 MAX_CACHE_BYTES = 1 << 24
 """The memory that a reader keeps for the document boundaries of recently used segments."""
@@ -23,6 +23,8 @@ MAX_CACHE_BYTES = 1 << 24
 _FILE_BYTES = 1200
 _SEGMENT_BYTES = 400
 _CACHED_DOCUMENT_BYTES = 24
+# The arrays that build a segment's table, and the last table, which stays even if it is too large.
+_READ_DOCUMENT_BYTES = 56 + _CACHED_DOCUMENT_BYTES
 
 
 def estimate_reader_bytes(dataset: Dataset) -> int:
@@ -39,7 +41,16 @@ def estimate_reader_bytes(dataset: Dataset) -> int:
         + 2 * (block_bytes - SMALL_BLOCK_BYTES)  # A read can touch two blocks.
         + segment_count * _SEGMENT_BYTES
         + (cache_bytes if segment_count else 0)
+        + max(map(_count_segment_documents, dataset.files), default=0) * _READ_DOCUMENT_BYTES
     )
+
+
+def _count_segment_documents(file: TokenFile) -> int:
+    """Return the documents of the largest segment. Without an index, each sample counts as one."""
+    if file.index is None:
+        return max((segment.sample_count for segment in file.segments), default=0)
+    stops = [0, *(segment.stop for segment in file.segments)]
+    return max((stop - start for start, stop in pairwise(stops)), default=0)
 
 
 class SegmentCache:

@@ -2,6 +2,7 @@
 
 import glob
 import json
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -31,42 +32,56 @@ def is_location_key(key: str) -> bool:
     return key.startswith("data.") and key.rpartition(".")[2] in _DATASET_FIELDS
 
 
-def relocate_files(job: Job, override: str) -> Job:
-    """Return `job` after the `override` of a location key. The files must have the same content."""
-    key = get_override_key(override)
-    table_key, _, name = key.rpartition(".")
-    dataset: Dataset | None = getattr(job, _DATASET_FIELDS[name])
-    with prefix_errors(f"--set {key}"):
-        if dataset is None or table_key not in (part.table_key for part in dataset.list_parts()):
-            raise InputError("the job has no such files")
+def relocate_files(job: Job, overrides: Sequence[str]) -> Job:
+    """Return `job` after the `overrides` of location keys. The files must have the same content."""
+    patterns = {get_override_key(item): _parse_patterns(item) for item in overrides}
+    updated = job
+    unused_keys = set(patterns)
+    for name, field in reversed(_DATASET_FIELDS.items()):  # A glob leaves out validation files.
+        dataset: Dataset | None = getattr(job, field)
+        keys = {p.name: f"{p.table_key}.{name}" for p in (dataset.list_parts() if dataset else ())}
+        urls = {
+            part_name: _select_urls(updated, name, patterns[key])
+            for part_name, key in keys.items()
+            if key in patterns
+        }
+        unused_keys -= set(keys.values())
+        if dataset and urls:
+            updated = replace(updated, **{field: _relocate_dataset(job, dataset, urls)})
+    if unused_keys:
+        raise InputError(f"--set {min(unused_keys)}: the job has no such files")
+    if changes := list_changes(job, updated):
+        raise InputError(f"--set names other files than the job's: {format_changes(changes)}")
+    check_same_files(job, updated, accepts_timestamps=False)
+    recorded = [f"{key}={json.dumps(items, ensure_ascii=False)}" for key, items in patterns.items()]
+    return add_overrides(updated, recorded)
+
+
+def _parse_patterns(override: str) -> list[str]:
+    """Return the absolute patterns that `override` sets."""
+    with prefix_errors(f"--set {get_override_key(override)}"):
         setting = f"paths={override.partition('=')[2]}"
         names = convert_settings("update", {}, _Patterns, [setting]).paths
-        patterns = [resolve_pattern(Path.cwd(), item) for item in names]
-        urls = _select_urls(job, table_key, name, patterns)
-        sources = [
-            _build_source(job, dataset, part, urls if part.table_key == table_key else None)
-            for part in dataset.list_parts()
-        ]
-        full_hash = all(map(get_content_hash, dataset.list_input_files()))
-        settings = dataset.sequence_length, dataset.vocabulary_size, full_hash
+    return [resolve_pattern(Path.cwd(), item) for item in names]
+
+
+def _relocate_dataset(job: Job, dataset: Dataset, urls: Mapping[str, list[str]]) -> Dataset:
+    """Return `dataset` with the `urls` of some parts.
+
+    All parts are frozen together, because their total size decides how each file is described.
+    """
+    sources = [_build_source(job, dataset, p, urls.get(p.name)) for p in dataset.list_parts()]
+    full_hash = all(map(get_content_hash, dataset.list_input_files()))
+    settings = dataset.sequence_length, dataset.vocabulary_size, full_hash
+    with prefix_errors("--set must name every source that has moved"):
         frozen = freeze_sources(sources, *settings, checks_content=False)
-        moved = replace(
-            frozen,
-            packing=dataset.packing,
-            patterns_hash=None,
-            unmasked_parts=dataset.unmasked_parts,
-        )
-        updated = replace(job, **{_DATASET_FIELDS[name]: moved})
-        if changes := list_changes(job, updated):
-            raise InputError(f"these are other files than the job's: {format_changes(changes)}")
-        check_same_files(job, updated, accepts_timestamps=False)
-    return add_overrides(updated, [f"{key}={json.dumps(patterns, ensure_ascii=False)}"])
+    return replace(frozen, packing=dataset.packing, unmasked_parts=dataset.unmasked_parts)
 
 
-def _select_urls(job: Job, table_key: str, name: str, patterns: list[str]) -> list[str]:
+def _select_urls(job: Job, name: str, patterns: list[str]) -> list[str]:
     """Return the matches of `patterns`. As at submission, a glob leaves out validation files."""
     own_urls = {item.file.url for item in job.data.files}
-    urls = select_table_files({table_key: (patterns, ())})[table_key].training
+    urls = select_table_files({"data": (patterns, ())})["data"].training
     if name == "paths" and job.validation and any(map(glob.has_magic, patterns)):
         other_urls = {item.file.url for item in job.validation.files} - own_urls
         return [url for url in urls if url not in other_urls] or urls

@@ -1,7 +1,6 @@
 """The settings of a submitted job that can change, because no committed result depends on them."""
 
 from collections.abc import Sequence
-from functools import reduce
 from pathlib import Path
 
 import msgspec
@@ -50,7 +49,7 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
                 "and training.skip_steps and the paths of unchanged token files; "
                 "`submit --resume-from` starts a job with other settings"
             )
-    job = reduce(relocate_files, locations, job)
+    job = relocate_files(job, locations) if locations else job
     resources = asdict(job.resources)
     if (seconds := resources.pop("time_limit_seconds")) is not None:
         resources["time_limit"] = f"{seconds:f}s"
