@@ -13,6 +13,9 @@ save, and the next allocation's rebuild restores it. At the end, the steps that 
 ones. The margin counts the pending saves. A kept step with neither a save nor a copy is listed as missing. The stores are deleted only if every kept
 step is saved and no step is suspect.
 
+**A regression.** A periodic save waited for all pending ones, so a `keep_every` that outpaced the saves delayed it without a bound
+(`slurm_kept_saves_starve_periodic_save`, from a tester of this fix). It now overtakes two or more pending saves, unless one is of a named step.
+
 **Rejected.** Saving the committed step before the named ones. If the time then ran out, the next allocation would start after them, and nothing would
 recompute them. The other order costs only time.
 

@@ -227,3 +227,15 @@ def test_verify_shares_the_cluster_of_a_running_allocation(tmp_path, monkeypatch
     monkeypatch.setattr(connection, "BUSY_TIMEOUT_SECONDS", 0)
     with directory, connection.connect_job(str(tmp_path), None, None, True, True) as opened:
         assert opened.is_shared
+
+
+def test_a_backlog_of_kept_steps_delays_no_periodic_save(tmp_path, monkeypatch):
+    settings = Checkpoint(keep_every=1, backup_every=1000)
+    train = SimulatedTrain(tmp_path, monkeypatch, 10, checkpoint=settings)
+    backups = train.machine.backups
+    advance = backups.advance
+    backups.advance = lambda *arguments: train.world.queue.now % 4 < 0.5 and advance(*arguments)
+    train.train_until(lambda status: status.step >= 60)
+    assert train.saves.pending_count > 20
+    assert max(train.written_steps) >= 40
+    assert {1, 2, 3} <= set(train.written_steps)

@@ -28,6 +28,12 @@ def build_request(job_id, backup_url, user, timeout_seconds):
     )
 
 
+def create_service(monkeypatch, tmp_path, back_up_state):
+    monkeypatch.setattr(backup_service, "back_up_state", back_up_state)
+    store = SimpleNamespace(disk=Disk(tmp_path, TIMEOUT_SECONDS))
+    return backup_service.BackupService(store, SECRET)
+
+
 @pytest.mark.parametrize(("backup_url", "user"), [("/shared", "ada"), ("/healthy", "bob")])
 def test_hung_backups_time_out_and_delay_no_other_destination(
     monkeypatch, tmp_path, backup_url, user
@@ -41,10 +47,7 @@ def test_hung_backups_time_out_and_delay_no_other_destination(
             is_released.wait()
         return BackupReport()
 
-    monkeypatch.setattr(backup_service, "back_up_state", hang_or_return)
-    service = backup_service.BackupService(
-        SimpleNamespace(disk=Disk(tmp_path, TIMEOUT_SECONDS)), SECRET
-    )
+    service = create_service(monkeypatch, tmp_path, hang_or_return)
     replies = queue.Queue()
     slot_count = backup_service.MAX_BACKUPS_PER_DESTINATION
     try:
@@ -73,10 +76,7 @@ def test_only_a_backup_to_a_path_outlasts_its_session(monkeypatch, tmp_path, bac
         is_released.wait()
         return BackupReport()
 
-    monkeypatch.setattr(backup_service, "back_up_state", write_slowly)
-    service = backup_service.BackupService(
-        SimpleNamespace(disk=Disk(tmp_path, TIMEOUT_SECONDS)), SECRET
-    )
+    service = create_service(monkeypatch, tmp_path, write_slowly)
     replies = queue.Queue()
     request = build_request("job", backup_url, "ada", TIMEOUT_SECONDS)
     try:

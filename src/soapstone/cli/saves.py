@@ -1,7 +1,7 @@
 """Back up the job of `train` periodically, so that it can move to other Slurm machines.
 
 A save is an ordinary backup. After a move to other machines, a rebuild loads the newest one.
-Kept steps are saved in order, before any later save, so that rebuild restores the unsaved ones.
+Steps that a user has named are saved before any later one, so that rebuild restores unsaved ones.
 """
 
 import shutil
@@ -126,7 +126,7 @@ class Saves:
         self._measure_save(status)
         self._abandon_lost_backup(status)
         progress_step = _get_progress_step(status)
-        is_due = time.monotonic() >= self._due_at and status.pending_backup_step is None
+        is_due = time.monotonic() >= self._due_at and not self._is_periodic_save_pending
         if progress_step is None:
             is_due &= status.step > self._requested_step
         else:
@@ -137,7 +137,7 @@ class Saves:
             status.are_copies_counted,
             status.kept_copy_counts,
         )
-        if state == self._handled_state and not is_due:
+        if state == self._handled_state and not (is_due and status.pending_backup_step is None):
             return
         backups = self._client.list_backups(self._job_id)
         pending_steps = _list_pending_steps(backups)
@@ -149,8 +149,10 @@ class Saves:
                 with suppress(InputError):  # A newer kept step may have replaced it.
                     self._client.back_up_step(self._job_id, step)
                     pending_steps.add(step)
-        if is_due and not pending_steps:
-            self._request_periodic_save(status)
+        # A backlog grows if steps are kept faster than they are saved, so waiting would not end.
+        is_urgent = len(pending_steps) > 1 and pending_steps.isdisjoint(_list_named_steps(backups))
+        if is_due and (not pending_steps or (is_urgent and not _is_recomputing(status))):
+            self._request_periodic_save(status, is_urgent)
         self.pending_count = len(pending_steps)
         self._prune_saves(status, backups)
         self._handled_state = state
@@ -240,11 +242,13 @@ class Saves:
                 return
             refused_step = step
 
-    def _request_periodic_save(self, status: JobStatus) -> None:
+    def _request_periodic_save(self, status: JobStatus, is_urgent: bool) -> None:
         if _is_recomputing(status):
             self._request_progress_save()
             self._due_at = time.monotonic() + self._interval_seconds
-        elif (step := self._client.back_up_step(self._job_id).pending_backup_step) is not None:
+            return
+        step = self._client.back_up_step(self._job_id, is_urgent=is_urgent).pending_backup_step
+        if step is not None:
             self._requested_step = step
             self._is_periodic_save_pending = True
             self._due_at = time.monotonic() + self._interval_seconds
@@ -308,13 +312,14 @@ def _list_kept_steps(backups: BackupList, excluded_prefixes: tuple[str, ...] = (
     return sorted({step for name, step in backups.pins.items() if not name.startswith(prefixes)})
 
 
-def _order_final_saves(backups: BackupList) -> list[int]:
-    """Return the steps to save before the allocation ends, of which the last may lack the time.
+def _list_named_steps(backups: BackupList) -> list[int]:
+    """Return the kept steps that no later save may precede: nothing would restore them."""
+    return _list_kept_steps(backups, (KEPT_PREFIX, SPIKE_PREFIX))
 
-    Only steps that a user has named precede the committed one: after its save, no rebuild would
-    restore them.
-    """
-    named_steps = _list_kept_steps(backups, (KEPT_PREFIX, SPIKE_PREFIX))
+
+def _order_final_saves(backups: BackupList) -> list[int]:
+    """Return the steps to save before the allocation ends, of which the last may lack the time."""
+    named_steps = _list_named_steps(backups)
     return list(dict.fromkeys((*named_steps, backups.step, *_list_kept_steps(backups))))
 
 
