@@ -1,0 +1,70 @@
+"""No single account of each disk serves admission, planning and retention."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.commands import job_commands
+from soapstone.spec.job import Checkpoint, Resources
+from tests.support.simulation.jobs import hold_job, start_job
+from tests.support.simulation.limited_disk import LimitedDisk
+from tests.support.simulation.stored_steps import STATE_BYTES
+from tests.support.simulation.training import build_job
+from tests.support.simulation.world import World, build_node
+
+ONE_NODE = Resources(max_nodes=1)
+
+
+def limit_disks(world, job_id, state_count):
+    for agent in world.agents.values():
+        LimitedDisk(agent, job_id, int(state_count * STATE_BYTES))
+    world.queue.run_for(2)
+
+
+def check_new_job_finishes(world):
+    job_id = world.submit_job(build_job(3, seed=9, resources=ONE_NODE), "new")
+    world.queue.run_for(60)
+    if "free disk space" in ((status := world.get_status(job_id)).reason or ""):
+        pytest.fail(status.reason)
+    assert status.state == "finished"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="optional steps yield only to their own job"
+)
+def test_optional_steps_make_room_for_a_later_job():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4))
+    hold_job(world, job_id)
+    limit_disks(world, job_id, 7.5)
+    check_new_job_finishes(world)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a resume is not checked against other claims"
+)
+def test_a_resume_claims_no_space_that_another_job_has_claimed():
+    world = World(seed=1, node_count=3)
+    settings = {"checkpoint": Checkpoint(keep_every=1000, keep_latest=40), "resources": ONE_NODE}
+    paused_id = start_job(world, 2, 10**6, **settings)
+    limit_disks(world, paused_id, 40)
+    hold_job(world, paused_id)
+    other_id = world.submit_job(build_job(10**6, seed=2, **settings), "other")
+    world.wait_for_status(other_id, "running", 2)
+    world.run_command(job_commands.resume_job, paused_id)
+    check_new_job_finishes(world)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a plan does not know its second holders"
+)
+def test_no_run_starts_with_a_share_that_its_only_partner_cannot_hold():
+    world = World(seed=1, node_count=0)
+    world.add_node(build_node("large"))
+    world.add_node(replace(build_node("small"), disk_bytes=STATE_BYTES))
+    world.add_node(replace(build_node("other-small"), disk_bytes=STATE_BYTES))
+    job = build_job(1000)
+    model = replace(job.model, config={"min_plan_nodes": 1, "node_disk_bytes": 4 * STATE_BYTES})
+    job_id = world.submit_job(replace(job, model=model, checkpoint=Checkpoint(keep_latest=0)))
+    world.queue.run_for(10)
+    if (run := world.coordinator.jobs[job_id].run) is not None:
+        pytest.fail(f"two steps of {run.step_bytes} exceed a disk of {STATE_BYTES} bytes")
