@@ -13,6 +13,8 @@ and a failing store is reported instead of the witnesses. The script's job commi
 **Rejected.** Doubling the timeouts after failures would slow the recovery from every outage. Moving the leadership by the requests' latency would
 also react to a controller that is short of CPU time.
 
-**What remains.** If most members are this slow, a request can exceed the 2.5 s that the API has for each attempt. A leader with a slow network is not replaced.
+With all three members at 0.5 s, no request fitted into the 2.5 s of an attempt. A status 503 now says how much longer the next attempt may take.
+
+**What remains.** A leader with a slow network is not replaced. etcd itself gives up on a request after 7 s.
 
 **Test.** `tests/controller/metadata/test_slow_disks.py`.

@@ -14,6 +14,7 @@ from soapstone.client import http
 from soapstone.client.arguments import check_token, create_tls_context, parse_address
 from soapstone.client.errors import ClusterUnavailableError, UntrustedClusterError
 from soapstone.client.responses import Response
+from soapstone.protocol.api import WAIT_HEADER
 from soapstone.protocol.request_order import (
     NOT_APPLIED_STATUS,
     OUTCOME_UNKNOWN_STATUS,
@@ -107,6 +108,7 @@ class RequestSender:
         timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
         timeout_seconds += len(body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
         is_retry = False
+        waits: dict[int, float] = {}  # By index, what each controller's last answer has asked for.
         while True:
             failures = []
             untrusted_count = 0
@@ -115,9 +117,12 @@ class RequestSender:
             for offset in range(len(self._urls)):
                 index = (first_index + offset) % len(self._urls)
                 url = self._urls[index]
+                wait_seconds = min(waits.pop(index, 0.0), max(0.0, deadline - time.monotonic()))
+                attempt_seconds = timeout_seconds + wait_seconds
+                attempt_headers = headers | ({WAIT_HEADER: "1"} if wait_seconds else {})
                 try:
                     response = http.fetch_response(
-                        url, method, path, self._context, timeout_seconds, body, headers
+                        url, method, path, self._context, attempt_seconds, body, attempt_headers
                     )
                 except OSError as error:
                     failures.append(f"{url.netloc}: {error}")
@@ -129,7 +134,9 @@ class RequestSender:
                     return _Delivery(response, is_retry)
                 is_retry = True
                 summary = "the cluster cannot serve the request"
-                failures.append(f"{url.netloc}: {response.decode_error()}")
+                error_response = response.decode_error_response()
+                waits[index] = max(0.0, error_response.wait_seconds)
+                failures.append(f"{url.netloc}: {error_response.error}")
             if untrusted_count == len(self._urls):
                 raise UntrustedClusterError(f"check --ca-file ({'; '.join(failures)})")
             if time.monotonic() >= deadline:

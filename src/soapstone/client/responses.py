@@ -41,8 +41,12 @@ class Response(NamedTuple):
 
     def decode_error(self) -> str:
         """Return the controller's error message, or the status and body of another server."""
+        return self.decode_error_response().error
+
+    def decode_error_response(self) -> api.ErrorResponse:
+        """Return the body of an error, also if another server has sent it."""
         try:
-            return msgspec.json.decode(self.body, type=api.ErrorResponse).error
+            return msgspec.json.decode(self.body, type=api.ErrorResponse)
         except msgspec.DecodeError:
             start = self.body[:MAX_QUOTED_BYTES].decode(errors="replace")
-            return f"HTTP status {self.status}: {start}"
+            return api.ErrorResponse(f"HTTP status {self.status}: {start}")

@@ -26,6 +26,7 @@ from soapstone.spec.plan import Plan, StrategyName
 from soapstone.spec.units import format_seconds
 from soapstone.spec.waits import WaitReason
 
+WAIT_HEADER = "Soapstone-Wait"
 API_PREFIX = "/api/v1"
 MAX_REQUEST_BYTES = 64 * 2**20
 """The limit on a request that carries a job. Other requests have `MAX_SMALL_REQUEST_BYTES`."""
@@ -475,7 +476,11 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     log: LogStatus = LogStatus()
 
 
-class ErrorResponse(msgspec.Struct, frozen=True):
-    """The body of every response with a status of 400 or more."""
+class ErrorResponse(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The body of every response with a status of 400 or more.
+
+    While etcd is slow, an attempt with `WAIT_HEADER` may take `wait_seconds` longer.
+    """
 
     error: str
+    wait_seconds: float = 0.0

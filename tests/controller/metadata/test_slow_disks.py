@@ -1,16 +1,19 @@
 """A slow disk loses etcd's leadership, and lengthens the timeouts while writes wait for it."""
 
 import itertools
+import time
 from contextlib import closing
 from functools import partial
 
 import pytest
 
+from soapstone.controller.http import application
 from soapstone.controller.metadata.etcd_disks import FSYNCS_PER_REQUEST, DiskMonitor
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.options import EtcdOptions
 from tests.support.commands import wait_until
 from tests.support.etcd import run_etcd_cluster
+from tests.support.threaded_controller import ThreadedController
 
 
 def report_fsync_seconds(member, seconds, read_metrics):
@@ -71,3 +74,14 @@ def test_etcd_reports_its_fsyncs_and_moves_its_leadership(tmp_path, monkeypatch)
             report_fsync_seconds(member, 0.8 if member is leader else 0.001, member.read_metrics)
         monitor = DiskMonitor(store)
         wait_until(lambda: monitor.check_disks() or find_leader() not in (None, leader))
+
+
+def test_a_request_may_take_as_long_as_the_slow_store_needs(tmp_path, monkeypatch):
+    with ThreadedController(tmp_path) as controller:
+        store = controller.store
+        read_value = store.read_value
+        monkeypatch.setattr(application, "RESPONSE_TIMEOUT_SECONDS", 0.05)
+        monkeypatch.setattr(store, "read_value", lambda key: time.sleep(0.2) or read_value(key))
+        store.delay_seconds = 10
+        assert controller.send_request("GET", "/jobs")[0] == 503
+        assert controller.client.list_jobs() == []

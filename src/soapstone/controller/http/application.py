@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 # Shorter than the client's timeout, so that the client learns why it has to repeat a request.
 RESPONSE_TIMEOUT_SECONDS = 2.5
+STORE_CALLS_PER_REQUEST = 8
 TIMEOUT_MESSAGE = "waiting for the metadata store, the planner or the nodes"
 # Large bodies reach their handler at this rate, so that other requests run between them.
 LARGE_REQUEST_BYTES_PER_SECOND = 50e6
@@ -100,8 +101,17 @@ async def _handle_unserved(
     handler: Callable[[Controller, web.Request], Awaitable[object]],
     request: web.Request,
 ) -> web.Response:
-    async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+    async with asyncio.timeout(_get_timeout(controller, request)):
         return _respond(await handler(controller, request))
+
+
+def _get_timeout(controller: Controller, request: web.Request) -> float:
+    has_wait = api.WAIT_HEADER in request.headers
+    return RESPONSE_TIMEOUT_SECONDS + has_wait * _get_wait_seconds(controller)
+
+
+def _get_wait_seconds(controller: Controller) -> float:
+    return STORE_CALLS_PER_REQUEST * controller.store.delay_seconds
 
 
 def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler:
@@ -117,9 +127,10 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         await check_availability(controller, request, path)
         if path == "/nodes" and controller.active is None:
             return await _handle_unserved(controller, list_waiting_nodes, request)
+        timeout_seconds = _get_timeout(controller, request)
         if request.body_exists:
             active = _get_active(controller)
-            async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
+            async with asyncio.timeout(timeout_seconds), _confirm_errors(active, request):
                 await authorize_request(active, request)
         if (request.content_length or 0) > max_bytes:
             raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)
@@ -132,7 +143,7 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
             async with large_request_lock:
                 await asyncio.sleep(len(body) / LARGE_REQUEST_BYTES_PER_SECOND)
         active = _get_active(controller)
-        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
+        async with asyncio.timeout(timeout_seconds), _confirm_errors(active, request):
             await active.verify_term()  # No other controller has answered from a later state.
             await authorize_request(active, request)
             response = _respond(await handler(active, request))
@@ -177,8 +188,10 @@ async def _end_unread_body(request: web.Request, handler: RequestHandler) -> web
 @web.middleware
 async def _translate_errors(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
     def respond_with_error(status: int, message: str) -> web.Response:
-        message = redact_error(request.app[_CONTROLLER_KEY].active, request, message)
-        return _respond(api.ErrorResponse(message), status)
+        controller = request.app[_CONTROLLER_KEY]
+        message = redact_error(controller.active, request, message)
+        wait_seconds = _get_wait_seconds(controller) if status == 503 else 0.0
+        return _respond(api.ErrorResponse(message, wait_seconds), status)
 
     try:
         if (encoding := request.headers.get("Content-Encoding", "identity")) != "identity":
