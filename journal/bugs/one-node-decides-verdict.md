@@ -16,7 +16,8 @@ nodes.
 
 **Cost.** A job that needs more than half of the nodes takes more than two recomputations for a verdict, and at most 16 for each digest.
 
-**What remains.** If the job needs every usable node, two equal recomputations are still a verdict. The votes are in the controller's memory, so a
+**What remains.** If the job needs every node of the cluster, two equal recomputations are still a verdict. The first fix also allowed that while a spare
+node was only rebooting (`one_node_condemns_job_without_spare`, from a tester of the fix); the step now becomes suspect instead. The votes are in the controller's memory, so a
 failover starts them again.
 
 **Test.** `tests/simulation/test_verdicts.py`.

@@ -1,5 +1,7 @@
 """A recomputation starts from the job's newest usable backup, and moves on to a later one."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -244,3 +246,17 @@ def test_a_new_controller_asks_the_node_that_is_still_writing_a_backup(name):
     world.run_command(job_commands.back_up_step, job_id, None)
     world.run_until(lambda: url in world.backups)
     assert [writers[0] for writers in world.backup_writers.values()] == [name]
+
+
+def test_a_backup_goes_to_nodes_that_reach_its_holders():
+    world = World(seed=1, node_count=8)
+    settings = {"checkpoint": Checkpoint(backup_url="s3://bucket")}
+    job_id = start_job(world, resources=Resources(max_nodes=2), last_step=1000, **settings)
+    machine = world.coordinator.jobs[job_id]
+    holders = set(machine.run.holdings)
+    links = set(itertools.product(holders, set(world.agents) - holders))
+    world.network.blocked |= links
+    world.coordinator.membership.set_failed_links(links)
+    world.run_command(job_commands.back_up_step, job_id, None)
+    world.run_until(lambda: world.backups or machine.backups.error)
+    assert machine.backups.error is None

@@ -48,3 +48,19 @@ def test_a_defective_node_does_not_confirm_its_own_steps(node_count, added_count
         world.add_node(build_node("node2"))
         world.queue.run_for(5)
         assert run_verification(world, job_id).wrong_step == 4
+
+
+def test_no_verdict_rests_on_one_node_while_a_spare_one_is_absent():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, min_step=8, resources=Resources(min_nodes=2))
+    hold_job(world, job_id)
+    world.agents["node2"].kill()
+    world.miscompute = lambda name, step: int(name == "node1" and step >= 4)
+    world.queue.run_for(10)
+    status = run_verification(world, job_id)
+    assert (status.wrong_step, status.suspect_steps) == (None, (4, 4))
+    assert "node2" in status.recomputation.error
+    world.restart_node("node2")
+    world.queue.run_for(5)
+    status = run_verification(world, job_id)
+    assert (status.wrong_step, status.suspect_steps) == (None, None)

@@ -21,7 +21,7 @@ from soapstone.controller.backups.backup_visibility import (
     list_hosts,
     list_node_ids,
 )
-from soapstone.controller.backups.followers import select_followers
+from soapstone.controller.backups.followers import can_read, select_followers
 from soapstone.controller.backups.written_backups import record_backups
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member, abbreviate_list
@@ -294,6 +294,10 @@ class Backups:
                     < state_bytes + RESERVED_STEP_COUNT * step_bytes[member.disk_name]
                 )
             )
+        placement = survey.get_placement(checkpoint)
+        if not checking_hosts:
+            readers = [m for m in members if can_read(context.membership, m.node.name, placement)]
+            members = readers or members
         step_url = self._build_step_url(url, pin.stored.step)
         members.sort(key=lambda member: step_url not in member.join.backup_urls)
         writer = members[failure_count % len(members)]
@@ -307,7 +311,7 @@ class Backups:
             job_id=context.job_id,
             generation=survey.generation,
             copy_id=next(context.copy_ids),
-            source=survey.build_location(checkpoint.key, survey.get_placement(checkpoint), target),
+            source=survey.build_location(checkpoint.key, placement, target),
             job=b"" if self._is_check_only else compress_value(job),
             digest=checkpoint.row.digest,
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
@@ -325,6 +329,9 @@ class Backups:
         )
         if not self._is_check_only:
             followers = select_followers(context.membership, target, message.source.stores.keys())
+            followers = tuple(
+                f for f in followers if can_read(context.membership, f.name, placement)
+            )
             message = replace(message, followers=followers)
         self._url = message.url
         self._last_writer = target

@@ -4,10 +4,19 @@ from collections import Counter
 from collections.abc import Set
 
 from soapstone.controller.nodes.membership import Membership
+from soapstone.protocol.checkpoint import Placement
 from soapstone.protocol.messages import BackupFollower
 
 # A backup has about 50 parts. The leader skips the nodes without the memory for one.
 MAX_FOLLOWER_COUNT = 128
+
+
+def can_read(membership: Membership, name: str, placement: Placement) -> bool:
+    """Return whether node `name` has a working link to a holder of each chunk of `placement`."""
+    links = membership.failed_links
+    return not links.get_unlinked(name) or all(
+        links.reaches_any(name, shard.holders) for shard in placement
+    )
 
 
 def select_followers(
@@ -17,6 +26,7 @@ def select_followers(
 
     Followers are spread over hosts and racks, whose links they share. Idle nodes come first.
     """
+    unlinked_names = membership.failed_links.get_unlinked(leader)
     host_counts: Counter[str] = Counter()
     rack_counts: Counter[str | None] = Counter()
     ranked = []
@@ -24,7 +34,12 @@ def select_followers(
         node = member.node
         is_busy = member.heartbeat.worker is not None
         is_trusted = node.name != leader and node.name not in membership.quarantines
-        if is_trusted and (node.name in holders or not (is_busy or member.is_draining)):
+        is_linked = node.name not in unlinked_names
+        if (
+            is_trusted
+            and is_linked
+            and (node.name in holders or not (is_busy or member.is_draining))
+        ):
             free_bytes = node.memory_bytes - member.heartbeat.memory_bytes
             follower = BackupFollower(node.name, member.join.store_address, free_bytes)
             ranked.append(((host_counts[node.host], is_busy, rack_counts[node.rack]), follower))

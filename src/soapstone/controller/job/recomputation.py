@@ -443,7 +443,7 @@ class Recomputer:
             self._deviating_nodes = tuple(sorted(self._last_voters))
         if decision is Decision.ACCEPT:
             self._last_voters = frozenset()
-            return None if is_match else self._declare_wrong(number, step.digest)
+            return None if is_match else self._decide_wrong(votes, step.digest)
         if decision is Decision.TIE:
             return self._declare_tie(votes)
         if len(votes.counts) > MAX_MISMATCH_COUNT:
@@ -464,17 +464,39 @@ class Recomputer:
         row = self.digests.get_row(step)
         return row is None or run.outline.node_count >= row.node_count
 
+    def _decide_wrong(self, votes: DigestVotes, digest: str) -> Restart:
+        """Fail the job, unless one node explains `digest` and an absent one could replace it.
+
+        An automatic verification has a quarantine as further evidence.
+        """
+        membership = self._context.membership
+        usable_names = {node.name for node in membership.list_usable()}
+        absent_names = sorted(set(membership.list_compute_names()) - usable_names)
+        common_names = sorted(votes.common_nodes[digest])
+        if self.current.is_automatic or not (common_names and absent_names):
+            return self._declare_wrong(votes.step, digest)
+        return self._declare_suspect(
+            votes.step,
+            f"step {votes.step} has another digest with {abbreviate_list(common_names)}, which may "
+            f"be defective. Repeat the command when {abbreviate_list(absent_names)} can compute, "
+            "or is drained",
+        )
+
     def _declare_tie(self, votes: DigestVotes) -> Restart:
         results = (
             f"{digest} with {abbreviate_list(sorted(votes.common_nodes[digest]))}"
             for digest, count in votes.counts.items()
             if count > 1
         )
-        restart = self.finish(
+        return self._declare_suspect(
+            votes.step,
             f"step {votes.step} has the digests {' and '.join(results)}. One of these nodes is "
-            "defective, and only a further node can tell which"
+            "defective, and only a further node can tell which",
         )
-        bounds = (votes.step, *(self._writer.desired.suspect_steps or ()))
+
+    def _declare_suspect(self, step: int, error: str) -> Restart:
+        restart = self.finish(error)
+        bounds = (step, *(self._writer.desired.suspect_steps or ()))
         self._set_suspect_steps(min(bounds), max(bounds))
         return restart
 
