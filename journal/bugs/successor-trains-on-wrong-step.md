@@ -10,6 +10,10 @@
 descendants fail as usual. That is not enough if the stores that saw the verdict are gone too. A recomputation stores its steps on two hosts, so that
 takes two absent or wiped hosts. The sealed job's steps are then suspect, and the successor inherits that.
 
+**A regression.** A directory of `train` names only the successor, so nothing could clear the suspicion, and `train` never exported
+(`accept_loss_leaves_train_suspect`, from a tester of this fix). `verify` of a successor now begins with the suspect steps of its sealed job
+(`tests/jobs/test_verify_command.py`).
+
 **Rejected.** Suspecting only the adopted steps: in the script no step is adopted, and a lost `verify` can concern any step. Verifying automatically:
 it would double the compute of every unfinished job after the cluster's worst day. Inferring a verification from the stores' generations: the new
 controller's own fences overwrite them.

@@ -17,6 +17,7 @@ from soapstone.cli.stored_job import relocate_initial_state
 from soapstone.client import Client
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus
+from soapstone.protocol.identity import get_timeline, replace_timeline
 from soapstone.protocol.record import Recomputation
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.terminal_text import escape_controls
@@ -52,13 +53,44 @@ def run_verify(
         print(f"{reference}: no verification is running")
         return
     with _open_computing_job(reference, address, ca_file) as (client, job_id, pause_timeout):
-        try:
-            status = client.verify_job(job_id, from_step, to_step)
-            last_step = to_step or (status.recomputation and status.recomputation.last_step) or 0
-            status = _follow_recomputation(client, status, pause_timeout)
-        except (KeyboardInterrupt, _PausedError):
-            client.cancel_verification(job_id)
-            raise
+        status = client.get_status(job_id)
+        sealed_id = _find_suspect_predecessor(status)
+        if sealed_id is not None and (from_step is None or from_step <= status.start_step):
+            assert status.inherited_suspicion is not None
+            steps = status.inherited_suspicion.steps
+            name = reference if is_train_directory(reference) else sealed_id
+            _verify_steps(client, sealed_id, name, *steps, pause_timeout)
+            if min(status.step, to_step or status.step) <= status.start_step:
+                return
+            from_step = None
+        _verify_steps(client, job_id, reference, from_step, to_step, pause_timeout)
+
+
+def _find_suspect_predecessor(status: JobStatus) -> str | None:
+    """Return the sealed job that the job continues, if steps of that one are suspect."""
+    suspicion = status.inherited_suspicion
+    if suspicion is None or suspicion.is_lost:
+        return None
+    successor_id = replace_timeline(suspicion.job_id, get_timeline(status.job_id))
+    return suspicion.job_id if successor_id == status.job_id else None
+
+
+def _verify_steps(
+    client: Client,
+    job_id: str,
+    reference: str,
+    from_step: int | None,
+    to_step: int | None,
+    pause_timeout: float | None,
+) -> None:
+    """Run one verification of `job_id`, which messages call `reference`, and print its result."""
+    try:
+        status = client.verify_job(job_id, from_step, to_step)
+        last_step = to_step or (status.recomputation and status.recomputation.last_step) or 0
+        status = _follow_recomputation(client, status, pause_timeout)
+    except (KeyboardInterrupt, _PausedError):
+        client.cancel_verification(job_id)
+        raise
     if status.wrong_step is not None and (to_step is None or status.wrong_step <= to_step):
         raise SoapstoneError((status.reason or "").replace(job_id, reference))
     result = _get_result(status, "; --from-step can start it from a later kept step")

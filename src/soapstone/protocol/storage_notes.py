@@ -78,6 +78,8 @@ def describe_inherited_suspicion(suspicion: InheritedSuspicion, timeline: int) -
     steps = describe_suspect_steps(
         suspicion.steps, suspicion.is_awaiting_verification, is_sealed, suspicion.job_id
     )
+    if is_sealed and not suspicion.is_awaiting_verification:
+        steps += ", or with `verify` of its successor or of that one's directory"
     return f"it descends from job {suspicion.job_id}, whose {steps}"
 
 
