@@ -119,3 +119,9 @@ generates from the export in Transformers. One run each, with 2,048 tokens a ste
 |---|---|---|---|
 | SmolLM2-135M on Tiny Shakespeare, 20 steps | 3.437386 | 3.437369 | 3.21 |
 | A 5M Llama from scratch on OpenWebText, 150 steps | 8.555467 | 8.555466 | 6.35 |
+
+## Single steps of sparse models that differ
+
+An independent model tester saw errors of 10 to 20% in single steps in `bf16` and int8, and of 0.2 and 0.4% in a float32 router. Its inputs were not kept. In a model with 256 experts,
+the worst parameter had 7.1% in `bf16` and 14% in int8. With PyTorch forced to select our experts, it had 0.8% and 2.3%: rounding decides near-ties in a router differently.
+We could not reproduce the two float32 differences, with that model or with tied padding rows; both had less than 1e-6. One tie that is broken differently would explain them.

@@ -59,3 +59,7 @@ clamped, and not the many small positive ones, so the error is a bias against ra
 
 A limit for each row, from the step's token counts, would be exact, but needs those counts in every pass. The target's term is a normalized activation, whose size is known. So from 1,024
 blocks on, the head's spacing has a floor that keeps its limit between 64 and 128. Smaller steps have at least 32 times the room, and keep their finer grid.
+
+## Later: the grid is checked
+
+The estimated size and the unchecked saturation above both gave wrong gradients. [Checked grids](checked-grids.md) replaces them in new jobs.

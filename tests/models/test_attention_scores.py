@@ -1,11 +1,13 @@
 """Large attention scores run in float32, or stop a job that would train on rounding errors."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.planning import plan_job
-from soapstone.spec.errors import GradientOverflowError, InputError
+from soapstone.spec.errors import GradientOverflowError, InputError, InputWarning
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference
@@ -30,8 +32,17 @@ def test_a_stored_job_keeps_its_layers_and_a_resumed_one_gets_them(tmp_path):
     stored = convert_to_stored(job)
     path = tmp_path / "job.toml"
     assert resolve_job(path, previous=stored) == stored
-    for origin in (job, stored, replace(stored, gradient_version=3, precision="fp32")):
-        assert resolve_job(path, origin=(origin, 2)).float32_attention_layers == (2,)
+    assert resolve_job(path, origin=(stored, 2)).float32_attention_layers == (2,)
+
+
+def test_a_resume_into_int8_does_not_need_the_initial_weights(tmp_path):
+    job = resolve_case(tmp_path, "gpt_neox", "large_logits", "fp32", layer_count=3)
+    shutil.rmtree(tmp_path / "initial")
+    arguments = tmp_path / "job.toml", ["training.precision=int8"]
+    resumed = resolve_job(*arguments, origin=(job, 2))
+    assert (resumed.float32_attention_layers, resumed.has_float32_head) == ((2,), True)
+    with pytest.warns(InputWarning, match="did not record which operators need float32"):
+        resolve_job(*arguments, origin=(convert_to_stored(job), 2))
 
 
 @pytest.mark.parametrize("precision", ["bf16", "int8"])

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
+from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import GradientOverflowError, InputError
 from tests.support import transformers_peer as peer
@@ -63,3 +64,11 @@ def test_a_shallower_model_or_one_without_such_a_sample_trains(
     tmp_path, layer_count, sample_indices
 ):
     run_reference(resolve_job(write_deep_job(tmp_path, layer_count, sample_indices)))
+
+
+def test_int8_refuses_leading_padding_in_a_sparse_model_with_zero_biases(tmp_path):
+    config = {"attention_bias": True, "pad_token_id": 100}
+    job, _ = build_padded_job(tmp_path, config, 1, "qwen3_moe")
+    check_leading_padding(job)
+    with pytest.raises(InputError, match=r"pad_token_id = 100.* gradient of the experts"):
+        check_leading_padding(replace(job, precision="int8"))

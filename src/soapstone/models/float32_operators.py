@@ -6,7 +6,6 @@ activations without a preferred direction; `optimizer/score_check.py` checks the
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,7 +18,7 @@ from soapstone.graph.tensor import Parameter
 from soapstone.models.build import build_graph
 from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import load_initial_weights
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.job import Job
 from soapstone.spec.precision import Precision
 
@@ -43,20 +42,28 @@ Weights = Mapping[str, NDArray[np.float32]]
 def select_float32_operators(job: Job, origin: Job | None) -> Job:
     """Return the new `job`, which may resume `origin`, with the operators that need float32.
 
-    Raise InputError if its random weights give scores that need float32 in all operators.
+    A float32 job records them too, because a resume can change the precision, and must not need the
+    initial weights. Raise InputError if random weights give scores that need float32 throughout.
     """
-    if job.precision == Precision.FLOAT32:
-        return job
-    if origin is None and job.model.weights:
-        return _inspect_weights(job)
-    if origin is None:
-        _check_random_scores(job)
-    elif origin.precision != Precision.FLOAT32 and origin.gradient_version >= 3:
+    is_rounded = job.precision != Precision.FLOAT32
+    if origin is not None and origin.gradient_version >= 3:
         return replace(job.keep_arithmetic(origin), gradient_version=job.gradient_version)
-    elif job.model.weights:
-        with suppress(SoapstoneError):  # A resume does not need the initial weights.
-            return _inspect_weights(job)
-    return job
+    if not job.model.weights:
+        if origin is None and is_rounded:
+            _check_random_scores(job)
+        return job
+    try:
+        return _inspect_weights(job)
+    except SoapstoneError as error:
+        if origin is None:
+            raise
+        if is_rounded:
+            warn_user(
+                f"the resumed job's release did not record which operators need float32, and "
+                f"model.init_from cannot show that ({error}); if this model has large attention "
+                "scores or logits, restore it, or use training.precision = fp32"
+            )
+        return job
 
 
 def _inspect_weights(job: Job) -> Job:

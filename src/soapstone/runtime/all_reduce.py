@@ -2,12 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import product
 
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.peers import OverflowNotice, PartialSums, Peers, TotalSums
 from soapstone.spec.waits import WaitReason
 
 FAN_OUT = 16
+
+_MESSAGE_BYTES = 1 << 18
+"""Sums are divided into messages of about this size, because a header has at most 1 MiB."""
 
 
 def list_children(node: int, node_count: int) -> range:
@@ -30,6 +34,7 @@ class AllReduce:
         self._sequence = 0
         self._children = list_children(peers.node, node_count)
         self._received: dict[tuple[type, int], list[list[int]]] = defaultdict(list)
+        self._incomplete: dict[int, list[int]] = defaultdict(list)
         self._parents = list_parents(peers.node)
         self._overflow_sequence = 0
         peers.register(OverflowNotice, self._forward_notice)
@@ -52,11 +57,24 @@ class AllReduce:
         rows = [values, *self._receive_sums(PartialSums, len(self._children))]
         totals = [sum(column) for column in zip(*rows, strict=True)]
         for parent in self._parents:
-            self._peers.send(parent, PartialSums(self._sequence, [hex(total) for total in totals]))
+            self._send_sums([parent], PartialSums, totals)
             (totals,) = self._receive_sums(TotalSums, 1)
-        for child in self._children:
-            self._peers.send(child, TotalSums(self._sequence, [hex(total) for total in totals]))
+        self._send_sums(self._children, TotalSums, totals)
         return totals
+
+    def _send_sums(
+        self, peers: Sequence[int], message_type: type[PartialSums | TotalSums], sums: list[int]
+    ) -> None:
+        parts: list[list[str]] = [[]]
+        byte_count = 0
+        for text in map(hex, sums if peers else ()):
+            if byte_count >= _MESSAGE_BYTES:
+                parts.append([])
+                byte_count = 0
+            parts[-1].append(text)
+            byte_count += len(text)
+        for peer, part in product(peers, parts):
+            self._peers.send(peer, message_type(self._sequence, part, part is parts[-1]))
 
     def _forward_notice(self, sender: int, notice: OverflowNotice) -> None:
         if notice.sequence > self._overflow_sequence:
@@ -69,7 +87,8 @@ class AllReduce:
         self._monitor.wait_until(lambda: len(self._received[key]) == count, WaitReason.GRADIENTS)
         return self._received.pop(key)
 
-    def _handle_sums(self, _: int, message: PartialSums | TotalSums) -> None:
-        values = [int(value, 16) for value in message.values]
-        self._received[type(message), message.sequence].append(values)
-        self._monitor.notify()
+    def _handle_sums(self, sender: int, message: PartialSums | TotalSums) -> None:
+        self._incomplete[sender] += (int(value, 16) for value in message.values)
+        if message.is_last:
+            self._received[type(message), message.sequence].append(self._incomplete.pop(sender))
+            self._monitor.notify()

@@ -163,17 +163,22 @@ class StartAnswer(_Message):
 
 
 class PartialSums(_Message):
-    """Integer sums over the sender's subtree of nodes, in hexadecimal."""
+    """Integer sums over the sender's subtree of nodes, in hexadecimal.
+
+    Unless it `is_last`, the sender's next message continues `values`.
+    """
 
     sequence: int
     values: list[str]
+    is_last: bool
 
 
 class TotalSums(_Message):
-    """Integer sums over all nodes, in hexadecimal."""
+    """Integer sums over all nodes, with the fields of `PartialSums`."""
 
     sequence: int
     values: list[str]
+    is_last: bool
 
 
 class GatheredParts(_Message):

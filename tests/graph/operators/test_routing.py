@@ -63,3 +63,10 @@ def test_a_sample_weighs_in_the_balancing_loss_by_its_unmasked_targets():
     compute_penalties(penalties, 1, counts, np.array([0, 2, 4, 6]), loss_mask, 2)
     expected = np.outer([2, 1, 1, 0, 0], [3, 1]) * 2 / 4**2
     np.testing.assert_array_equal(penalties, expected)
+
+
+def test_the_counts_of_many_experts_take_at_most_1_mib():
+    logits = np.random.default_rng(0).normal(size=(256, 4096)).astype(np.float32)
+    loads = compute_logit_gradient(np.empty_like(logits), np.zeros_like(logits), logits, 1, False)
+    assert loads.nbytes <= 1 << 20
+    assert np.array_equal(loads.sum(axis=0), np.bincount(logits.argmax(axis=1), minlength=4096))

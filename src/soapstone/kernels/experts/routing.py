@@ -23,12 +23,16 @@ from soapstone.kernels.rowwise.rows import (
     load_columns,
     store_columns,
 )
+from soapstone.kernels.simd import system
 from soapstone.kernels.threadpool.pool import kernel
 
 # Byte offsets of one row's arrays in scratch memory. A selection is 1 or 0 for each expert.
 _SELECTION, _PROBABILITIES, _KEYS, _TOP_EXPERTS = (
     8 * MAX_EXPERT_COUNT * index for index in range(4)
 )
+
+_MAX_LOAD_ROWS = 32
+"""Work items share this many rows of counts, which no plan's memory includes."""
 
 _NO_KEY = -(2**31)
 """Keys are int32s in the order of the logits. This one marks an expert that is no candidate."""
@@ -56,7 +60,7 @@ def compute_logit_gradient(
     Return an array whose column sums the kernel sets to each expert's number of tokens.
     """
     item_count = count_row_items(logit_gradient, gate_gradient, logits)
-    loads = np.zeros((item_count, logits.shape[1]), np.int64)
+    loads = np.zeros((min(item_count, _MAX_LOAD_ROWS), logits.shape[1]), np.int64)
     arrays = logit_gradient, loads, gate_gradient, logits
     _differentiate_gate_rows.run(item_count, *arrays, top_k, renormalize)
     return loads
@@ -217,7 +221,8 @@ def _differentiate_gate_rows(
         gradient = simd.get_row_address(gate_gradient, row)
         _differentiate_softmax(scratch, target, gradient, logits.shape[1], np.float32(1))
         for rank in range(top_k):
-            loads[item, simd.load_scalar(np.int64, scratch + _TOP_EXPERTS + 8 * rank)] += 1
+            expert = simd.load_scalar(np.int64, scratch + _TOP_EXPERTS + 8 * rank)
+            system.atomic_add(simd.get_row_address(loads, item % len(loads)) + 8 * expert, 1)
 
 
 @kernel
