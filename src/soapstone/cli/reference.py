@@ -43,6 +43,15 @@ def run_reference(
             "--memory", "A limit such as 32GiB. Default: the available memory."
         ),
     ] = None,
+    arithmetic_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--arithmetic-from",
+            metavar="DIR",
+            help="Use the arithmetic of the job in this output directory, to reproduce a job that "
+            "an earlier release has started.",
+        ),
+    ] = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
     starts_new_epoch: options.NewEpoch = False,
@@ -60,6 +69,11 @@ def run_reference(
             resume_from, step, address, ca_file, starts_new_epoch, continues_epoch
         )
         job = _prepare_job(stack, job_path, overrides or (), origin_options)
+        if arithmetic_directory is not None:
+            stored = OutputDirectory(arithmetic_directory).read_job()
+            if stored is None:
+                raise InputError(f"--arithmetic-from {arithmetic_directory} has no job.json")
+            job = job.keep_arithmetic(stored)
         _train_and_export(job, job_path, output, thread_count, memory_bytes, origin_options)
 
 
