@@ -8,6 +8,9 @@
 
 **Fix.** A reference that leads into `DIR/saves`, also through a link, gets the verdicts of `DIR`.
 
-**What remains.** A save at the job's own `backup_url`, or a copy of one, does not name its directory.
+A tester of this fix showed the same with the job's own `backup_url` (`slurm_resume_takes_wrong_backup`). `train` now writes the file
+`train_directory` beside the saves there.
+
+**What remains.** A save on S3, or a copy of one, does not name its directory.
 
 **Test.** `test_a_save_gets_the_verdict_of_its_directory` in `tests/jobs/test_origin_verdict.py`.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from soapstone.cli import origin
 from soapstone.cli.connection import TOKEN_VARIABLE
+from soapstone.cli.save_owner import record_save_owner
 from soapstone.client import ClusterUnavailableError
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError, InputWarning
@@ -149,12 +150,17 @@ def test_a_deleted_origin_directory_is_no_job_id(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("is_linked", [False, True])
-def test_a_save_gets_the_verdict_of_its_directory(controller, tmp_path, monkeypatch, is_linked):
+@pytest.mark.parametrize("root", ["run/saves", "backups/saves"])
+def test_a_save_gets_the_verdict_of_its_directory(
+    controller, tmp_path, monkeypatch, is_linked, root
+):
     source = create_source(controller, wrong_step=5)
     directory = OutputDirectory(tmp_path.resolve() / "run")
-    reference = directory.saves_path / source.job_id / "step-5"
+    reference = tmp_path / root / source.job_id / "step-5"
     reference.mkdir(parents=True)
-    directory.state_path.mkdir()
+    if root != "run/saves":
+        record_save_owner(directory, str(tmp_path / root), source.job_id)
+    directory.state_path.mkdir(parents=True)
     directory.job_path.touch()
     if is_linked:
         (tmp_path / "link").symlink_to(reference)

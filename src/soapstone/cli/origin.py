@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from soapstone.atomic_files import write_atomically
 from soapstone.cli.connection import create_client, is_job_id, is_train_directory, open_job
+from soapstone.cli.save_owner import find_save_owner
 from soapstone.client import InvalidTokenError, UntrustedClusterError
 from soapstone.controller.records.ancestry import list_backup_ancestors
 from soapstone.data.locations import get_parent_url
@@ -56,15 +57,6 @@ def _apply_verdict(
         )
     if verdict.warning is not None:
         warn_user(f"the job's initial weights are not known to be right: {verdict.warning}")
-
-
-def _find_save_owner(reference: str | None) -> str | None:
-    """Return DIR if `reference` leads to `DIR/saves/JOB_ID/step-N`, and otherwise `reference`."""
-    if reference is None or is_url(reference):
-        return reference
-    saves_path = Path(os.path.realpath(get_absolute_url(reference))).parent.parent
-    is_save = OutputDirectory(saves_path.parent).saves_path == saves_path
-    return str(saves_path.parent) if is_save and not is_train_directory(reference) else reference
 
 
 @dataclasses.dataclass(frozen=True)
@@ -148,7 +140,7 @@ class OriginOptions:
             ancestors = ancestors or (Ancestor(origin_id, job.start_step),)
             self._require_cluster_verdict(origin_id, ancestors)
             return
-        reference = _find_save_owner(self.reference or recorded)
+        reference = find_save_owner(self.reference or recorded)
         # A copied initial state may lack `ancestors`.
         if reference is not None and is_train_directory(reference) and job.initial_state:
 

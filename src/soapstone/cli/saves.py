@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from soapstone.cli.save_owner import record_save_owner
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.controller.replication.retention import (
     BACKUP_PREFIX,
@@ -70,7 +71,9 @@ class Saves:
         self._client = client
         self._job_id = status.job_id
         self._path = directory.saves_path / status.job_id
-        self._is_destination = job.checkpoint.backup_url == _get_save_url(directory)
+        self._directory = directory
+        self._backup_url = job.checkpoint.backup_url or ""
+        self._is_destination = self._backup_url == _get_save_url(directory)
         self._interval_seconds = interval_seconds
         self._requested_step = status.step
         self._saved_step: int | None = None
@@ -255,6 +258,8 @@ class Saves:
 
     def _report_save(self, step: int, backups: BackupList, report: Report) -> None:
         if step != self._saved_step and self._is_saved(step, backups):
+            if not self._is_destination:
+                record_save_owner(self._directory, self._backup_url, self._job_id)
             self._saved_step = step
             report(f"saved step {step}")
 
