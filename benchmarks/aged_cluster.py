@@ -70,6 +70,7 @@ class AgedCluster:
         address_path = self.directory / name / "address"
         address_path.unlink(missing_ok=True)
         options = ControllerOptions(
+            has_stored_replicas=False,  # Jobs are submitted before any node joins.
             directory=address_path.parent,
             secret=SECRET,
             token=TOKEN,

@@ -75,6 +75,7 @@ def run_benchmark(directory, options):
     with ExitStack() as stack:
         etcd = None if options.sqlite else stack.enter_context(EtcdCluster(directory)).options
         controller_options = ControllerOptions(
+            has_stored_replicas=False,  # Jobs are submitted before any node joins.
             directory=directory,
             secret=SECRET,
             token=SECRET,

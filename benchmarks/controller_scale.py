@@ -250,7 +250,11 @@ def observe_job(client, job_id, process, is_done):
 
 def measure_controller(arguments, directory, processes):
     options = ControllerOptions(
-        directory=directory, secret=SECRET, token=SECRET, expected_node_count=arguments.nodes
+        has_stored_replicas=False,  # Jobs are submitted before any node joins.
+        directory=directory,
+        secret=SECRET,
+        token=SECRET,
+        expected_node_count=arguments.nodes,
     )
     processes.append(multiprocessing.Process(target=run_logging_controller, args=[options]))
     processes[0].start()
