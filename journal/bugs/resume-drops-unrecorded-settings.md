@@ -8,7 +8,8 @@
   without hashes, an edit of the file and a lost `--set` look the same, so a differing training setting must be stated with `--set`.
 - **Rejected:** Letting the controller record a client's changes would make the stored specification differ from the one written, and so cause
   conflicts in `update_job`.
-- **Limit:** A client's change of `checkpoint.backup_url`, `plan.splits` or `name` is still only reported as changed. Slurm chooses a backup location
-  by itself, and a relative one moves with the job file, so a differing value does not show a user's intent.
+- **Found in that fix:** It kept a client's `backup_every` without its `backup_url`, so the resume was refused, a regression. The location is now kept
+  too, unless it is Slurm's `saves`, or the job file's own under another directory. `update` of a source's paths and `export --tokenizer` were dropped too.
+- **Limit:** A client's change of `name` is only reported as changed, because the default name follows the job file's.
 - **Cost:** A resume from a job of the first three releases, with an edited job file, needs `--set` once.
 - **Tests:** `tests/jobs/test_kept_settings.py`.

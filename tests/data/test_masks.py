@@ -153,3 +153,17 @@ def test_a_link_that_ignores_the_name_is_not_its_own_sidecar(server):
     with pytest.raises(InputError, match="loss_masks = false"):
         resolve(setting)
     assert resolve(setting, "data.loss_masks=false").data.files[0].index is None
+
+
+@pytest.mark.parametrize("is_validation", [False, True])
+def test_a_validation_file_or_a_returning_one_keeps_its_mask(is_validation):
+    write_pair()
+    training = "data.paths=tokens.bin"
+    if is_validation:
+        origin = resolve("steps=9", training, "data.validation_paths=data/a.bin"), 2
+    else:
+        first = resolve("steps=9", both := "data.paths=['tokens.bin', 'data/a.bin']")
+        origin = resolve(training, origin=(first, 2)), 4
+    Path("data/a.bin.loss").unlink()
+    with pytest.raises(InputError, match=r"a\.bin has no loss mask"):
+        resolve(training if is_validation else both, origin=origin)

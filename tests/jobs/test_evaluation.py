@@ -58,6 +58,10 @@ def generate_job(seed, source_count):
     Path("data").mkdir()
     sources = [{"name": name} | write_source(generator, name) for name in "xyz"[:source_count]]
     data = {"paths": [], "sources": sources} if sources else write_source(generator, "only")
+    if seed % 8 in (5, 6):  # The sources share the validation files of `[data]`.
+        data |= write_source(generator, "shared") | {"paths": []}
+        for source in sources[: seed % 8 - 4]:
+            del source["validation_paths"]
     data |= {"sequence_length": generator.choice([16, 24])}
     data |= {"document_attention": generator.random() < 0.5}
     training = {
@@ -97,6 +101,7 @@ def train_job(monkeypatch, capsys):
 @pytest.mark.parametrize("seed", range(24))
 def test_eval_on_the_validation_files_equals_the_logged_loss(train_job, seed):
     job = generate_job(seed, source_count=seed % 4)
+    assert bool(job.validation.parts) == bool(job.data.parts)  # Stored fingerprints have this.
     metrics, evaluate_loss = train_job(job)
     urls = [item.file.url for item in job.validation.files]
     assert evaluate_loss(sorted(urls)) == metrics.validation_loss
@@ -134,3 +139,13 @@ def test_a_directory_of_results_is_no_hub_id():
     Path("gpt2/job.json").write_text("{}")
     with pytest.raises(InputError, match=r"name the job's id, or its model .*gpt2/model"):
         evaluate.run_eval("gpt2", ["a.bin"])
+
+
+def test_another_file_at_the_path_of_the_jobs_has_its_own_mask(train_job):
+    write_megatron(Path("valid.bin"), [np.arange(80)])
+    job = resolve_job(write_job_file(".", steps=1, data={"validation_paths": ["valid.bin"]}))
+    _, evaluate_loss = train_job(job)
+    for name in ("valid.bin", "other.bin"):
+        write_megatron(Path(name), [np.arange(80)[::-1]])
+        (np.arange(80) < 20).tofile(f"{name}.loss")
+    assert evaluate_loss(["valid.bin"]) == evaluate_loss(["other.bin"])

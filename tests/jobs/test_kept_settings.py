@@ -200,3 +200,19 @@ def test_an_update_moves_several_sources_at_once(tmp_path):
     updated = update_settings(job, overrides)
     assert compute_job_fingerprint(updated) == compute_job_fingerprint(job)
     assert all("/new/" in file.url for file in updated.data.list_input_files())
+    path = write_recipe(tmp_path / "old", steps=9)
+    assert resolve_job(path, origin=(updated, 2)).data.files == updated.data.files
+
+
+@pytest.mark.parametrize("file_url", [None, "backups", "s3://user:secret@bucket/a"])
+def test_a_backup_location_is_kept_only_if_a_program_has_changed_it(tmp_path, file_url):
+    checkpoint = {"backup_url": file_url} if file_url else {}
+    job = resolve_job(write_job_file(tmp_path / "old", steps=9, checkpoint=checkpoint))
+    path = write_job_file(tmp_path / "new", steps=9, checkpoint=checkpoint)
+    saving = replace(job.checkpoint, backup_url=job.checkpoint.backup_url or "/run/saves")
+    origin = redact_job(replace(job, checkpoint=saving))
+    assert resolve_job(path, origin=(origin, 2)).checkpoint == resolve_job(path).checkpoint
+    changed = replace(job.checkpoint, backup_url="/other", backup_every=3)
+    origin = replace(job, checkpoint=changed, plan=replace(job.plan, splits={"a.*": {"b": 2}}))
+    job = resolve_job(path, origin=(origin, 2))
+    assert (job.checkpoint, job.plan) == (changed, origin.plan)

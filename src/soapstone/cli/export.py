@@ -35,6 +35,7 @@ def run_export(
 ) -> None:
     """Write the Hugging Face model of one committed step, also while the job runs."""
     from soapstone.cli.origin import OriginOptions
+    from soapstone.jobs.invocation import add_overrides
     from soapstone.jobs.model_sources import replace_tokenizer
     from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.export import PinnedStep
@@ -60,5 +61,11 @@ def run_export(
             pinned.write_model(output, dtype)
         if tokenizer is not None:  # Only now, so that a refused export changes nothing.
             model = pinned.job.model
-            client.modify_job(job_id, lambda old: replace(old, job=replace(old.job, model=model)))
+            overrides = [f"model.tokenizer={model.sources.get('tokenizer', tokenizer)}"]
+            client.modify_job(
+                job_id,
+                lambda old: replace(
+                    old, job=add_overrides(replace(old.job, model=model), overrides)
+                ),
+            )
     print(f"exported step {pinned.step} to {output}")

@@ -57,7 +57,8 @@ def freeze_dataset(
     files that are known not to hold tokens are refused. `uses_masks` finds their loss masks.
     """
     sources = [SourceFiles("", urls, dtype, packing, eos_token_id, uses_masks)]
-    return freeze_sources(sources, sequence_length, vocabulary_size, full_hash, checks_content)
+    dataset = freeze_sources(sources, sequence_length, vocabulary_size, full_hash, checks_content)
+    return dataset.apply_layout(dataset.parts[0])
 
 
 def freeze_sources(
@@ -71,7 +72,7 @@ def freeze_sources(
     """Return the dataset with one part for each of `sources`, as `freeze_dataset` checks them.
 
     The size of all sources together decides how much is read, and how much the job stores.
-    `known_files` need not be hashed again. A single source without a name gives no parts.
+    `known_files` need not be hashed again.
     """
     for source in sources:
         with source.prefix_source_errors():
@@ -105,7 +106,7 @@ def freeze_sources(
     sample_counts = [part.sample_count for part in parts]
     max_sample_tokens = max(part.max_sample_tokens for part in parts)
     mean_sample_tokens = fmean([part.mean_sample_tokens for part in parts], sample_counts)
-    dataset = Dataset(
+    return Dataset(
         files=tuple(files),
         sequence_length=sequence_length,
         packing="document" if packed_files else "concatenate",
@@ -117,7 +118,6 @@ def freeze_sources(
         checked_at_ns=checked_at_ns,
         parts=tuple(parts),
     )
-    return dataset if len(parts) > 1 or parts[0].name else dataset.apply_layout(parts[0])
 
 
 def _check_settings(source: SourceFiles, vocabulary_size: int) -> None:

@@ -42,7 +42,7 @@ def resolve_datasets(
     unmasked_parts = tuple(
         source.name
         for key, source in sources.items()
-        if selections[key].training and not source.uses_masks
+        if (selections[key].training or selections[key].validation) and not source.uses_masks
     )
     if previous is not None and is_unrecorded:
         sources = {key: _keep_sidecars(sources[key], selections[key], previous) for key in sources}
@@ -54,7 +54,8 @@ def resolve_datasets(
         setting = format_setting(f"data.{key}", getattr(table, key))
         with prefix_errors("data.sources" if table.sources else setting):
             settings = table.sequence_length, vocabulary_size, table.full_hash
-            return freeze_sources(files, *settings, previous is None, known_files)
+            dataset = freeze_sources(files, *settings, previous is None, known_files)
+        return dataset if table.sources else dataset.apply_layout(dataset.parts[0])
 
     data = freeze_urls("paths", [selections[key].training for key in sources])
     validation = freeze_urls("validation_paths", [selections[key].validation for key in sources])

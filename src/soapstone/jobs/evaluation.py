@@ -82,19 +82,19 @@ def resolve_job_evaluation(source: Job, data: EvaluationData) -> Job:
 
 
 def _find_originals(urls: Sequence[str], stored_files: Sequence[TokenFile]) -> dict[str, TokenFile]:
-    """Map `urls` to the first of `stored_files` at the same location, or with the same content."""
-    by_url = {item.file.url: item for item in reversed(stored_files)}
-    by_content = {(f.file.size_bytes, f.file.fingerprint): f for f in reversed(stored_files)}
+    """Map `urls` to one of `stored_files` with the same content, preferably at the same URL."""
+    by_content: dict[tuple[int, str], list[TokenFile]] = {}
+    for item in stored_files:
+        by_content.setdefault((item.file.size_bytes, item.file.fingerprint), []).append(item)
     kinds = {(item.file.size_bytes, has_full_fingerprint(item.file)) for item in stored_files}
 
     def find_original(url: str) -> TokenFile | None:
-        if url in by_url:
-            return by_url[url]
         size = read_status(url).size_bytes
         fingerprints = [
             compute_fingerprint(url, size, k) for k in (False, True) if (size, k) in kinds
         ]
-        return next(filter(None, (by_content.get((size, item)) for item in fingerprints)), None)
+        copies = [item for value in fingerprints for item in by_content.get((size, value), ())]
+        return min(copies, key=lambda item: item.file.url != url, default=None)
 
     pairs = zip(urls, map_files(find_original, urls, urls, 0), strict=True)
     return {url: original for url, original in pairs if original is not None}

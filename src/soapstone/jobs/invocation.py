@@ -8,16 +8,19 @@ import json
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
+from pathlib import PurePath
 from typing import Any
 
 import xxhash
 from msgspec.structs import asdict, replace
 
+from soapstone.data.roots import is_url
 from soapstone.jobs.compare import format_changes, list_resume_changes
 from soapstone.models.overrides import SPELLINGS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Invocation, Job, Optimizer, Resources
 from soapstone.spec.job_file import LENGTH_KEYS, JobFile, normalize_skip_steps
+from soapstone.spec.redaction import redact_text
 from soapstone.spec.settings import find_value, get_override_key
 
 _EXCLUSIVE_KEYS = (LENGTH_KEYS, ("data.paths", "data.sources"), ("model.config", "model.init_from"))
@@ -27,6 +30,7 @@ _TRAINING_KEY = re.compile(
     r"seed|optimizer\..*|model\.overrides\..*|data\.(sequence_length|document_attention)"
     r"|training\.(global_batch_size|precision|z_loss)"
 )
+_BACKUP_KEY = "checkpoint.backup_url"
 _POSITIONS_KEY = "model.overrides.max_position_embeddings"
 
 
@@ -51,14 +55,28 @@ def build_invocation(
     keys += [key for key in chain(*_EXCLUSIVE_KEYS) if key not in source.file_hashes]
     hashes = {key: _hash_value(value) for key, value in _iterate_values(table)}
     hashes |= {key: value for key in keys if (value := _hash_setting(table, key))}
-    edits = [f"{key}=edited" for key in keys if hashes.get(key) != source.file_hashes.get(key)]
+    edits = [f"{key}=edited" for key in keys if _is_edited(key, source.file_hashes, hashes)]
     kept = tuple(item for item in candidates if not _is_replaced(item, [*edits, *overrides]))
-    if redacted_keys := [get_override_key(item) for item in kept if "REDACTED" in item]:
-        raise InputError(
-            f"--resume-from: the job had --set {', '.join(redacted_keys)}, with a URL whose query "
-            "or password is not stored; pass that --set again"
-        )
+    _refuse_redacted(kept)
     return Invocation(tuple(overrides), kept, hashes)
+
+
+def _is_edited(key: str, old_hashes: Mapping[str, str], hashes: Mapping[str, str]) -> bool:
+    """Return whether the job file has another value of `key` than when it had `old_hashes`."""
+    if key.startswith("data.sources.") and key not in old_hashes:
+        key = "data.sources"  # A key that only `update` has set has no hash of its own.
+    if key == "plan.splits":
+        keys = {item for item in {*old_hashes, *hashes} if item.startswith(f"{key}.")}
+        return any(old_hashes.get(item) != hashes.get(item) for item in keys)
+    return old_hashes.get(key) != hashes.get(key)
+
+
+def _refuse_redacted(overrides: Iterable[str]) -> None:
+    if keys := [get_override_key(item) for item in overrides if "REDACTED" in item]:
+        raise InputError(
+            f"--resume-from: the job had --set {', '.join(keys)}, with a URL whose query or "
+            "password is not stored; pass that --set again"
+        )
 
 
 def list_unrecorded_overrides(invocation: Invocation, file: JobFile, origin: Job) -> list[str]:
@@ -73,12 +91,12 @@ def list_unrecorded_overrides(invocation: Invocation, file: JobFile, origin: Job
         tables = {
             "training": training,
             "optimizer": asdict(job.optimizer),
-            # A location is no setting to keep: Slurm chooses one, and a path may be relative.
-            "checkpoint": asdict(replace(job.checkpoint, backup_url=None)),
+            "checkpoint": asdict(job.checkpoint),
             "resources": asdict(resources),
             "plan": asdict(replace(job.plan, splits={})),
         }
         settings = dict(_iterate_values({"seed": job.seed} | tables))
+        settings["plan.splits"] = job.plan.splits
         if seconds := settings.pop("resources.time_limit_seconds", None):
             settings["resources.time_limit"] = f"{seconds:f}s"
         return settings
@@ -88,12 +106,35 @@ def list_unrecorded_overrides(invocation: Invocation, file: JobFile, origin: Job
     old = list_settings(origin, origin.resources, skip_steps=origin.skip_steps)
     skip_steps = normalize_skip_steps(file.training.skip_steps)
     new = list_settings(file, file.resources.build_resources(), skip_steps=skip_steps)
+    if _is_implied_location(origin.checkpoint.backup_url, file.checkpoint.backup_url):
+        old[_BACKUP_KEY] = new[_BACKUP_KEY] = file.checkpoint.backup_url
+        if file.checkpoint.backup_url is None:
+            old.pop("checkpoint.backup_every", None)
     settings = (
-        f"{key}={json.dumps(old[key]) if key in old else ''}"
+        f"{key}={_format_toml(old[key]) if key in old else ''}"
         for key in old | new
-        if old.get(key) != new.get(key) and old_hashes.get(key) == invocation.file_hashes.get(key)
+        if old.get(key) != new.get(key) and not _is_edited(key, old_hashes, invocation.file_hashes)
     )
-    return [item for item in settings if not _is_replaced(item, invocation.overrides)]
+    overrides = [item for item in settings if not _is_replaced(item, invocation.overrides)]
+    _refuse_redacted(overrides)
+    return overrides
+
+
+def _is_implied_location(stored_url: str | None, file_url: str | None) -> bool:
+    """Return whether a job has the backup location `stored_url` without a program's change.
+
+    Under Slurm, `train` chooses one. A relative path moves with the job file.
+    """
+    name = PurePath(stored_url or "").name
+    if file_url is None:
+        return name == "saves" and not is_url(stored_url or "")
+    if is_url(file_url):
+        return redact_text(file_url).rstrip("/") == redact_text(stored_url or "").rstrip("/")
+    return PurePath(file_url).name in (name, "", "..")
+
+
+def _format_toml(value: object) -> str:
+    return json.dumps(value, ensure_ascii=False, separators=(", ", " = "))
 
 
 def add_overrides(job: Job, overrides: Sequence[str]) -> Job:

@@ -2,9 +2,19 @@
 
 from collections.abc import Collection, Sequence
 
+from soapstone.data.sources import get_mixture
 from soapstone.jobs.file_identity import find_copies
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Dataset, TokenFile
+from soapstone.spec.job import Dataset, Job, TokenFile
+
+
+def refuse_resume_without_masks(origin: Job, job: Job) -> None:
+    """Apply `refuse_lost_masks` to all files of both jobs, and to those that `origin` remembers."""
+    references = [file for source in get_mixture(origin).sources for file in source.files]
+    old_files = [*origin.data.files, *(item for item in references if isinstance(item, TokenFile))]
+    old_files += origin.validation.files if origin.validation else ()
+    for data in filter(None, (job.data, job.validation)):
+        refuse_lost_masks(old_files, data, job.data.unmasked_parts or (), "set loss_masks = false")
 
 
 def refuse_lost_masks(

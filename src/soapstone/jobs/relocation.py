@@ -75,6 +75,7 @@ def _relocate_dataset(job: Job, dataset: Dataset, urls: Mapping[str, list[str]])
     settings = dataset.sequence_length, dataset.vocabulary_size, full_hash
     with prefix_errors("--set must name every source that has moved"):
         frozen = freeze_sources(sources, *settings, checks_content=False)
+    frozen = frozen if dataset.parts else frozen.apply_layout(frozen.parts[0])
     return replace(frozen, packing=dataset.packing, unmasked_parts=dataset.unmasked_parts)
 
 

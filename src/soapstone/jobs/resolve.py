@@ -31,7 +31,7 @@ from soapstone.jobs.invocation import (
 )
 from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.length import apply_length
-from soapstone.jobs.lost_masks import refuse_lost_masks
+from soapstone.jobs.lost_masks import refuse_resume_without_masks
 from soapstone.jobs.model_sources import resolve_model
 from soapstone.jobs.phases import apply_phases
 from soapstone.kernels.constants import ARITHMETIC_VERSION
@@ -217,8 +217,7 @@ def _build_job(
 def _continue_from(job: Job, file: JobFile, origin: Job, step: int, continues_epoch: bool) -> Job:
     if changes := list_model_changes(origin, job):
         raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
-    unmasked_parts = job.data.unmasked_parts or ()
-    refuse_lost_masks(origin.data.files, job.data, unmasked_parts, "set loss_masks = false")
+    refuse_resume_without_masks(origin, job)
     warn_of_overridden_changes(file, origin, step)
     warn_of_unused_weights(job, origin)
     warmup_steps = job.optimizer.warmup_steps
