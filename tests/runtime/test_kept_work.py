@@ -84,6 +84,17 @@ def test_random_losses_in_random_plans_change_no_bit(tmp_path, group, caplog):
         assert "unproven" not in caplog.text, f"seed {seed}"
 
 
+@pytest.mark.parametrize("seed", [2, 5])
+def test_losses_in_steps_that_saturate_change_no_bit(tmp_path, monkeypatch, seed):
+    """These seeds give int8. Kept work must bring the counts of its saturated terms."""
+    monkeypatch.setattr("soapstone.graph.grid._MAX_TERM_LIMIT", 1 << 8)
+    job, plan = draw_resident_case(tmp_path, seed)
+    job = replace(job, gradient_version=3, skip_steps=(1,) * (seed % 2))
+    with use_one_cpu():
+        generations = run_with_losses(job, plan, seed)
+    assert generations.history == run_reference(job)
+
+
 def resize_to_nodes(job, plan, indices, losses_per_second=0.0):
     all_nodes = build_cluster(max(indices) + 1).nodes
     nodes = tuple(all_nodes[index] for index in indices)
