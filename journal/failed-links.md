@@ -25,8 +25,9 @@ that no complete probe explains then probe every node. A healthy network thus co
 costs no more. The job restarts meanwhile as it always did, so ordinary recoveries do not wait for the survey. If the survey finds failed links
 among its workers, the restart does not wait for a commit.
 
-`FailedLinks.select_excluded` chooses for each job. It keeps the node whose unlinked nodes have the least memory, drops those, and repeats. On a
-failed switch this drops exactly the smaller side. A running job keeps its workers if they are linked. A node that reaches no holder of some chunk, or
+`FailedLinks.list_exclusions` gives each job up to six sides. For one, it keeps the node whose unlinked nodes have the least memory, drops those, and repeats. On a
+failed switch this drops exactly the smaller side. The job takes a side that it fits: the one with its
+workers, or else one with enough free nodes, or else the largest. A node that reaches no holder of some chunk, or
 no store on another host, is left out too. The result joins the job's avoided nodes, so the queue, the choice of partners and the planner needed no
 change. This replaces the probes that each job sent before it returned to an avoided node: those tested only 8 current workers, which could all be on
 the node's own side.
@@ -40,6 +41,9 @@ its probes ends.
 - The first version took the holders from a survey that was still collecting answers. Holders that had not answered seemed out of reach, and a job that
   could use 8 nodes planned for 4.
 - A stall blames an arbitrary waiting worker, which the job then avoided as well as the failed side. New failed links now end the blame for network faults.
+- It offered only the side with the most memory, and took every failed link as symmetric. An independent model tester then showed a job that never tried the
+  only side with its `min_nodes`, two jobs that crowded on one side, and a handover that made no copy although a firewall blocked only the other direction.
+  [The first and the last](bugs/failed-link-sides-and-directions.md) were regressions.
 
 ## Limits
 

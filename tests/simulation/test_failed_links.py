@@ -18,6 +18,7 @@ from tests.support.planning import describe_cluster, describe_job
 from tests.support.simulation.agent import Agent
 from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.link_schedule import LinkSchedule
+from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 
@@ -116,6 +117,44 @@ def test_a_leaving_node_hands_over_to_a_node_that_it_reaches(monkeypatch):
     assert targets - workers == {max(world.agents.keys() - workers)}
 
 
+def test_a_job_takes_the_only_side_on_which_it_fits():
+    world = World(seed=1, node_count=0)
+    for name in ("a1", "a2", "b1", "b2", "b3"):
+        node = build_node(name, rack=name[0])
+        world.add_node(replace(node, memory_bytes=2**33) if name < "b" else node)
+    job_id = start_job(world, last_step=100_000, resources=Resources(3, 3))
+    cut_links(world, list_rack(world, "a"), list_rack(world, "b"))
+    status = world.wait_for_status(job_id, "running", world.get_status(job_id).step + 5)
+    assert set(status.nodes) == list_rack(world, "b")
+
+
+def test_two_jobs_use_both_sides_of_a_failed_link():
+    world = World(seed=1, node_count=4, rack_count=2)
+    job_ids = [submit_job(world, "a", key, 100_000, resources=Resources(2, 2)) for key in "xy"]
+    steps = [world.wait_for_status(job_id, "running", 3).step for job_id in job_ids]
+    cut_links(world, list_rack(world, "rack0"), list_rack(world, "rack1"))
+    for job_id, step in zip(job_ids, steps, strict=True):
+        world.wait_for_status(job_id, "running", step + 10)
+    assert {world.get_status(job_id).state for job_id in job_ids} == {"running"}
+
+
+def test_a_handover_uses_the_direction_of_a_link_that_works(monkeypatch):
+    world = World(seed=1, node_count=5)
+    job_id = start_job(world, last_step=4, resources=Resources(max_nodes=2))
+    holders = set(world.get_status(job_id).nodes)
+    finish_job(world, job_id)
+    unreachable_name, *others = sorted(world.agents.keys() - holders)
+    links = cut_links(world, holders, [unreachable_name]) | set(itertools.product(holders, others))
+    find_store = world.find_store
+    monkeypatch.setattr(world, "find_store", lambda *link: link not in links and find_store(*link))
+    membership = world.coordinator.membership
+    membership.network_faults.append((tuple(sorted(holders)), ()))
+    world.run_until(lambda: len(membership.failed_links.links) == len(links) + len(holders))
+    for name in holders:
+        world.agents[name].terminate()
+    world.run_until(lambda: all(world.agents[name].has_handed_over for name in holders), 4)
+
+
 @pytest.mark.parametrize("seed", range(24))
 def test_every_job_commits_under_random_failed_links(seed):
     LinkSchedule(seed).run()
@@ -173,10 +212,12 @@ def test_failed_links_are_named_by_the_largest_whole_group(first_names, second_n
     assert links.describe(nodes) == f"the network is down between {expected}"
 
 
-@pytest.mark.parametrize(("large_name", "expected"), [(None, ["c"]), ("c", ["a", "b"])])
-def test_the_side_with_less_memory_is_left_out(large_name, expected):
+@pytest.mark.parametrize(
+    ("large_name", "expected"), [(None, [["c"], ["a", "b"]]), ("c", [["a", "b"], ["c"]])]
+)
+def test_the_side_with_less_memory_is_left_out_first(large_name, expected):
     nodes = [build_node(name) for name in "abcd"]
     nodes = [replace(n, memory_bytes=2**33) if n.name == large_name else n for n in nodes]
     links = FailedLinks()
     links.set_links([("a", "c"), ("c", "b")])
-    assert links.select_excluded(nodes, nodes) == expected
+    assert links.list_exclusions(nodes, nodes) == expected

@@ -1,14 +1,15 @@
 """The nodes that one job avoids, because its faults have pointed to them."""
 
 from collections import Counter, deque
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from soapstone.controller.job.fault_kinds import NETWORK_FAULT_KINDS, Fault, FaultCause
 from soapstone.controller.job_context import JobContext
-from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS
+from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS, Member
 from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.stragglers.slow_disks import SlowDiskDetector, keeps_redundancy
 from soapstone.protocol.checkpoint import Placement
+from soapstone.spec.cluster import Node
 
 # A defective memory module or link corrupts only some steps, so its faults outlast commits.
 CORRUPTION_WINDOW_SECONDS = 600.0
@@ -27,6 +28,7 @@ class Avoidance:
         self.slow_disks = SlowDiskDetector()
         self._context = context
         self._link_inputs: tuple[object, ...] = ()
+        self._exclusions: list[list[str]] = []
         self._links = context.membership.failed_links.links
         self._network_names: set[str] = set()  # Those of `_ends_at` that a link may have failed.
         self._suspicions: Counter[str] = Counter()
@@ -63,13 +65,20 @@ class Avoidance:
         """Return whether the job avoids a usable node on which no other job has a worker."""
         avoided = set(self.list_avoided())
         members = self._context.membership.list_writable()
-        workers = (m.heartbeat.worker for m in members if m.node.name in avoided)
-        return any(not worker or worker.job_id == self._context.job_id for worker in workers)
+        return any(self._is_idle(member) for member in members if member.node.name in avoided)
 
-    def update_unlinked(self, placement: Placement, workers: Sequence[str]) -> None:
+    def update_unlinked(
+        self,
+        placement: Placement,
+        workers: Collection[str],
+        min_nodes: int,
+        may_fit: Callable[[Sequence[Node]], bool],
+    ) -> None:
         """Choose `unlinked_names` for a job that has `workers`, or is to load `placement`.
 
-        New failed links explain the network faults so far, so the nodes blamed for those return.
+        The job takes a side of the failed links that it `may_fit`: the one with its `workers`, or
+        else one with `min_nodes` free nodes, or else the largest. New failed links explain the
+        network faults so far, so the nodes that were blamed for those return.
         """
         membership = self._context.membership
         links = membership.failed_links.links
@@ -77,13 +86,26 @@ class Avoidance:
             self._ends_at.update(dict.fromkeys(self._network_names, 0.0))
             self._blamed_in_step -= self._network_names
         self._links = links
+        usable = membership.list_usable()
         groups = {shard.holders for shard in placement if shard.holders}
         if (inputs := (membership.version, groups, workers)) != self._link_inputs:
             self._link_inputs = inputs
             store_nodes = [member.node for member in membership.list_writable()]
-            self.unlinked_names = membership.failed_links.select_excluded(
-                membership.list_usable(), store_nodes, groups, workers
+            self._exclusions = membership.failed_links.list_exclusions(
+                usable, store_nodes, groups, workers
             )
+
+        def rank_exclusion(names: list[str]) -> tuple[bool, bool, bool, int]:
+            excluded = set(names)
+            nodes = [node for node in usable if node.name not in excluded]
+            return (
+                len(nodes) >= min_nodes and may_fit(nodes),
+                bool(workers) and excluded.isdisjoint(workers),
+                sum(self._is_idle(membership.members[node.name]) for node in nodes) >= min_nodes,
+                sum(node.memory_bytes for node in nodes),
+            )
+
+        self.unlinked_names = max(self._exclusions, key=rank_exclusion)
 
     def add_fault(self, fault: Fault, delay_seconds: float) -> None:
         """Avoid the nodes that `fault` points to. The next attempt is in `delay_seconds`."""
@@ -139,6 +161,10 @@ class Avoidance:
         self._ends_at.clear()
         self._slow_names.clear()
         self._network_names.clear()
+
+    def _is_idle(self, member: Member) -> bool:
+        worker = member.heartbeat.worker
+        return worker is None or worker.job_id == self._context.job_id
 
     def _select_blamed(self, fault: Fault) -> list[str]:
         """Of the two ends of a link, only the one with more faults is blamed."""

@@ -197,7 +197,8 @@ class JobMachine:
         self.plans.growth.record_offer(self.queue_view.cluster, self.context.environment.get_time())
         if self.run is not None:
             self._step_phase()
-        if self.context.membership.failed_links.links or self.policy.avoidance.unlinked_names:
+        links = self.context.membership.failed_links.links
+        if self.is_active and (links or self.policy.avoidance.unlinked_names):
             self._avoid_failed_links()
         self._maintain_stored_steps()
         if self.replicas.is_surveyed:
@@ -345,11 +346,17 @@ class JobMachine:
         placement: Placement = ()
         if self.run is not None and self.run.is_running:
             placement = self.run.placement
-        elif self.is_active and isinstance(source := self.sources.find_source(), Source):
+        elif isinstance(source := self.sources.find_source(), Source):
             if not source.survey.is_complete:
                 return  # A holder that has yet to answer would seem to be out of reach.
             placement = source.survey.get_placement(source.stored.checkpoint)
-        self.policy.avoidance.update_unlinked(placement, self.run.outline.nodes if self.run else ())
+        resources, sizing = self.settings.resources, self.record.sizing
+        self.policy.avoidance.update_unlinked(
+            placement,
+            self.queue_view.held_nodes,
+            max(resources.min_nodes or 1, sizing.min_nodes if sizing else 1),
+            lambda nodes: self.plans.unfit_sets.has_candidate(nodes, resources.max_nodes),
+        )
 
     def _needs_file_list(self) -> bool:
         """Return whether the job is to be planned, backed up or continued, or needs its hash.

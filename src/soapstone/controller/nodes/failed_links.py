@@ -1,6 +1,6 @@
 """The links between nodes that probes have found to be down, and the nodes that avoid them.
 
-`FailedLinks.select_excluded` is the only answer to which nodes a job leaves out for those links.
+`FailedLinks.list_exclusions` is the only source of the sets of nodes that a job may leave out.
 """
 
 from collections import Counter, defaultdict
@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from soapstone.spec.cluster import Node
 
 MAX_DESCRIBED_PAIRS = 4
+MAX_SIDE_COUNT = 6
 
 Link = tuple[str, str]
 """A connection from the first node to the store of the second."""
@@ -42,9 +43,8 @@ class FailedLinks:
         return self._unlinked.get(name, ())
 
     def reaches_any(self, name: str, others: Iterable[str]) -> bool:
-        """Return whether node `name` is one of `others`, or has a working link to one."""
-        unlinked = self.get_unlinked(name)
-        return any(other not in unlinked for other in others)
+        """Return whether node `name` is one of `others`, or can connect to the store of one."""
+        return any((name, other) not in self.links for other in others)
 
     def are_linked(self, names: Collection[str], others: Collection[str]) -> bool:
         """Return whether no link between one of `names` and one of `others` has failed."""
@@ -52,18 +52,18 @@ class FailedLinks:
         other_set = set(others) if unlinked else ()
         return all(item.isdisjoint(other_set) for item in unlinked)
 
-    def select_excluded(
+    def list_exclusions(
         self,
         nodes: Sequence[Node],
         store_nodes: Sequence[Node],
         holder_groups: Collection[Collection[str]] = (),
         workers: Collection[str] = (),
-    ) -> list[str]:
-        """Return the `nodes` to leave out, so that all others are linked and can run a job.
+    ) -> list[list[str]]:
+        """Return alternative sets of `nodes` without which all others are linked and can run a job.
 
         To run it, a node must reach one holder of each of `holder_groups`, and one of `store_nodes`
-        on another host. `workers` stay if they are linked, and otherwise as much memory as a greedy
-        choice finds. Nodes that are linked to all remaining ones come last.
+        on another host. The first set spares `workers` if they are linked, and each further one
+        a node that all earlier ones have. Nodes that are linked to all remaining ones come last.
         """
         weights = {node.name: node.memory_bytes for node in nodes if node.name in self._unlinked}
 
@@ -72,11 +72,22 @@ class FailedLinks:
             return all(self.reaches_any(node.name, group) for group in (partners, *holder_groups))
 
         unable = {node.name for node in nodes if node.name in weights and not can_run(node)}
-        staying = set(workers) - unable if self.are_linked(workers, workers) else set()
+        staying = set(workers) if self.are_linked(workers, workers) else set()
+        exclusions = [self._select_cover(weights, unable, staying)]
+        never_kept = set(exclusions[0]) - unable
+        while never_kept and len(exclusions) < MAX_SIDE_COUNT:
+            exclusions.append(self._select_cover(weights, unable, never_kept))
+            never_kept.intersection_update(exclusions[-1])
+        return exclusions
+
+    def _select_cover(
+        self, weights: Mapping[str, int], unable: set[str], preferred: set[str]
+    ) -> list[str]:
+        """Keep the node whose unlinked nodes weigh least, leave those out, and repeat."""
         costs = {name: sum(weights.get(n, 0) for n in self._unlinked[name]) for name in weights}
         excluded: list[str] = []
         while costs:
-            kept = min(costs, key=lambda n: (n in unable, n not in staying, costs[n], n))
+            kept = min(costs, key=lambda n: (n in unable, n not in preferred, costs[n], n))
             del costs[kept]
             for name in sorted(self._unlinked[kept] & costs.keys()):
                 del costs[name]

@@ -39,7 +39,8 @@ class LinkSurvey:
     After a fault, its suspects probe every node, and the job's other nodes probe a sample. Both
     ends of a failed link that no complete probe explains then probe every node. So a healthy
     network costs a few connections for each node, and a failed switch about two rounds.
-    Failed links are probed again periodically, less often if they keep failing anew.
+    A failed link is probed in the other direction too, and again periodically,
+    less often if they keep failing anew.
     """
 
     def __init__(self, environment: Environment, timeouts: Timeouts, membership: Membership):
@@ -51,6 +52,7 @@ class LinkSurvey:
         self._surveyed_names: set[str] = set()  # They have probed every node since the last fault.
         self._due_surveys: set[str] = set()
         self._due_samples: set[str] = set()
+        self._due_links: set[Link] = set()
         self._recheck_at = inf
         self._healed_at = -inf
         self._relapse_count = 0
@@ -82,22 +84,23 @@ class LinkSurvey:
             self._surveyed_names.clear()
             self._due_surveys.update(suspects[:MAX_SUSPECT_COUNT])
             self._due_samples.update(nodes)
-        if not (self._due_surveys or self._due_samples or now >= self._recheck_at):
+        if now >= self._recheck_at:
+            self._recheck_at = inf
+            self._due_links |= membership.failed_links.links
+        if not (self._due_surveys or self._due_samples or self._due_links):
             return
         members = dict(membership.members)
         round_id = next(self._round_ids)
         partial: dict[str, set[str]] = defaultdict(set)
-        if now >= self._recheck_at:
-            self._recheck_at = inf
-            for source, target in membership.failed_links.links:
-                if source in members and target in members:
-                    partial[source].add(target)
+        for source, target in self._due_links:
+            if source in members and target in members:
+                partial[source].add(target)
         sampled = sorted(self._due_samples & members.keys(), key=lambda n: _locate(members[n]))
         stride = -(-len(sampled) // SAMPLE_COUNT)
         for index, name in enumerate(sampled):
             partial[name].update(sampled[(index + round_id) % stride :: stride])
         surveying = sorted(self._due_surveys & members.keys())
-        self._due_surveys, self._due_samples = set(), set()
+        self._due_surveys, self._due_samples, self._due_links = set(), set(), set()
         self._surveyed_names.update(surveying)
         targets: dict[str, Collection[str]] = dict.fromkeys(surveying, members.keys())
         self._send_request(surveying, members, round_id)
@@ -149,6 +152,8 @@ class LinkSurvey:
         }
         self._record_links(previous, (previous | failed) - healed)
         new_links = failed - previous
+        self._due_links = {(b, a) for a, b in new_links if a not in current.targets.get(b, ())}
+        self._due_links -= previous
         for link in new_links:
             if self._surveyed_names.isdisjoint(link):
                 self._due_surveys.update(link)

@@ -180,11 +180,8 @@ def plan_copies(
         reliable = [member.node for member in holders if member.is_reliable_holder]
         if not holders or count_hosts(reliable) >= COPY_COUNT:
             continue
-        others = [
-            member
-            for member in candidates
-            if member.node.name not in shard.holders and member.reaches_any(shard.holders)
-        ]
+        others = [member for member in candidates if member.node.name not in shard.holders]
+        others = _select_best_linked(others, shard.holders)
         preferred = [member for member in others if member.is_reliable_holder]
         target = _choose_target(reliable, preferred, loads, contended_names=contended_names)
         nodes = [member.node for member in holders if not member.is_leaving]
@@ -194,6 +191,20 @@ def plan_copies(
             copies[target.node.name].append(shard)
             loads[target.node.name] += count_chunks(shard.chunks)
     return copies
+
+
+def _select_best_linked(targets: list[Member], holders: Sequence[str]) -> list[Member]:
+    """Return the `targets` that are likeliest to reach one of `holders`.
+
+    A link may have failed in a direction that is yet to be probed, or been repaired since.
+    """
+    reaching = [member for member in targets if member.reaches_any(holders)]
+    linked = [
+        member
+        for member in reaching
+        if any(name not in member.failed_links.get_unlinked(member.node.name) for name in holders)
+    ]
+    return linked or reaching or targets
 
 
 def plan_rack_copies(
