@@ -46,7 +46,7 @@ Each fix was removed in turn, and the first seed that showed it was:
 | `NOT_COUNTED` | 56 |
 | The third copy | 61 |
 
-At first the faults were independent, and 300 seeds never deleted a last copy. The schedule now waits for a deletion, and stops that one's keepers.
+Seeds 1,000 to 2,999 passed, besides the 300 of the test suite. At first the faults were independent, and 300 seeds never deleted a last copy. The schedule now waits for a deletion, and stops that one's keepers.
 
 On real processes, a model of 7 million parameters trained on Tiny Shakespeare with three one-core nodes of an AMD EPYC (Zen 4). Two got SIGTERM during step 11, committed it,
 and exited after 1.2 s. Their directories were deleted, and two new nodes joined. After `drain`, the job continued from step 11 without a recovery. All 30 digests equalled

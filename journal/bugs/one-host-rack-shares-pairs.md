@@ -9,7 +9,8 @@
 **Fix.** With four hosts or more, such a shard keeps a third copy, for as long as its step is one of the two newest kept ones.
 
 **Failed attempts.** Counting known hosts instead of connected ones kept third copies on the last three. Making the second newest step avoid the newest one's pairs
-chose, in one test, copies for deletion that a later step's redo log builds on.
+chose, in one test, copies for deletion that a later step's redo log builds on. Keeping any third copy whose best pair was shared also kept those of
+chunks that a move could separate, which a random schedule of deletions found.
 
 **Cost.** Up to 12 more bytes a parameter for one or two kept steps. They use only spare space, and no quota counts them.
 

@@ -140,6 +140,19 @@ def test_racks_of_unequal_size_leave_a_kept_step_after_any_two_losses(racks, kee
         assert count_racks(world, job_id) == 2
 
 
+@pytest.mark.parametrize(("racks", "expected_count"), [("aaaa", 2), ("aaba", 3)])
+def test_a_third_copy_stays_only_if_no_other_pair_can_take_the_shard(racks, expected_count):
+    world = World(seed=1, node_count=0)
+    for index, rack in enumerate(racks):
+        world.add_node(build_node(f"n{index}", rack=rack))
+    world.queue.run_for(5)
+    holders = ("n0", "n1", "n2")
+    pairs = {frozenset(pair) for pair in (*combinations(holders, 2), ("n2", "n3"))}
+    placement = (ChunkShard(((0, 1),), holders),)
+    trim = plan_trim(placement, world.coordinator.membership.members, pairs, may_keep_three=True)
+    assert len(holders) - len(trim.surplus) == expected_count
+
+
 @pytest.mark.parametrize("node_count", [2, 3])
 def test_nothing_is_copied_without_another_pair(node_count):
     world = World(seed=1, node_count=node_count)

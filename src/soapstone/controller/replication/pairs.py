@@ -118,12 +118,22 @@ def choose_pair(
 
 
 def choose_third_keeper(
-    holders: Sequence[Member], keepers: Sequence[str], avoided_pairs: Set[HostPair]
+    holders: Sequence[Member],
+    keepers: Sequence[str],
+    members: Mapping[str, Member],
+    avoided_pairs: Set[HostPair],
 ) -> tuple[str, ...]:
-    """Return one of `holders` on a further host, if `keepers` are on one of `avoided_pairs`."""
-    hosts = _get_hosts(member.node for member in holders if member.node.name in keepers)
+    """Return one of `holders` on a further host, if `keepers` cannot leave an avoided pair."""
+    pair = [members[name] for name in keepers]
+    hosts = _get_hosts(member.node for member in pair)
+    if hosts not in avoided_pairs or any(
+        _can_take_copy(member, pair) and _can_replace_holder(member, pair, avoided_pairs)
+        for member in members.values()
+        if member.is_reliable_holder
+    ):
+        return ()
     others = [m.node.name for m in holders if m.is_reliable_holder and m.node.host not in hosts]
-    return tuple(others[:1]) if hosts in avoided_pairs else ()
+    return tuple(others[:1])
 
 
 def _can_take_copy(target: Member, holders: Sequence[Member]) -> bool:

@@ -64,7 +64,7 @@ def plan_trim(
         holders = [members[name] for name in shard.holders]
         keepers = choose_pair(holders, avoided_pairs, loads)
         if may_keep_three:
-            keepers += choose_third_keeper(holders, keepers, avoided_pairs)
+            keepers += choose_third_keeper(holders, keepers, members, avoided_pairs)
         if len(keepers) == len(holders):
             continue
         for name in shard.holders if keepers else ():
