@@ -98,7 +98,6 @@ def test_the_schedules_catch_a_mutant(mutate, expected_violation, monkeypatch):
             run_schedule(seed)
         except ViolationError as error:
             violations.append(str(error))
-            if re.match(expected_violation, str(error)):
-                print("FOUND", mutate.__name__, seed)
+            if re.search(expected_violation, str(error)):
                 return
     pytest.fail(f"no schedule found {expected_violation!r}; other violations: {violations[:5]}")
