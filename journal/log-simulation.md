@@ -30,9 +30,9 @@ All are in the parts that the model leaves open. None lost an acknowledged chang
 | With two hosts of two nodes each, the death of one node stopped everything, although its sibling ran. The model has one node a host. | An old schedule of unequal nodes | Each of two hosts has two witnesses, and quorums count hosts. |
 | If every replica is lost during the copy into the store, the store is neither the snapshot nor the replica. `recover` refused, and its refusal pointed to `recover`. | Restore schedules, 1 of 1,200 | The refusal says to restore the snapshot again. |
 | A snapshot had a first job that was never released, so its state was not provisional, and outranked the later, released states of the same log. Only the released position stopped it, and the restore waited for ever. | Restore schedules, 1 of 5,000 | Within one log, only the position orders states. |
-| The position does not change during that copy, so a store that is rolled back under the copying controller loses pages unnoticed. | Restore schedules, 1 of 240 | Not changed: the store's revision shows this, which the simulator lacks. The schedules leave it out. |
+| The position does not change during that copy, so a store that is rolled back under the copying controller loses pages unnoticed. | Restore schedules, 1 of 240 | [Fixed later](bugs/rollback-during-restore.md). |
 | A frozen controller whose own term is restored passes the check of its term, and shows old statuses for up to 0.7 s, until a witness connects. The model has no reads. | Reading the check, then a history | Another cluster id of etcd now ends the term. With the same id it is a documented limit, which lasts as long as no witness runs. Asking two witnesses for each read would close it, but statuses must be served while they are absent. |
-| An override without any metadata takes the cluster id of the first node to join. If that has a new disk, the others are refused as foreign. | Restore schedules, 2 of 1,200 | Not changed: nothing is deleted, and the refusal names the remedy. |
+| An override without any metadata takes the cluster id of the first node to join. If that has a new disk, the others are refused as foreign. | Restore schedules, 2 of 1,200 | [Fixed later](bugs/new-disk-takes-cluster-id.md). |
 
 Three other reports were the checker's own errors: a delayed write that lands again on a restored store is the same version, a snapshot
 of a corrupt store must stay corrupt, and a successor appears without a command. So were seven of the eight reports of the first 5,000 seeds.

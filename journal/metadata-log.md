@@ -68,6 +68,8 @@ With two hosts, the death of one node stopped the cluster, so each host now has 
 witnesses seemed free in a cluster of under five hosts, but two that had died long apart made the next restore need an override. They now
 leave while three hosts are present.
 
+Later changes made the log [live under partial faults](witness-liveness.md), and added a [wait at a cold start](bugs/stale-witnesses-answer-first.md).
+
 ## Catching up
 
 Only two witnesses must have a transaction, so a new controller finds the others behind, and has nothing in memory.

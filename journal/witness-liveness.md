@@ -23,7 +23,16 @@ The first design kept every set that had been appended since the last release, a
 A log's first set is pinned at once, since no earlier set leads past it. The sets of a transaction that can be released are not changed: each change moves the
 position, so a flapping selection would starve the release.
 
-MODEL_RESULTS
+The breadth-first model of the log got the withdrawal, also of a proposal whose confirmations the controller has not heard. It has two witnesses, two spare hosts and one write.
+
+| Case | States | Result |
+|---|---|---|
+| Two proposals, one takeover with a restore | 1,226,626 | No violation |
+| One proposal, one takeover with a restore, one lost disk | 71,281 | No violation |
+| Mutant: a term withdraws a set that it has found | 246,420 | A released write is lost, after two restores |
+| Mutant: the old set is dropped before the release | 193,756 | A released write is lost |
+
+The case of three witnesses and two restores had not ended after 14 minutes on shared cores. So no unchanged rule was searched exhaustively with two restores; only the schedules cover that.
 
 ## Who is selected
 
@@ -42,7 +51,13 @@ MODEL_RESULTS
 | Merge the missed changes in memory | It spares the reads, but is a second catch-up with its own bound. Not built. |
 | Four appends in flight, and then the journal's catch-up (chosen) | A witness is at most five fsyncs behind. One that misses over 1,024 transactions in that time gets a whole copy. |
 
-COST_RESULTS
+`benchmarks/concurrent_commits.py --seconds 8` shows no cost. These are three alternating runs on an idle 32-core AMD EPYC. They include the thread that writes the file `position`
+and the decoding of each record, and have no slow witness.
+
+| | Before | After |
+|---|---|---|
+| Steps of 0 s: commits a second | 402, 438, 406 | 429, 430, 415 |
+| Steps of 1 s: 99th percentile, ms | 68, 55, 46 | 53, 53, 48 |
 
 ## The check
 
@@ -51,4 +66,5 @@ SIGTERM, empty and failing disks, fsyncs of up to 2.5 s, new hosts, drains by or
 a host. After each burst, a write must be released within 30 s if the true disks allow it. The election itself is asyncio code, so the schedule calls only its decision.
 
 With the previous log, each of the suite's three batches of 20 seeds fails.
-SEED_RESULTS
+Seeds 1,000 to 2,999 found one bug of the new code, twice. An isolated controller retired the drained witnesses that it could not reach, and then counted as able to serve
+without any session. It now needs two hosts in any case.

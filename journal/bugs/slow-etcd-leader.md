@@ -14,6 +14,7 @@ and a failing store is reported instead of the witnesses. The script's job commi
 also react to a controller that is short of CPU time.
 
 With all three members at 0.5 s, no request fitted into the 2.5 s of an attempt. A status 503 now says how much longer the next attempt may take.
+That job then committed 16 steps in about two minutes, and `pause` was acknowledged.
 
 **What remains.** A leader with a slow network is not replaced. etcd itself gives up on a request after 7 s.
 

@@ -12,6 +12,7 @@ from soapstone.controller.log.stored_log import read_head
 from soapstone.controller.log.takeover import has_enough_witnesses
 from soapstone.controller.metadata.store import Transaction
 from tests.support.simulation.events import require
+from tests.support.simulation.restore_schedule import run_and_close
 from tests.support.simulation.world import World, build_node
 
 BURST_COUNT = 6
@@ -22,15 +23,7 @@ MAX_NODE_COUNT = 9
 
 def run_schedule(seed, _monkeypatch=None):
     """Return the counts of events."""
-    schedule = LivenessSchedule(seed)
-    try:
-        schedule.run()
-    except Exception as error:
-        error.add_note(f"run_schedule({seed}) repeats this failure, after {schedule.actions}")
-        raise
-    finally:
-        schedule.world.close()
-    return schedule.counts
+    return run_and_close(LivenessSchedule(seed), f"liveness_schedule.run_schedule({seed})")
 
 
 class LivenessSchedule:
@@ -203,7 +196,8 @@ class LivenessSchedule:
         is_inherited = not log.is_serving and not all(
             map(self._has_quorum, version.state.witness_sets)
         )
-        require(is_inherited, f"hang: no release in {MAX_RELEASE_SECONDS} s: {log.get_status()}")
+        problem = f"{log.get_status().problem}, after {self.actions}"
+        require(is_inherited, f"hang: no release in {MAX_RELEASE_SECONDS} s: {problem}")
         self.counts["inherited_sets"] += 1
 
     def _has_quorum(self, members):

@@ -53,11 +53,15 @@ def run_schedule(seed, monkeypatch):
     for module in (stored_log, replica):
         monkeypatch.setattr(module, "MAX_PAGE_BYTES", 4000 if seed % 4 else MAX_PAGE_BYTES)
     monkeypatch.setattr(stored_log, "JOURNAL_LENGTH", 8 if seed % 11 < 5 else JOURNAL_LENGTH)
-    schedule = RestoreSchedule(seed)
+    return run_and_close(RestoreSchedule(seed), f"run_schedule({seed}, monkeypatch)")
+
+
+def run_and_close(schedule, call_text):
+    """Return the counts of the events of `schedule`, which `call_text` runs again."""
     try:
         schedule.run()
     except Exception as error:
-        error.add_note(f"run_schedule({seed}, monkeypatch) repeats this failure")
+        error.add_note(f"{call_text} repeats this failure")
         raise
     finally:
         schedule.world.close()
