@@ -10,6 +10,7 @@
   conflicts in `update_job`.
 - **Found in that fix:** It kept a client's `backup_every` without its `backup_url`, so the resume was refused, a regression. The location is now kept
   too, unless it is Slurm's `saves`, or the job file's own under another directory. `update` of a source's paths and `export --tokenizer` were dropped too.
+  Comparing such a key by the hash of all sources then dropped a `--set` weight when a source was added. Each source's paths now have their own hash.
 - **Limit:** A client's change of `name` is only reported as changed, because the default name follows the job file's.
 - **Cost:** A resume from a job of the first three releases, with an edited job file, needs `--set` once.
 - **Tests:** `tests/jobs/test_kept_settings.py`.

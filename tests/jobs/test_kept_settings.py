@@ -1,5 +1,8 @@
 """A resume keeps its source's settings, reports the others, and can warm up again."""
 
+import shutil
+from pathlib import Path
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -216,3 +219,20 @@ def test_a_backup_location_is_kept_only_if_a_program_has_changed_it(tmp_path, fi
     origin = replace(job, checkpoint=changed, plan=replace(job.plan, splits={"a.*": {"b": 2}}))
     job = resolve_job(path, origin=(origin, 2))
     assert (job.checkpoint, job.plan) == (changed, origin.plan)
+
+
+def test_the_settings_of_a_source_outlast_a_new_source(tmp_path):
+    web = {key: value for key, value in SOURCES["web"].items() if key != "weight"}
+    path = write_recipe(tmp_path, {"web": web, "code": SOURCES["code"]}, steps=9)
+    job = resolve_job(path, ["data.sources.web.weight=9"])
+    part = job.data.parts[0]
+    (tmp_path / "copies").mkdir()
+    for file in (f for n in part.file_indices for f in job.data.files[n].list_files()):
+        shutil.copy(file.url, tmp_path / "copies")
+    urls = [
+        str(tmp_path / "copies" / Path(job.data.files[n].file.url).name) for n in part.file_indices
+    ]
+    updated = update_settings(job, [f"data.sources.web.paths={urls}"])
+    write_recipe(tmp_path, SOURCES | {"web": web}, steps=9)
+    kept_overrides = resolve_job(path, origin=(updated, 2)).invocation.kept_overrides
+    assert kept_overrides == updated.invocation.overrides and len(kept_overrides) == 2

@@ -55,6 +55,7 @@ def build_invocation(
     keys += [key for key in chain(*_EXCLUSIVE_KEYS) if key not in source.file_hashes]
     hashes = {key: _hash_value(value) for key, value in _iterate_values(table)}
     hashes |= {key: value for key in keys if (value := _hash_setting(table, key))}
+    hashes |= {key: _hash_value(value) for key, value in _iterate_source_paths(table)}
     edits = [f"{key}=edited" for key in keys if _is_edited(key, source.file_hashes, hashes)]
     kept = tuple(item for item in candidates if not _is_replaced(item, [*edits, *overrides]))
     _refuse_redacted(kept)
@@ -63,8 +64,9 @@ def build_invocation(
 
 def _is_edited(key: str, old_hashes: Mapping[str, str], hashes: Mapping[str, str]) -> bool:
     """Return whether the job file has another value of `key` than when it had `old_hashes`."""
-    if key.startswith("data.sources.") and key not in old_hashes:
-        key = "data.sources"  # A key that only `update` has set has no hash of its own.
+    is_source_key = key.startswith("data.sources.")
+    if is_source_key and old_hashes.get("data.sources") == hashes.get("data.sources"):
+        return False  # An earlier release has no hash for a key that only `update` has set.
     if key == "plan.splits":
         keys = {item for item in {*old_hashes, *hashes} if item.startswith(f"{key}.")}
         return any(old_hashes.get(item) != hashes.get(item) for item in keys)
@@ -228,6 +230,15 @@ def _iterate_values(table: Mapping[str, object], prefix: str = "") -> Iterator[t
             yield from _iterate_values(value, f"{prefix}{name}.")
         elif value is not None:
             yield prefix + name, value
+
+
+def _iterate_source_paths(table: dict[str, Any]) -> Iterator[tuple[str, object]]:
+    """Yield the keys of sources that `update` can set, with their values. `table` is unchecked."""
+    sources = dict(_iterate_values(table)).get("data.sources")
+    for source in sources if isinstance(sources, list) else ():
+        for name in ("paths", "validation_paths"):
+            if isinstance(source, dict) and name in source:
+                yield f"data.sources.{source.get('name')}.{name}", source[name]
 
 
 def _hash_setting(table: dict[str, Any], key: str) -> str | None:
