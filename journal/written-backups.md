@@ -33,7 +33,7 @@ of `backup_url` records the old location even without steps.
 | Start from an older state, say why, and keep looking | Chosen. An outage costs at most its own length and 30 s. |
 
 The search repeats every 30 s while it has an error, and the workers restart from the backup once it is readable. A backup whose files were unavailable to the
-workers is tried again after a doubling delay, because each attempt interrupts them. One with a wrong digest is not tried again under the same controller.
+workers, or whose load stalled (`stalled_backup_blocks_verify`, from a tester of this design), is tried again after a doubling delay, because each attempt interrupts them. One with a wrong digest is not tried again under the same controller.
 After a failed load no workers start until the search has answered. Otherwise a job without an origin would end its rebuild before the older backup is found.
 
 A location is left after one timeout or eight failed reads, so one that hangs hides no other.

@@ -17,7 +17,8 @@ nodes.
 **Cost.** A job that needs more than half of the nodes takes more than two recomputations for a verdict, and at most 16 for each digest.
 
 **What remains.** If the job needs every node of the cluster, two equal recomputations are still a verdict. The first fix also allowed that while a spare
-node was only rebooting (`one_node_condemns_job_without_spare`, from a tester of the fix); the step now becomes suspect instead. The votes are in the controller's memory, so a
+node was only rebooting (`one_node_condemns_job_without_spare`, from a tester of the fix); the step now becomes suspect instead.
+That in turn made `verify DIR` wait for the machines of ended Slurm allocations (`slurm_verify_never_gives_verdict`), so a cluster with all its expected nodes waits for none. The votes are in the controller's memory, so a
 failover starts them again.
 
 **Test.** `tests/simulation/test_verdicts.py`.

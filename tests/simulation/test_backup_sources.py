@@ -91,7 +91,7 @@ class BackupCluster:
             recomputation_commands.apply_backup_search(self.machine, self.find_backup(*query))
 
 
-@pytest.mark.parametrize("kind", ["input", "data_unavailable"])
+@pytest.mark.parametrize("kind", ["input", "data_unavailable", "stall"])
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_a_rebuild_falls_back_to_the_next_older_backup(monkeypatch, kind, has_failover):
     cluster = BackupCluster(monkeypatch)
@@ -256,7 +256,7 @@ def test_a_backup_goes_to_nodes_that_reach_its_holders():
     holders = set(machine.run.holdings)
     links = set(itertools.product(holders, set(world.agents) - holders))
     world.network.blocked |= links
-    world.coordinator.membership.set_failed_links(links)
+    world.coordinator.membership.set_failed_links(links | {link[::-1] for link in links})
     world.run_command(job_commands.back_up_step, job_id, None)
     world.run_until(lambda: world.backups or machine.backups.error)
     assert machine.backups.error is None

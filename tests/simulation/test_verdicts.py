@@ -1,6 +1,7 @@
 """No single node with a repeatable defect decides what `verify` reports."""
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.commands import job_commands
 from soapstone.spec.job import Resources
@@ -64,3 +65,15 @@ def test_no_verdict_rests_on_one_node_while_a_spare_one_is_absent():
     world.queue.run_for(5)
     status = run_verification(world, job_id)
     assert (status.wrong_step, status.suspect_steps) == (None, None)
+
+
+def test_a_cluster_with_all_expected_nodes_waits_for_none_of_an_earlier_allocation():
+    world, job_id, _ = train_job(2, 1, "node0")
+    world.miscompute = lambda name, step: 0
+    world.agents["node2"].kill()
+    world.queue.run_for(10)
+    machine = world.coordinator.jobs[job_id]
+    job = replace(machine.job, resources=Resources(min_nodes=2))
+    world.run_command(job_commands.update_job, job_id, replace(machine.specification, job=job))
+    world.coordinator.membership._expected_node_count = 2
+    assert run_verification(world, job_id).wrong_step == 4

@@ -13,7 +13,8 @@ from soapstone.controller.job_context import JobContext
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.job import InitialState
 
-FILE_FAULT_KINDS = ("input", "data_unavailable", "data_changed")
+_TRANSIENT_FAULT_KINDS = ("data_unavailable", "stall")
+LOAD_FAULT_KINDS = ("input", "data_changed", *_TRANSIENT_FAULT_KINDS)
 
 
 class BackupQuery(NamedTuple):
@@ -73,7 +74,7 @@ class BackupSearchSchedule:
         """
         key = get_backup_key(state)
         count = self._failures[key].failure_count + 1 if key in self._failures else 1
-        retry_at = self._get_retry_time(count) if fault.kind == "data_unavailable" else math.inf
+        retry_at = self._get_retry_time(count) if fault.kind in _TRANSIENT_FAULT_KINDS else math.inf
         self._failures[key] = _LoadFailure(fault.reason, retry_at, count)
         self.is_awaited = True
 

@@ -11,7 +11,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from soapstone.controller.job.backup_source import FILE_FAULT_KINDS, BackupSearchSchedule
+from soapstone.controller.job.backup_source import LOAD_FAULT_KINDS, BackupSearchSchedule
 from soapstone.controller.job.commit import build_checkpoint
 from soapstone.controller.job.digest_votes import Decision, DigestVotes
 from soapstone.controller.job.execution import Execution
@@ -242,7 +242,7 @@ class Recomputer:
 
     def handle_fault(self, run: Run | None, fault: Fault) -> Restart | None:
         """Fall back to an earlier state if the workers could not load the backup."""
-        if run is None or run.is_running or fault.kind not in FILE_FAULT_KINDS:
+        if run is None or run.is_running or fault.kind not in LOAD_FAULT_KINDS:
             return None
         if (backup := self.get_backup()) is None or backup[0] != run.start_step:
             return None
@@ -467,13 +467,15 @@ class Recomputer:
     def _decide_wrong(self, votes: DigestVotes, digest: str) -> Restart:
         """Fail the job, unless one node explains `digest` and an absent one could replace it.
 
-        An automatic verification has a quarantine as further evidence.
+        An automatic verification has a quarantine as further evidence. The cluster of a directory
+        is complete without the nodes of earlier allocations.
         """
         membership = self._context.membership
         usable_names = {node.name for node in membership.list_usable()}
         absent_names = sorted(set(membership.list_compute_names()) - usable_names)
         common_names = sorted(votes.common_nodes[digest])
-        if self.current.is_automatic or not (common_names and absent_names):
+        may_return = absent_names and not membership.is_complete()
+        if self.current.is_automatic or not (common_names and may_return):
             return self._declare_wrong(votes.step, digest)
         return self._declare_suspect(
             votes.step,
