@@ -48,4 +48,4 @@ its probes ends.
 ## Limits
 
 A new controller knows no failed links, so a job that grows then meets them once more. State is not relayed: if no set of linked nodes reaches a
-holder of every chunk, the job waits. A link that passes handshakes but drops large packets is left to the blame rules.
+holder of every chunk, the job keeps retrying on the nodes that it has. A link that passes handshakes but drops large packets is left to the blame rules.

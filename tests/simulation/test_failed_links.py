@@ -155,6 +155,16 @@ def test_a_handover_uses_the_direction_of_a_link_that_works(monkeypatch):
     world.run_until(lambda: all(world.agents[name].has_handed_over for name in holders), 4)
 
 
+def test_a_failed_copy_finds_the_failed_links_of_an_idle_cluster():
+    world = World(seed=1, node_count=6)
+    job_id = start_job(world, last_step=4, resources=Resources(max_nodes=2))
+    holders = set(world.get_status(job_id).nodes)
+    finish_job(world, job_id)
+    cut_links(world, holders, sorted(world.agents.keys() - holders)[:-1])
+    world.agents[min(holders)].terminate()
+    world.run_until(lambda: world.coordinator.membership.describe_failed_links(), 15)
+
+
 @pytest.mark.parametrize("seed", range(24))
 def test_every_job_commits_under_random_failed_links(seed):
     LinkSchedule(seed).run()

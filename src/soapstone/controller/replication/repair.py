@@ -385,7 +385,9 @@ class CopyRepair:
             self._exhausted_targets = set()
 
     def _abandon_copy(self, copy_id: int) -> None:
-        self._failed_targets.add(self._copies.pop(copy_id).transfer.target)
+        target = self._copies.pop(copy_id).transfer.target
+        self._failed_targets.add(target)
+        self._context.membership.network_faults.append(((target,), self._survey.fenced.copy()))
         self._checked_versions = None
         self._retry_at = self._context.environment.get_time() + self._context.timeouts.retry_seconds
 
