@@ -39,7 +39,13 @@ round all its terms to zero, and never give it a moment.
 
 ## Results
 
-[Performance](../docs/performance.md#quality-of-int8) has the errors.
+[Performance](../docs/performance.md#quality-of-int8) has the errors of 160 runs. In int8, 46 of 80 jobs repeated their first step, and 6 of their 240 later steps were repeated; both counts include
+repetitions for an overflow. DistilGPT-2's tied embedding went from 41 to at most 30%. Two cases of Qwen2 are far outside that table:
+
+- With padding, the biases of step 1 are zero, and get a huge gradient. The matrices are then 100% off in `fp32` and `bf16`. By the rule of the [refinement](gradient-scale.md), a gradient stays
+  rounded to zero if it is far below `epsilon` after the clipping. int8 had at most 9.3%.
+- `large_logits` adds 60 to one feature of the tied embedding, so all tokens look alike, and the gradients of queries and keys nearly cancel. Their errors were up to 42% in `fp32`,
+  11 times the gradient in `bf16`, and 212 times in int8. The medians stayed below 3%, and the untied `gpt_neox` had at most 4.3%. Nothing stops such a job.
 
 ## Cost
 
