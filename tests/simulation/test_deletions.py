@@ -9,14 +9,12 @@ from msgspec.structs import replace
 from soapstone.controller.archive import archiver
 from soapstone.controller.commands import job_commands, node_commands
 from soapstone.controller.commands.recomputation_commands import rebuild_job, verify_job
-from soapstone.controller.replication.pairs import list_kept_steps
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation import schedules
 from tests.support.simulation.actions import retire_absent_nodes
 from tests.support.simulation.archive import ArchiveSchedule
-from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.outcome import wait_for_service
 from tests.support.simulation.recomputation import (
@@ -156,22 +154,9 @@ class DeletionSchedule(ArchiveSchedule):
                 for chunk in disk.list_valid_chunks(job_id, key)
             )
             surplus += [
-                (job_id, *item)
-                for item, n in counts.items()
-                if n > 2 * (item[0] in needed) + self._needs_third_copy(record, *item)
+                (job_id, *item) for item, n in counts.items() if n > 2 * (item[0] in needed)
             ]
         return surplus
-
-    def _needs_third_copy(self, record, key, chunk):
-        """Return whether two holders of a recent kept step are also a pair of the step before."""
-        kept = list_kept_steps(record)
-        hosts = {agent.node.host for agent in self.world.agents.values()}
-        for stored, other in zip(kept[:2], (*kept[1:], record.latest), strict=False):
-            if stored.checkpoint.key == key and len(hosts) >= 4:
-                holders = list_host_sets(self.world, record.job_id, stored)[chunk]
-                pairs = list_host_sets(self.world, record.job_id, other)
-                return any(len(pair) == 2 and pair < holders for pair in pairs)
-        return False
 
 
 @pytest.mark.parametrize("seed", range(24))
