@@ -47,6 +47,9 @@ repetitions for an overflow. DistilGPT-2's tied embedding went from 41 to at mos
 - `large_logits` adds 60 to one feature of the tied embedding, so all tokens look alike, and the gradients of queries and keys nearly cancel. Their errors were up to 42% in `fp32`,
   11 times the gradient in `bf16`, and 212 times in int8. The medians stayed below 3%, and the untied `gpt_neox` had at most 4.3%. Nothing stops such a job.
 
+The same case in GPT-2 shows a cost that remains. Its query and key matrices round to zero in step 1, and get their first moment in later steps. Their fixed grid then lowered `grid_bits`
+to -30, although that does not apply to them, and it returned by one bit a step. The floor from `epsilon` bounds the effect, which is more bits in each sum; steps 5 to 10 were not repeated.
+
 ## Cost
 
 Seconds for a step of 4,096 tokens on 16 idle cores of an AMD EPYC, in one engine. Each figure is the mean of steps 2 to 9, and the two versions ran alternately.
