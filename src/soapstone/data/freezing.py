@@ -131,7 +131,8 @@ class CorpusFreezer:
                 raise InputError(
                     f"the server denies the request for the loss mask of {url}, whose signature "
                     "may be valid for that file alone. Use a signature for its directory, or "
-                    "s3://. If the file has no mask, set loss_masks = false"
+                    "s3://. If the file has no mask, set loss_masks = false, or pass "
+                    "--no-loss-masks to `eval`"
                 )
         return mask, self._find_description(source, mask.url)
 
