@@ -31,7 +31,9 @@ def test_the_initial_weights_of_another_job_are_accepted_only_if_equal(
     monkeypatch.setattr(PinnedStep, "_collect_tokenizer", Mock(return_value=files))
     child = resolve_job(job_path, ["model.config=", "model.init_from=output/model"])
     client = Mock(get_job={"parent": job, "child": child}.get)
-    client.list_jobs.return_value = [Mock(job_id="parent"), Mock(job_id="child")]
+    client.list_jobs.return_value = [
+        Mock(job_id=name, initial_weight_directories=None) for name in ("parent", "child")
+    ]
     client.pin_step.return_value = Mock(warning=None, ancestors=())
     follower = MagicMock()
     follower().__enter__().poll.return_value = Mock(

@@ -25,7 +25,7 @@ class StoredCheckpoint(msgspec.Struct, frozen=True):
         return self.checkpoint.key.step
 
 
-class Pin(msgspec.Struct, frozen=True):
+class Pin(msgspec.Struct, frozen=True, omit_defaults=True):
     """Keeps a checkpoint stored until it is removed, or unrenewed for `lifetime_seconds`.
 
     A pin of a user with whom the job is shared names that `reader`.
