@@ -182,6 +182,26 @@ def test_a_corrupt_copy_is_repaired_even_if_no_controller_heard_of_it(world, is_
     world.run_until(lambda: count_copies(world, [job_id]) == {2})
 
 
+def test_a_disk_that_returns_with_as_many_but_other_chunks_is_repaired(world):
+    (job_id,) = archive_jobs(world, 1)
+    disks = {name: agent.store.disk for name, agent in world.agents.items()}
+    name = list_holders(world, job_id)[0]
+    segment_id, values = max(disks[name].segments[job_id].items())
+    other_chunk, other_value = next(
+        item
+        for disk in disks.values()
+        for other_id, other_values in disk.segments[job_id].items()
+        for item in other_values.items()
+        if other_id.key == segment_id.key and item[0] not in values
+    )
+    world.agents[name].kill()
+    del values[min(values)]
+    values[other_chunk] = other_value
+    world.restart_node(name)
+    assert 1 in count_copies(world, [job_id])
+    world.run_until(lambda: count_copies(world, [job_id]) == {2})
+
+
 def test_jobs_that_cannot_be_repaired_are_reported_and_stay_archived():
     world = World(seed=1, node_count=2)
     job_ids = archive_jobs(world)

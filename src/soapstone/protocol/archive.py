@@ -5,8 +5,10 @@ from collections.abc import Iterable
 from functools import lru_cache
 
 import msgspec
+import xxhash
 
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.record import DeletedSteps, JobState
 from soapstone.spec.job import Ancestor
 
@@ -23,11 +25,24 @@ def parse_submission_time(sort_key: str) -> float:
 
 
 class HolderGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Exactly the nodes `holders` store `chunk_count` chunks, summed over the stored `steps`."""
+    """Exactly the nodes `holders` store `chunk_count` chunks, summed over the stored `steps`.
+
+    `checksum` is the sum of `compute_chunk_checksum` over those steps. Version 4 has none.
+    """
 
     holders: tuple[str, ...]
     steps: tuple[int, ...]
     chunk_count: int
+    checksum: int | None = None
+
+
+def compute_chunk_checksum(step: int, chunks: ChunkRanges) -> int:
+    """Return a number that identifies `chunks` of `step`, and adds up over their parts."""
+
+    def hash_boundary(number: int) -> int:
+        return xxhash.xxh32_intdigest(b"%d %d" % (step, number))
+
+    return sum(hash_boundary(stop) - hash_boundary(start) for start, stop in chunks)
 
 
 class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):

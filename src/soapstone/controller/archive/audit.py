@@ -7,7 +7,7 @@ from itertools import islice
 from soapstone.controller.archive.index import ArchiveIndex
 from soapstone.controller.environment import Environment
 from soapstone.controller.nodes.membership import Member
-from soapstone.protocol.archive import ArchiveEntry
+from soapstone.protocol.archive import ArchiveEntry, compute_chunk_checksum
 from soapstone.protocol.messages import DeleteJob, Inventories, Inventory, ReadInventories
 from soapstone.protocol.ranges import count_chunks
 
@@ -120,5 +120,10 @@ def _matches_entry(name: str, inventory: Inventory, entry: ArchiveEntry) -> bool
     steps = {holding.key.step for holding in inventory.holdings}
     if any(h.key not in entry.keys and h.key.step + 1 not in steps for h in inventory.holdings):
         return False  # That state is neither listed nor a link of a later one.
-    stored_count = sum(count_chunks(h.chunks) for h in inventory.holdings if h.key in entry.keys)
-    return stored_count == sum(g.chunk_count for g in entry.groups if name in g.holders)
+    holdings = [holding for holding in inventory.holdings if holding.key in entry.keys]
+    groups = [group for group in entry.groups if name in group.holders]
+    if sum(count_chunks(h.chunks) for h in holdings) != sum(g.chunk_count for g in groups):
+        return False
+    checksums = [group.checksum for group in groups if group.checksum is not None]
+    checksum = sum(compute_chunk_checksum(h.key.step, h.chunks) for h in holdings)
+    return len(checksums) < len(groups) or checksum == sum(checksums)

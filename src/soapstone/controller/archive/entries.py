@@ -9,7 +9,12 @@ from soapstone.controller.job.status import build_job_status
 from soapstone.controller.replication.placement import add_recorded_holders
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.controller.resident.admission import count_stored_bytes
-from soapstone.protocol.archive import ArchiveEntry, HolderGroup, format_sort_key
+from soapstone.protocol.archive import (
+    ArchiveEntry,
+    HolderGroup,
+    compute_chunk_checksum,
+    format_sort_key,
+)
 from soapstone.protocol.checkpoint import Placement
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.ranges import count_chunks
@@ -55,6 +60,7 @@ def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
     survey = machine.replicas.survey
     members = machine.context.membership.members
     chunk_counts: dict[tuple[str, ...], Counter[int]] = defaultdict(Counter)
+    checksums: Counter[tuple[str, ...]] = Counter()
     for stored in machine.record.list_checkpoints():
         placement = decompress_value(machine.writer.blobs[stored.placement_id], Placement)
         if survey.is_complete:
@@ -65,7 +71,8 @@ def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
             )
         for shard in placement:
             chunk_counts[shard.holders][stored.step] += count_chunks(shard.chunks)
+            checksums[shard.holders] += compute_chunk_checksum(stored.step, shard.chunks)
     return tuple(
-        HolderGroup(holders, tuple(counts), counts.total())
+        HolderGroup(holders, tuple(counts), counts.total(), checksums[holders])
         for holders, counts in chunk_counts.items()
     )
