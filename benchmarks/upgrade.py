@@ -234,7 +234,8 @@ class Upgrade:
     def check_job_files(self) -> None:
         for name, path in self.paths.items():
             output = self.directory / f"{name}-reference"
-            self.new.run_command("reference", path, "--output", output, "--threads", 1)
+            options = ("--threads", 1, "--arithmetic-from", self.directory / name)
+            self.new.run_command("reference", path, "--output", output, *options)
             assert list_digests(output) == list_digests(self.directory / name), name
 
     def check_train_directory(self) -> None:

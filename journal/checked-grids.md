@@ -40,7 +40,7 @@ round all its terms to zero, and never give it a moment.
 ## Results
 
 [Performance](../docs/performance.md#quality-of-int8) has the errors of 160 runs. In int8, 46 of 80 jobs repeated their first step, and 6 of their 240 later steps were repeated; both counts include
-repetitions for an overflow. DistilGPT-2's tied embedding went from 41 to at most 30%. Two cases of Qwen2 are far outside that table:
+repetitions for an overflow. SmolLM2 has the same errors in both versions. DistilGPT-2's tied embedding went from 41 to at most 30%. Two cases of Qwen2 are far outside that table:
 
 - With padding, the biases of step 1 are zero, and get a huge gradient. The matrices are then 100% off in `fp32` and `bf16`. By the rule of the [refinement](gradient-scale.md), a gradient stays
   rounded to zero if it is far below `epsilon` after the clipping. int8 had at most 9.3%.
@@ -60,5 +60,5 @@ Seconds for a step of 4,096 tokens on 16 idle cores of an AMD EPYC, in one engin
 | The same with a `pad_token_id` that about a tenth of the tokens have | 3.08, 3.05, 2.91 | 3.38, 2.73, 2.93 | -4% |
 | 135M, `bf16` | 3.85, 3.90, 3.74 | 4.30, 3.67, 3.88 | +1% |
 
-Runs of one version differ by up to 24%, and the job with padding does strictly more work than the first. So these runs show no cost beyond their noise, and cannot exclude one
-of 10%. None of these steps was repeated, to judge by their times. A repetition doubles its step's computation.
+Runs of one version differ by up to 24%, and the job with padding does strictly more work than the first. So we repeated the first comparison with 8 layers, 2,048 tokens and 8 cores,
+five times each. The median step took 0.702 s (0.672 to 0.732) before and 0.716 s (0.696 to 0.775) after: 2% more, which is within the noise. None of these steps was repeated, to judge by their times. A repetition doubles its step's computation.

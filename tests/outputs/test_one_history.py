@@ -201,7 +201,7 @@ def test_reference_removes_the_plan_of_a_killed_command(job, directory):
     with build_follower(client, job, directory) as follower:
         follower.poll()
         shutil.copytree(directory.path, "run")
-    assert invoke_command(f"{REFERENCE}1") is None
+    assert invoke_command(f"{REFERENCE}{job.last_step}") is None
     assert not {"plan.json", "summary.json"} & read_relative_tree(Path("run")).keys()
 
 
@@ -226,6 +226,8 @@ def test_a_running_tensorboard_shows_the_run_that_replaced_another(job, director
 
 def test_reference_never_has_files_of_two_runs(monkeypatch):
     """Each state before a move is one that a kill would leave."""
+    # Only another job has other files, and a summary would protect the first from that.
+    monkeypatch.setattr("soapstone.cli.reference._check_cluster_results", lambda *_: None)
     assert invoke_command(f"{REFERENCE}1") is None
     write_json(Path("run/summary.json"), Summary(1.0, 1.0, 1, 0))
     old_files = read_relative_tree(Path("run"))

@@ -195,12 +195,15 @@ def _publish_results(
 
 def _check_cluster_results(directory: OutputDirectory, job: Job) -> None:
     """Refuse a `directory` with the results that a cluster computed for another job."""
-    from soapstone.jobs.compare import format_changes, list_changes
+    from soapstone.jobs.compare import Change, format_changes, list_changes
 
     previous = directory.read_job()
     if previous is None or not (directory.has_steps() and directory.summary_path.exists()):
         return
-    if changes := list_changes(previous, job):
+    changes = list_changes(previous, job)
+    if previous.skip_steps != job.skip_steps:
+        changes.append(Change("training.skip_steps", previous.skip_steps, job.skip_steps))
+    if changes:
         raise InputError(
             f"--output {directory.path} holds a cluster's results of another job: "
             f"{format_changes(changes)}; choose another one"
