@@ -37,3 +37,6 @@ workers, or whose load stalled (`stalled_backup_blocks_verify`, from a tester of
 After a failed load no workers start until the search has answered. Otherwise a job without an origin would end its rebuild before the older backup is found.
 
 A location is left after one timeout or eight failed reads, so one that hangs hides no other.
+
+A command reuses the result of its search for 10 s. Without that, `verify` never applied on a loaded machine: a client repeats its request if another command
+of the job has applied first, and the pins of periodic exports came faster than a search. Repeating the process test under load showed it.

@@ -134,3 +134,16 @@ def test_the_list_is_bounded_and_retains_the_backups_of_pinned_steps():
     assert {9, 998**2, 999**2} <= set(build_backup_list(writer.desired).written_steps)
     record_backups(writer, "/" * written_backups.MAX_URL_LENGTH)
     assert len(writer.desired.written_backups) == 1
+
+
+def test_a_repeated_request_needs_no_further_search():
+    reader = FakeReader({"/new": [20]}, {})
+    search = BackupSearch(reader, lambda *_: [build_checkpoint(20).checkpoint.row])
+    job = build_job(100, checkpoint=Checkpoint(backup_url="/new"))
+    machine = SimpleNamespace(record=create_writer(50).desired, settings=job)
+
+    async def request_twice():
+        return [await search.await_backup(machine, range(1, 51)) for _ in range(2)]
+
+    assert [result.backup.step for result in asyncio.run(request_twice())] == [20, 20]
+    assert reader.read_count == 1

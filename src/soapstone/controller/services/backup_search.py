@@ -20,6 +20,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
 POLL_SECONDS = 0.2
+RESULT_REUSE_SECONDS = 10.0
 # Each read starts a process. After this many failures at one location, the search leaves it.
 MAX_FAILED_READ_COUNT = 8
 MAX_REPORTED_ERROR_COUNT = 3
@@ -39,11 +40,21 @@ class BackupSearch:
         self._reader = reader
         self._read_history = read_history
         self._calls = ResumableCalls[BackupSearchResult]()
+        self._results: dict[tuple[str, range], BackupSearchResult] = {}
 
     async def await_backup(self, machine: JobMachine, steps: range) -> BackupSearchResult:
-        """Return the newest usable backup of `steps`, or raise InProgressError."""
+        """Return the newest usable backup of `steps`, or raise InProgressError.
+
+        The result is reused for a while. The client repeats its request whenever another command
+        of the job has applied first, and a new search each time would always come too late.
+        """
+        key = (machine.record.job_id, steps)
+        if (result := self._results.get(key)) is not None:
+            return result
         search = partial(self.find_backup, machine.record, machine.settings, BackupQuery(steps))
-        return await self._calls.await_result((machine.record.job_id, steps), search)
+        result = self._results[key] = await self._calls.await_result(key, search)
+        asyncio.get_running_loop().call_later(RESULT_REUSE_SECONDS, self._results.pop, key, None)
+        return result
 
     async def search_forever(
         self, coordinator: Coordinator, start_task: Callable[[str, JobWork], asyncio.Task[None]]
