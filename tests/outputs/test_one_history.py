@@ -226,8 +226,6 @@ def test_a_running_tensorboard_shows_the_run_that_replaced_another(job, director
 
 def test_reference_never_has_files_of_two_runs(monkeypatch):
     """Each state before a move is one that a kill would leave."""
-    # Only another job has other files, and a summary would protect the first from that.
-    monkeypatch.setattr("soapstone.cli.reference._check_cluster_results", lambda *_: None)
     assert invoke_command(f"{REFERENCE}1") is None
     write_json(Path("run/summary.json"), Summary(1.0, 1.0, 1, 0))
     old_files = read_relative_tree(Path("run"))
@@ -243,6 +241,8 @@ def test_reference_never_has_files_of_two_runs(monkeypatch):
         patch.setattr(owner, name, call_function)
 
     with monkeypatch.context() as patch:
+        # Only another job has other files, and a summary would protect the first from that.
+        patch.setattr("soapstone.cli.reference._check_cluster_results", lambda *_: None)
         copy_before_calls(shutil, "move")
         copy_before_calls(Path, "replace")
         assert invoke_command(f"{REFERENCE}2") is None
