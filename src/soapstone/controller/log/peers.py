@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from soapstone.controller.log.quorum import get_seniority
+from soapstone.controller.log.quorum import get_precedence
 from soapstone.protocol.witness import (
     LogState,
     Page,
@@ -111,7 +111,7 @@ def may_replace(state: LogState, reference: LogState | None) -> bool:
     """Return whether `reference`, which has another log id, may stand in for lost metadata."""
     if reference is None:
         return True
-    is_older = get_seniority(state) > get_seniority(reference)
+    is_older = get_precedence(state) < get_precedence(reference)
     return reference.is_provisional and (is_older or not state.is_provisional)
 
 

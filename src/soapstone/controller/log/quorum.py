@@ -39,9 +39,9 @@ def get_order(state: LogState) -> Position:
     return state.position
 
 
-def get_seniority(state: LogState) -> tuple[bool, int]:
-    """Return the key that orders provisional logs. One without a witness has released nothing."""
-    return bool(state.witness_sets), -int(state.log_id, 16)
+def get_precedence(state: LogState) -> tuple[bool, str]:
+    """Return the key of which the lowest provisional log wins. One without a witness is last."""
+    return not state.witness_sets, state.log_id
 
 
 def select_highest(states: Sequence[LogState]) -> LogState:
@@ -49,15 +49,13 @@ def select_highest(states: Sequence[LogState]) -> LogState:
 
     Only a log's latest state says whether it is provisional: its first job may not be released.
     """
-
-    def get_rank(state: LogState) -> tuple[bool, tuple[bool, int], Position]:
-        seniority = get_seniority(state) if state.is_provisional else (False, 0)
-        return not state.is_provisional, seniority, state.position
-
     latest: dict[str, LogState] = {}
     for state in states:
         latest[state.log_id] = max(latest.get(state.log_id, state), state, key=get_order)
-    return max(latest.values(), key=get_rank)
+    final = [state for state in latest.values() if not state.is_provisional]
+    if final:
+        return max(final, key=lambda state: state.position)
+    return min(latest.values(), key=get_precedence)
 
 
 def list_witnesses(state: LogState) -> list[Witness]:
