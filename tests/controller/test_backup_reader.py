@@ -8,8 +8,8 @@ from soapstone.controller.services.backup_reader import (
     MAX_PROCESSES_PER_USER,
     TIMEOUT_SECONDS,
     BackupReader,
+    ReadTimeoutError,
 )
-from soapstone.spec.errors import InputError
 
 READ_COUNT = 10 * MAX_PROCESSES_PER_USER
 
@@ -34,5 +34,5 @@ def test_queued_reads_time_out_only_while_none_completes(is_hung, monkeypatch):
 
     monkeypatch.setattr(BackupReader, "_run_process", run_process)
     results, elapsed_seconds = asyncio.run(read_concurrently())
-    assert set(map(type, results)) == {InputError if is_hung else dict}
+    assert set(map(type, results)) == {ReadTimeoutError if is_hung else dict}
     assert (elapsed_seconds < 2 * TIMEOUT_SECONDS) == is_hung

@@ -5,9 +5,13 @@ import pytest
 from soapstone.controller.commands.recomputation_commands import list_rebuild_backup_steps
 from soapstone.controller.metadata.history import read_rows
 from soapstone.spec.job import Checkpoint
-from tests.simulation import test_migrated_backups as migrated
-from tests.simulation.test_succession import accept_loss
+from tests.support.simulation.accepted_loss import accept_loss
 from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.migrated_backups import (
+    prepare_job,
+    upgrade_job,
+    wait_for_missing_steps,
+)
 from tests.support.simulation.recomputation import replace_nodes
 from tests.support.simulation.world import World
 
@@ -26,12 +30,12 @@ def test_the_history_of_a_sealed_job_has_the_rows_of_its_adopted_steps():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the only mounted host")
 def test_backups_of_the_first_release_that_two_other_hosts_lack_are_reported():
-    world, job_id = migrated.prepare_job(3, backup_every=10)
+    world, job_id = prepare_job(3, backup_every=10)
     urls = [f"/backups/{job_id}/step-{step}" for step in (20, 30)]
     world.local_backups = {"node0": {url: world.backups.pop(url) for url in urls}}
     world.local_backups |= {"node1": {}, "node2": {}}
-    migrated.upgrade_job(world, job_id, 10)
-    assert migrated.wait_for_missing_steps(world, job_id) == (10, 20)
+    upgrade_job(world, job_id, 10)
+    assert wait_for_missing_steps(world, job_id) == (10, 20)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers store only computed steps")

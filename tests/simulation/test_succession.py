@@ -10,33 +10,18 @@ from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.protocol.messages import Fence
 from soapstone.protocol.storage_notes import describe_quarantines
 from soapstone.spec.job import Checkpoint, Resources
+from tests.support.simulation.accepted_loss import accept_loss
 from tests.support.simulation.actions import kill_nodes, wait_until_finished
 from tests.support.simulation.agent import Agent
 from tests.support.simulation.faulty_nodes import quarantine_node
 from tests.support.simulation.jobs import hold_job, start_job
-from tests.support.simulation.outcome import wait_for_service
 from tests.support.simulation.recomputation import run_verification
-from tests.support.simulation.witness import ReplicaFile
 from tests.support.simulation.world import World, build_node
 
 
 @pytest.fixture
 def world():
     return World(seed=1, node_count=3)
-
-
-def accept_loss(world, snapshot, wiped_names=()):
-    """Continue from `snapshot` without any replica, and return the successors."""
-    kill_nodes(world, world.agents)
-    world.restore_metadata(snapshot)
-    for name, agent in list(world.agents.items()):
-        agent.store.disk.replica_file = ReplicaFile(f"replica{next(world.sequence)}")
-        world.restart_node(name, is_wiped=name in wiped_names)
-    world.queue.run_for(2)
-    world.controllers[-1].log.override()
-    coordinator = wait_for_service(world).coordinator
-    world.run_until(lambda: coordinator.succession.list_successors() is not None)
-    return coordinator.succession.list_successors()
 
 
 def get_record(world, job_id):
