@@ -23,6 +23,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [int8-arithmetic](int8-arithmetic.md) | Which values are quantized, first tokens, bfloat16 activations and prepared weights |
 | [int8-kernels](int8-kernels.md) | Quantizers, the int8 tile on each instruction set, and its time against the roofline |
 | [int8-gradients](int8-gradients.md) | A grid from the second moment, and saturation instead of repeated steps |
+| [checked-grids](checked-grids.md) | A grid from the step's real gradient, and repeating a step that it does not fit |
+| [large-attention-scores](large-attention-scores.md) | Float32 for the layers whose scores need it, and when a job stops instead |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
 | [commit-phases](commit-phases.md) | Where a commit's time goes on nodes of 16 cores; the replay overlaps the writes |
@@ -68,6 +70,10 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 |---|---|
 | [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
 | [adoption](adoption.md) | Failovers, updates and SIGTERM that discard no step; nodes that keep disconnecting; when a job grows |
+| [handovers](handovers.md) | When a node is still needed, and checking each deletion when it is applied |
+| [failed-links](failed-links.md) | Probing the links between nodes, and leaving out one side at once |
+| [witness-liveness](witness-liveness.md) | Witness sets that can always release, and when a controller gives up its term |
+| [written-backups](written-backups.md) | The record of a job's backups, and falling back to an older one |
 | [import-reads](import-reads.md) | Reading each byte of a checkpoint on only one node |
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
 | [copies-review](copies-review.md) | What a review of deletions, backups, blame and quarantine found, and automatic verification |
@@ -99,6 +105,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
 | [kept-work-review](kept-work-review.md) | An independent check of kept work, adoption and parallel backups, and of changed fault tests |
 | [final-review](final-review.md) | The independent check of the fourth release: promises, changed code and tests, and campaigns |
+| [changed-tests-review](changed-tests-review.md) | Whether the tests that changed after the fourth release are as strict as before |
 | [bit-flip-campaign](bit-flip-campaign.md) | Random flipped bits and read errors among crashes, and the bugs found |
 | [library-review](library-review.md) | The code against etcd, fsspec and Transformers; tests that depended on timing |
 | [store-rules](store-rules.md) | Each rule of a store: the choice of the redo log, placement of copies, and disk faults |
