@@ -160,6 +160,8 @@ def test_flip_in_a_gradient_sum_is_detected(tmp_path, name, options, is_packed):
                 arrays[0][0] ^= 1
 
         set_failpoint(name, flip_first_byte)
+    elif name in ("gradient.sending", "gradient.received"):
+        flip_once(name, is_packed=False, **options)  # Embedding rows are packed in any plan.
     else:
         flip_once(name, **options)
     with pytest.raises(CorruptionError, match="gradient"):

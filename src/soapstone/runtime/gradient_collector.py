@@ -171,7 +171,13 @@ class GradientCollector:
         add_piece = self.relays.get((chunk, offer.region), add_owned)
         data = self._buffers[slot][: self._received_bytes.pop(slot)]
         is_relayed = (chunk, offer.region) in self.relays
-        reach_failpoint("gradient.received", arrays=[data], step=offer.step, is_relayed=is_relayed)
+        reach_failpoint(
+            "gradient.received",
+            arrays=[data],
+            step=offer.step,
+            is_relayed=is_relayed,
+            is_packed=message.is_packed,
+        )
         self._check.add_checksum(self._ownership.get_parameter(chunk), message.checksum)
         chunks = [chunk] if offer.rows is None else offer.chunks
         if is_relayed or any(self._owned[number].is_in_accumulator for number in chunks):

@@ -254,8 +254,8 @@ class GradientSender:
         on_sent: Callable[[], None],
     ) -> None:
         self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), checksum)
-        reach_failpoint("gradient.sending", arrays=[data])
         message = GradientData(credit.slot, data.dtype == np.uint8, checksum)
+        reach_failpoint("gradient.sending", arrays=[data], is_packed=message.is_packed)
         self._peers.send(peer, message, get_byte_views(data), on_sent)
 
     def _clear_piece(self, credit: GradientCredit) -> None:
