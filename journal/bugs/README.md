@@ -508,6 +508,7 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [A sealed job that adopted its last step got no backup](adopted-step-gets-no-backup.md)
 - [An archived job kept one copy when a node returned with as many, but other chunks](audit-compares-only-counts.md)
 - [A full-state export never stopped generating](backup-lacks-stop-token.md)
+- [A test of bit flips failed now and then, because it flipped padding](bit-flip-test-hits-padding.md)
 - [A controller that could not release writes kept its term](blocked-controller-keeps-term.md)
 - [A rerun or a resume silently trained without masks](changed-masks-ignored.md)
 - [`tokenize --chat` trained the wrong tokens](chat-masks-train-wrong-tokens.md)
@@ -554,7 +555,7 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [With a rack of one host, two lost hosts destroyed all kept steps](one-host-rack-shares-pairs.md)
 - [One defective node could condemn a correct job, or confirm its own wrong steps](one-node-decides-verdict.md)
 - [One bad record could end every controller in turn](one-record-ends-every-controller.md)
-- [Steps that the controller had chosen to keep stopped jobs](optional-steps-take-next-step-space.md)
+- [Steps that the controller had chosen to keep stopped jobs (open in part)](optional-steps-take-next-step-space.md)
 - [A job without an origin digest started from weights that were trained later](origin-trained-again-without-digest.md)
 - [A node that the other workers outvoted was only avoided, and its wrong steps were never verified](outvoted-node-not-quarantined.md)
 - [`tokenize` took a plain-text maintenance page for the file](plain-text-maintenance-page.md)

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.commands import job_commands
+from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.jobs import hold_job, start_job
 from tests.support.simulation.limited_disk import LimitedDisk
@@ -29,7 +30,7 @@ def check_new_job_finishes(world):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="optional steps yield only to their own job"
+    strict=True, raises=pytest.fail.Exception, reason="no kept step is ever released"
 )
 def test_optional_steps_make_room_for_a_later_job():
     world = World(seed=1, node_count=2)
@@ -68,3 +69,25 @@ def test_no_run_starts_with_a_share_that_its_only_partner_cannot_hold():
     world.queue.run_for(10)
     if (run := world.coordinator.jobs[job_id].run) is not None:
         pytest.fail(f"two steps of {run.step_bytes} exceed a disk of {STATE_BYTES} bytes")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no kept step is ever released")
+def test_the_kept_steps_of_a_shrunk_job_leave_room_for_its_next_step():
+    world = World(seed=1, node_count=6)
+    job_id = start_job(world, 48, 1000, checkpoint=Checkpoint(keep_every=3))
+    hold_job(world, job_id)
+    world.queue.run_for(30)
+    disks = [LimitedDisk(agent, job_id, 0) for agent in world.agents.values()]
+    for disk in disks:
+        disk.capacity_bytes = STATE_BYTES - disk.count_free_bytes()
+    world.queue.run_for(2)
+    job = replace(world.coordinator.jobs[job_id].job, resources=ONE_NODE)
+    world.run_command(job_commands.update_job, job_id, api.Specification(job))
+    world.run_command(job_commands.resume_job, job_id)
+    last_step = world.get_status(job_id).step + 40
+
+    def has_trained():
+        assert min(disk.count_free_bytes() for disk in disks) >= 0
+        return world.get_status(job_id).step >= last_step
+
+    world.run_until(has_trained, interval_seconds=0.02)

@@ -1,4 +1,4 @@
-"""The steps that the controller has chosen to keep never take the space of a job's next step."""
+"""The steps that the controller has chosen to keep are added only while the disks have room."""
 
 import pytest
 from msgspec.structs import replace
@@ -25,48 +25,16 @@ def limit_disks(world, job_id, state_count):
     return [LimitedDisk(agent, job_id, capacity_bytes) for agent in world.agents.values()]
 
 
-@pytest.mark.parametrize(
-    ("settings", "state_count", "expected_steps"),
-    [
-        ({}, 7.5, [4, 8, 12, 16, 20]),
-        ({}, 5.5, [12, 16, 20]),
-        ({"keep_steps": (4,)}, 5.5, [4, 4, 16, 20]),
-        ({"keep_latest": 5}, 6.5, [4, 8, 12, 16, 20]),
-        ({}, 2.5, [4, 8, 12, 16, 20]),  # No release would make room.
-    ],
-)
-def test_the_oldest_optional_steps_make_room_for_a_run(settings, state_count, expected_steps):
+@pytest.mark.parametrize("state_count", [2.5, 5.5])
+def test_a_start_on_a_short_disk_deletes_no_kept_step(state_count):
     world = World(seed=1, node_count=2)
-    job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4, **settings))
+    job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4))
     hold_job(world, job_id)
     limit_disks(world, job_id, state_count)
     world.queue.run_for(2)
     world.run_command(job_commands.resume_job, job_id)
     world.run_until(lambda: world.coordinator.jobs[job_id].run)
-    assert list_pin_steps(world, job_id) == expected_steps
-
-
-@pytest.mark.parametrize("keep_every", [1, 3])
-def test_new_kept_steps_of_a_shrunk_job_take_the_space_of_older_ones(keep_every):
-    world = World(seed=1, node_count=6)
-    job_id = start_job(world, 16 * keep_every, 1000, checkpoint=Checkpoint(keep_every=keep_every))
-    hold_job(world, job_id)
-    world.queue.run_for(30)
-    disks = limit_disks(world, job_id, 0)
-    for disk in disks:
-        disk.capacity_bytes = STATE_BYTES - disk.count_free_bytes()
-    world.queue.run_for(2)
-    job = replace(world.coordinator.jobs[job_id].job, resources=Resources(max_nodes=1))
-    world.run_command(job_commands.update_job, job_id, api.Specification(job))
-    world.run_command(job_commands.resume_job, job_id)
-    last_step = world.get_status(job_id).step + 40
-
-    def has_trained():
-        assert min(disk.count_free_bytes() for disk in disks) >= 0
-        return world.get_status(job_id).step >= last_step
-
-    world.run_until(has_trained, interval_seconds=0.02)
-    assert list_pin_steps(world, job_id)
+    assert list_pin_steps(world, job_id) == [4, 8, 12, 16, 20]
 
 
 def begin_spikes_at(monkeypatch, steps):

@@ -48,17 +48,15 @@ class Committer:
         stored = build_checkpoint(context, job, self._specifications.get_fingerprint(), run, step)
         is_due = checkpoint_steps.is_checkpoint_step(job, stored.step)
         is_due |= loss_spikes.is_recent_step_due(context.writer.desired, step.seconds)
+        pins = context.writer.desired.pins
+        is_due |= loss_spikes.observe_loss(job, context.writer.desired, stored).pins != pins
         has_disk = is_due and _has_disk(context, self._replicas, run)
-        previous = context.writer.desired
         commit_step(
             context,
             job,
             stored,
             has_disk,
             self._backups.list_dispensable_keys(self._replicas.survey),
-        )
-        self._replicas.optional_steps.finish_commit(
-            job, self._replicas.survey, run.outline, run.step_bytes, previous
         )
         self._record_workers(run, step, stored.checkpoint.row)
         if not step.metrics.is_skipped:
@@ -144,6 +142,8 @@ def commit_step(
     """Store `latest` in the record, with its history row, and keep it if it is due."""
     writer = context.writer
     record = loss_spikes.observe_loss(job, writer.desired, latest)
+    if not has_disk:
+        record = loss_spikes.decline_further_step(writer.desired, record)
     pins = loss_spikes.keep_recent_step(job, record, latest, has_disk)
     if latest.step % checkpoint_steps.get_kept_interval(job) == 0 and latest.step < job.last_step:
         pins = retention.keep_checkpoint(job, pins, latest, has_disk)

@@ -104,6 +104,17 @@ def _begin_spike(job: Job, record: JobRecord, step: int, loss: float) -> JobReco
     return replace(record, loss_spike=spike, pins=pins)
 
 
+def decline_further_step(previous: JobRecord, record: JobRecord) -> JobRecord:
+    """Return `record` without the pin of a spike that would keep more steps than `previous`."""
+    if record.pins == previous.pins or record.loss_spike is None:
+        return record
+    old_count, new_count = (len({p.stored.step for p in item.pins}) for item in (previous, record))
+    if new_count <= old_count:
+        return record
+    spike = replace(record.loss_spike, kept_step=None)
+    return replace(record, loss_spike=spike, pins=previous.pins)
+
+
 def _limit_pins(pins: tuple[Pin, ...], prefix: str, count: int) -> tuple[Pin, ...]:
     surplus = [pin for pin in pins if pin.name.startswith(prefix)][: -count or None]
     return tuple(pin for pin in pins if pin not in surplus) if surplus else pins

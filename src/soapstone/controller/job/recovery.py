@@ -156,8 +156,6 @@ class StartAttempt:
         run = Run(self.context, survey.generation, outline, partners)
         if not self.replicas.repair.is_free_space_known(run.holdings):
             return BlockedReason("starting", "waiting for copies that take the next step's space")
-        if not self.replicas.optional_steps.prepare_run(self.job, survey, outline, run.step_bytes):
-            return BlockedReason("starting", "releasing kept steps to free disk space")
         if not self.replicas.trimming.free_disk_space(run.placement, run.step_bytes):
             return BlockedReason("starting", "moving copies to free disk space for the next step")
         return run, self._build_start(outline)

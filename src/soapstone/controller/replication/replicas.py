@@ -6,7 +6,6 @@ from math import inf
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.records.record_size import shorten_confirmed
-from soapstone.controller.replication.optional_steps import OptionalSteps
 from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.repair import CopyRepair
 from soapstone.controller.replication.retention import MAX_SHARE_RATIO
@@ -46,7 +45,6 @@ class Replicas:
         self._paused_steps = paused_steps
         self._reserve_taken_at: dict[str, float] = {}  # Shared by the repairs of all generations.
         self._loading_since = inf
-        self.optional_steps = OptionalSteps(context)
         self._is_new = context.writer.confirmed is None
         record = context.writer.desired
         self._inherited_key = record.latest.checkpoint.key if record.latest else None
