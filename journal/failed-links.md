@@ -36,6 +36,13 @@ False failures would cost healthy nodes, so three rules exclude them. The timeou
 woken or lost its session by then. A target counts only if it has sent a heartbeat after the probe. A prober's timeout begins again whenever any of
 its probes ends.
 
+## Result
+
+Three racks of 50 one-core nodes, in network namespaces on 8 busy cores of one AMD EPYC (Zen 4), in one run. The first connection timed out 21 s after the cut. At 34 s the job
+was loading on two racks, and `status` named the failed link. It committed at 55 s, and again at 59 s. Three racks of 4 nodes took 29 s for two commits.
+
+`LinkSchedule` passed 2,000 new seeds, before jobs chose among several sides. Its schedules leave one node all of its links, so that every job has somewhere to load its step.
+
 ## What failed on the way
 
 - The first version took the holders from a survey that was still collecting answers. Holders that had not answered seemed out of reach, and a job that
