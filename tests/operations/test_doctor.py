@@ -102,6 +102,15 @@ def test_a_disconnected_node_is_reported_unless_it_is_drained():
     assert hosts == "error: healthy hosts: 1; jobs need 2"
 
 
+def test_a_connected_node_that_is_drained_is_named():
+    nodes = [
+        NodeStatus(node=build_node(name), is_connected=True, is_draining=name == "c")
+        for name in "abc"
+    ]
+    (finding,) = describe_findings(assess_nodes(nodes))
+    assert finding.endswith("out of service: c")
+
+
 def test_missing_copies():
     jobs = [
         SimpleNamespace(job_id=f"job{count}", latest=object(), copy_count=count, backup_error=None)

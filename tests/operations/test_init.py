@@ -1,5 +1,6 @@
 """The files that `soapstone init` writes."""
 
+import re
 import stat
 import subprocess
 
@@ -36,6 +37,16 @@ def test_units_pass_systemd_and_certificates_pass_openssl(tmp_path):
     named = split_named_certificates((bundle / "host.crt").read_bytes())[name]
     options = ["-purpose", "sslserver", "-verify_hostname", name]
     subprocess.run([*verify, *options], input=named, check=True)
+
+
+def test_the_stores_of_any_socket_count_use_no_port_of_a_controller_host(tmp_path):
+    run_init(tmp_path)
+    node_script = (tmp_path / "node/node.sh").read_text()
+    (first_store_port,) = map(int, re.findall(r"--port (\d+)", node_script))
+    bundle = tmp_path / "controller-10.0.0.1"
+    text = "".join((bundle / name).read_text() for name in ("controller.sh", "etcd.env"))
+    ports = set(map(int, re.findall(r"(?:port |\d:)(\d+)", text)))
+    assert len(ports) == 4 and max(ports) < first_store_port
 
 
 def test_secrets_are_private_reach_only_their_users_and_survive_a_rerun(tmp_path):

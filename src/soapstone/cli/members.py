@@ -20,6 +20,7 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.data.roots import parse_root
 from soapstone.node.options import DEFAULT_IO_TIMEOUT_SECONDS, NodeOptions
 from soapstone.protocol.messages import DEFAULT_GRACE_SECONDS
+from soapstone.protocol.node_names import format_node_name
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.settings import read_text_file
 
@@ -282,7 +283,7 @@ def _build_indexed_options(node_options: NodeOptions, index: int) -> NodeOptions
     return replace(
         node_options,
         directory=f"{node_options.directory}/node{index}",
-        name=f"{node_options.name or socket.gethostname()}-{index}",
+        name=format_node_name(node_options.name or socket.gethostname(), index),
         port=node_options.port and node_options.port + index,
     )
 

@@ -39,7 +39,7 @@ def run_init(
         ),
     ] = None,
     port: Annotated[
-        int, typer.Option(min=1024, max=65531, help="The API's port. The next four are used too.")
+        int, typer.Option(min=1024, max=65000, help="The API's port. The others follow it.")
     ] = Site.port,
     user: Annotated[str, typer.Option(help="The account that runs the services.")] = Site.user,
     executable: Annotated[Path, typer.Option(help="The servers' soapstone.")] = Site.executable,

@@ -13,6 +13,7 @@ from soapstone.cli.connection import create_client
 from soapstone.cli.reports import print_table
 from soapstone.client import Client
 from soapstone.protocol.api import DrainBlocker, LimitsChange
+from soapstone.protocol.node_names import expand_server_names
 from soapstone.protocol.registry import Limits, Reservation
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.terminal_text import escape_cell
@@ -28,7 +29,10 @@ reservation_app = typer.Typer(no_args_is_help=True, help="Reserve nodes for some
 
 UserName = Annotated[str, typer.Argument(metavar="USER")]
 ReservationName = Annotated[str, typer.Argument(metavar="NAME")]
-NodeNames = Annotated[list[str], typer.Argument(metavar="NODE...", help="As `nodes` lists them.")]
+NodeNames = Annotated[
+    list[str],
+    typer.Argument(metavar="NODE...", help="As `nodes` lists them. NAME also means NAME-0 etc."),
+]
 NodeQuota = Annotated[
     str | None, typer.Option(metavar="N|none", help="The most nodes that the user holds at once.")
 ]
@@ -186,6 +190,7 @@ def run_drain(
     """Take nodes out of service. Jobs leave them at their next commit, and chunks are copied."""
     client = create_client(address, ca_file)
     client.set_draining(names, True)
+    names = expand_server_names(names, {n.node.name: n.node.host for n in client.list_nodes()})
     if wait:
         _wait_until_drained(client, names)
     print(f"{', '.join(names)}: {'drained' if wait else 'draining'}")

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.client.arguments import parse_address
+from soapstone.controller.nodes.membership import abbreviate_list
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.bucket_checks import check_lifecycle_rules
 from soapstone.operations.controller_checks import Probe, assess_controllers, probe_controllers
@@ -97,6 +98,8 @@ def assess_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:
     if len(hosts) < 2:
         findings.append(Finding("nodes", "error", f"healthy hosts: {len(hosts)}; jobs need 2"))
     message = f"{sum(node.is_connected for node in nodes)} connected, on {len(hosts)} hosts"
+    if drained := [node.node.name for node in nodes if node.is_connected and node.is_draining]:
+        message += f"; out of service: {abbreviate_list(drained)}"
     return findings or [Finding("nodes", "ok", message)]
 
 

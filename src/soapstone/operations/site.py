@@ -16,7 +16,7 @@ DNS_NAME = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?")
 class Site:
     """Each of `controllers`, an IP address, runs a controller and an etcd member.
 
-    The paths are those on the servers. Five consecutive ports begin at `port`.
+    The paths are those on the servers. All ports are from `port` upward.
     """
 
     controllers: tuple[str, ...]
@@ -59,11 +59,6 @@ class Site:
         return self.port + 1
 
     @property
-    def store_port(self) -> int:
-        """The port of a node's store."""
-        return self.port + 2
-
-    @property
     def etcd_port(self) -> int:
         """The port of etcd's clients."""
         return self.port + 3
@@ -72,6 +67,11 @@ class Site:
     def etcd_peer_port(self) -> int:
         """The port that etcd's members use among themselves."""
         return self.port + 4
+
+    @property
+    def store_port(self) -> int:
+        """The port of a server's first store. It comes last, because each socket takes one more."""
+        return self.port + 5
 
     def list_urls(self, port: int) -> str:
         """Return the URLs of `port` on all controller hosts, separated by commas."""

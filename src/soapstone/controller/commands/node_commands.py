@@ -1,11 +1,18 @@
 """The operator's commands that return a quarantined node, and that remove nodes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from soapstone.controller.coordination.coordinator import Coordinator
+from soapstone.protocol.node_names import expand_server_names
 from soapstone.spec.errors import InputError
+
+
+def expand_node_names(coordinator: Coordinator, names: Iterable[str]) -> list[str]:
+    """Return the nodes that `names` mean. A server's name means all of its nodes."""
+    hosts = {name: node.host for name, node in coordinator.membership.known.items()}
+    return expand_server_names(names, hosts)
 
 
 def lift_quarantine(coordinator: Coordinator, name: str) -> None:
@@ -20,8 +27,12 @@ def lift_quarantine(coordinator: Coordinator, name: str) -> None:
 
 
 def remove_nodes(coordinator: Coordinator, names: Sequence[str]) -> None:
-    """Forget the profiles of all of `names`, or raise InputError. The names stay drained."""
+    """Forget the profiles of all of `names`, or raise InputError.
+
+    The names stay drained until a node joins with one of them and a new directory.
+    """
     membership = coordinator.membership
+    names = expand_node_names(coordinator, names)
     for name in names:
         if name not in membership.drained_by_operator:
             if name not in membership.known:

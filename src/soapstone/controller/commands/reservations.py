@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable
 
 from soapstone.controller.commands.accounts import check_new_entry, find_account
+from soapstone.controller.commands.node_commands import expand_node_names
 from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.registry import (
@@ -41,8 +42,8 @@ def remove_reservation(coordinator: Coordinator, name: str) -> None:
 
 
 def set_drained(coordinator: Coordinator, names: Iterable[str], is_drained: bool) -> None:
-    """Take the nodes `names` out of service, or return them to it."""
-    selected = set(names)
+    """Take the nodes or servers `names` out of service, or return them to it."""
+    selected = set(expand_node_names(coordinator, names))
     drained = set(coordinator.queue.registry.drained_nodes)
     if unknown := selected - drained - coordinator.membership.known.keys():
         raise InputError(f"there is no node named {min(unknown)!r}")
