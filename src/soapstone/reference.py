@@ -33,6 +33,7 @@ from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
 from soapstone.optimizer.grid import StepSize, build_grid_settings, build_step_size
 from soapstone.optimizer.grid_check import sum_grid_errors
+from soapstone.optimizer.noise_check import measure_change, sum_changes
 from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
@@ -356,13 +357,17 @@ class ReferenceTrainer:
         ]
         totals = self._run_batches(step, scale, [self._schedule.get_step(step)], Mode.TRAINING)
         chunks = []
+        changes = {}
         for chunk in self.graph.chunks:
             if scale.keeps_gradient(chunk.parameter):
                 gradient = self.gradients[chunk.number]
                 refined = np.empty_like(gradient)
                 sums = [(refined, accumulators[chunk.number])]
                 adamw.convert_gradients(sums, totals.target_tokens, scale.exponent)
-                gradient[:] = adamw.merge_refined_gradient(gradient, refined, scale.tolerance)
+                if scale.is_probe:
+                    changes[chunk.number] = measure_change(gradient, refined)
+                else:
+                    gradient[:] = adamw.merge_refined_gradient(gradient, refined, scale.tolerance)
             else:
                 chunks.append(chunk)
         arrays = ((self.gradients[c.number], accumulators[c.number]) for c in chunks)
@@ -370,6 +375,8 @@ class ReferenceTrainer:
         self._square_sums.update(zip(chunks, square_sums, strict=True))
         chunk_sums = list(self._square_sums.items())
         totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.states))
+        if scale.is_probe:
+            totals = totals.add_sums(sum_changes(self.graph, changes))
         grids = self._chunk_multipliers, self._clamped_counts
         totals = totals.add_sums(sum_grid_errors(self._job, self.graph, scale, chunk_sums, *grids))
         return totals.add_gradients(self.graph, chunk_sums, totals.target_tokens, scale.exponent)
@@ -443,6 +450,7 @@ class ReferenceTrainer:
             for group in _group_samples(lengths, self._max_rows):
                 batch = MicroBatch(reader.read_samples(sample_ids[group]), job.token_block)
                 context = PassContext(batch, job.seed, mode, block_limit, scale.factor, grid)
+                context.embedding_factor = scale.embedding_factor
                 self._walker.run_micro_batch(context, inspector)
                 results.add_results(context)
                 if context.overflow:

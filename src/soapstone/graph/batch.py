@@ -232,6 +232,7 @@ class PassContext(PassResults):
     block_limit: float
     gradient_scale: float = 1.0
     grid: GradientGrid | None = None
+    embedding_factor: float = 1.0
     prepared: Mapping[ParameterShard, NDArray[np.uint8]] = field(default_factory=dict)
 
     def build_rounding(

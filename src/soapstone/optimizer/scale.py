@@ -32,6 +32,7 @@ class StepScale(NamedTuple):
     earlier computation, except in elements that change by at most `tolerance`.
     The grids of quantized parameters do not depend on `exponent`, but are 2 ** `grid_bits` times
     coarser than their multipliers say, except those that have `shifts`.
+    With `is_probe`, every gradient is kept, and only compared with the new one (`noise_check`).
     """
 
     exponent: int = 0
@@ -41,6 +42,12 @@ class StepScale(NamedTuple):
     tolerance: float = 0.0
     grid_bits: int = 0
     shifts: Mapping[Parameter, GridShift] = {}
+    is_probe: bool = False
+
+    @property
+    def embedding_factor(self) -> float:
+        """The factor of the embeddings. A probe's moves each by one or two bfloat16 units."""
+        return 1 + 2.0**-7 if self.is_probe else 1.0
 
     @property
     def factor(self) -> float:
@@ -57,7 +64,7 @@ class StepScale(NamedTuple):
 
     def keeps_gradient(self, parameter: Parameter) -> bool:
         """Return whether the gradient of `parameter` may change only within `tolerance`."""
-        return parameter in (self.final_parameters or ())
+        return self.is_probe or parameter in (self.final_parameters or ())
 
 
 def find_lowest_exponent(exponent: int, headroom: int, minimum: int, margin_bits: int = 0) -> int:

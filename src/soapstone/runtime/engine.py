@@ -19,6 +19,7 @@ from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector
 from soapstone.optimizer.grid import StepSize
 from soapstone.optimizer.grid_check import sum_grid_errors
+from soapstone.optimizer.noise_check import sum_changes
 from soapstone.optimizer.norms import sum_layer_squares
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.step import run_step
@@ -281,6 +282,8 @@ class Engine:
         collector.check_step_end()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
         totals = totals.add_sums(sum_layer_squares(self.graph, step, chunk_sums, self.state.chunks))
+        if scale.is_probe:
+            totals = totals.add_sums(sum_changes(self.graph, self.state.check.probe_changes))
         grids = self.state.multipliers, ledger.clamped_counts
         totals = totals.add_sums(sum_grid_errors(self._job, self.graph, scale, chunk_sums, *grids))
         totals = totals.add_gradients(self.graph, chunk_sums, target_tokens, scale.exponent)
@@ -473,6 +476,7 @@ class Engine:
                 scale.shifts,
                 ledger.clamped_counts,
             ),
+            scale.embedding_factor,
         )
         self._expected_instruction_count = self._estimate_instructions(mode, batch.filled)
         self._executor.start_batch(batch, mode)

@@ -65,9 +65,12 @@ class Embedding(Operator):
             return indices[batch.get_rows(tokens)]
 
         def run_forward(context: PassContext, table: Matrix, output: Matrix) -> None:
+            from soapstone.kernels.rowwise.elementwise import scale_matrix
             from soapstone.kernels.rowwise.embedding import gather_rows
 
             gather_rows(output, table, get_indices(context), rows.start)
+            if context.embedding_factor != 1:
+                scale_matrix(output, output, context.embedding_factor)
             reach_failpoint("embedding.output", context=context, values=output)
 
         def run_backward(context: PassContext, gradient: Matrix, sums: Accumulator) -> None:

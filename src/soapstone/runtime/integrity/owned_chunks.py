@@ -24,6 +24,7 @@ from soapstone.kernels.rowwise.adamw import (
 )
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.optimizer import adamw
+from soapstone.optimizer.noise_check import measure_change
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
@@ -59,12 +60,14 @@ class OwnedChunkCheck(IntegrityCheck):
         self._numbers = list(states)
         self._rows = {number: row for row, number in enumerate(states)}
         self._square_sums: dict[int, int] = {}
+        self.probe_changes: dict[int, tuple[int, ...]] = {}
         self._checksums = np.zeros((len(states), len(_ARRAY_NAMES)), np.int64)
         self._update_checksums = np.zeros((2, len(states), UPDATE_CHECKSUM_COUNT), np.int64)
 
     def reset(self) -> None:
         """Forget the gradients and the update of an unfinished step."""
         self._square_sums.clear()
+        self.probe_changes.clear()
         self._update_checksums.fill(0)
 
     def record_states(self) -> None:
@@ -104,6 +107,7 @@ class OwnedChunkCheck(IntegrityCheck):
         """Run `adamw.convert_gradients` on the (number, accumulator) `sums` of all owned chunks.
 
         A chunk whose gradient `scale` keeps has its earlier result, and its elements are refined.
+        A probe only fills `probe_changes`.
         """
         checksums = np.zeros((len(self._numbers), 2), np.int64)
         kept = {}
@@ -144,7 +148,11 @@ class OwnedChunkCheck(IntegrityCheck):
         gradient = self._arrays[number][-1]
         refined = np.empty_like(gradient)
         adamw.convert_gradients([(refined, accumulator, checksums)], target_tokens, scale.exponent)
-        merged = adamw.merge_refined_gradient(gradient, refined, scale.tolerance)
+        if scale.is_probe:
+            self.probe_changes[number] = measure_change(gradient, refined)
+            merged = gradient
+        else:
+            merged = adamw.merge_refined_gradient(gradient, refined, scale.tolerance)
         merged_checksum = compute_checksum(merged)
         self.verify_chunks([number], includes_gradients=True)
         if compute_checksum(refined) != checksums[1]:
