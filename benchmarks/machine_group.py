@@ -28,6 +28,10 @@ class _Link:
             raise ConnectionError("another machine of the benchmark has ended")
         return json.loads(line)
 
+    def close(self) -> None:
+        with suppress(OSError):
+            self._file.close()
+
 
 class Coordinator:
     """Accepts `machine_count` members on `port`."""
@@ -56,6 +60,11 @@ class Coordinator:
             with suppress(ConnectionError):  # The next barrier reports it.
                 link.send_value(value)
         return list(values.values())
+
+    def close(self) -> None:
+        """Disconnect the members, whose next barrier then raises ConnectionError."""
+        for link in self._links:
+            link.close()
 
 
 class Member:

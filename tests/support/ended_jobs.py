@@ -27,11 +27,14 @@ from tests.support.jobs import TINY_CONFIGS, generate_tokens
 ELEMENT_COUNT = 16
 
 
-def write_finished_jobs(store, node_directories, job, job_count, users=("operator",), name="ended"):
+def write_finished_jobs(
+    store, node_directories, job, job_count, users=("operator",), name="ended", remote_names=()
+):
     """Store `job_count` finished copies of `job`, outside the archive, and return their ids.
 
     The state of each is one small chunk, on two of the nodes, which are named after their
-    directories. Without nodes, it has no copy.
+    directories. Without nodes, it has no copy. Other machines write the copies of the nodes
+    `remote_names`, with a `store` of None.
     """
     states = stores.generate_states({0: ELEMENT_COUNT})
     row = replace(generate_row(job.last_step), digest=stores.compute_digest(states, job.last_step))
@@ -47,12 +50,18 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
     puts = {}
     with ExitStack() as stack:
         stack.enter_context(mock.patch.multiple("os", fsync=int, fdatasync=int))
-        served = [stack.enter_context(closing(stores.ServedStore(d))) for d in node_directories]
+        nodes = [directory.name for directory in node_directories]
+        served = {
+            directory.name: stack.enter_context(closing(stores.ServedStore(directory)))
+            for directory in node_directories
+            if directory.name not in remote_names
+        }
         for index, job_id in enumerate(job_ids):
-            holders = [served[(index + offset) % len(served)] for offset in (0, 1) if served]
-            for holder in holders:
-                _write_state(holder.store, job_id, checkpoint, b"".join(states[0]))
-            names = tuple(sorted(holder.name for holder in holders))
+            names = tuple(sorted(nodes[(index + step) % len(nodes)] for step in (0, 1) if nodes))
+            for holder in served.keys() & names:
+                _write_state(served[holder].store, job_id, checkpoint, b"".join(states[0]))
+            if store is None:
+                continue
             placement = compress_value((ChunkShard(((0, 1),), names),))
             record = JobRecord(
                 job_id=job_id,
