@@ -639,6 +639,10 @@ class StepWork(msgspec.Struct, frozen=True):
     sent_bytes: dict[str, int] = {}
     # The times of the waits, in the steps that have `spans`.
     wait_spans: tuple[WaitSpan, ...] = ()
+    # The number of the step's samples that the worker read from the token files.
+    read_sample_count: int = 0
+    # The time of those reads, which normally overlap the previous step.
+    read_seconds: float = 0.0
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):
@@ -648,7 +652,8 @@ class StepStored(JobMessage, frozen=True, kw_only=True):
     acknowledgements. To send `stored_bytes` to each, the worker waited `store_seconds[holder]`.
     That holder's disk took `disk_seconds[holder]`, also while the worker waited for the other.
     In the step, `received_bytes` of payloads arrived, at best at `receive_rate` bytes a second,
-    which is 0 if it is unknown.
+    which is 0 if it is unknown. `replay_seconds` has the holder that read and replayed
+    `replayed_bytes` of the redo log, if any did.
     """
 
     metrics: StepMetrics
@@ -660,6 +665,8 @@ class StepStored(JobMessage, frozen=True, kw_only=True):
     disk_seconds: dict[str, float] = {}
     received_bytes: int = 0
     receive_rate: float = 0.0
+    replayed_bytes: int = 0
+    replay_seconds: dict[str, float] = {}
 
 
 class StepCommitted(JobMessage, frozen=True, kw_only=True):

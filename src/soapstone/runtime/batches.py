@@ -1,6 +1,7 @@
 """The samples of a step: one node reads each, and all nodes hold and pack them alike."""
 
 import itertools
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -66,10 +67,15 @@ _DECODER = msgspec.msgpack.Decoder(list[_EncodedSample])
 
 @dataclass
 class PendingBatch:
-    """A batch of which this node has read its share. `samples` is set once all have arrived."""
+    """A batch of which this node has read its share. `samples` is set once all have arrived.
+
+    The share has `read_sample_count` samples, whose reads took `read_seconds`.
+    """
 
     key: GatherKey
     sample_ids: Sequence[SampleId]
+    read_sample_count: int
+    read_seconds: float
     samples: list[_EncodedSample] | None = None
 
 
@@ -98,8 +104,10 @@ class BatchLoader:
     def start_batch(self, sample_ids: Sequence[SampleId]) -> PendingBatch:
         """Read this node's share of the samples, and send it to all others."""
         positions = self._all_gather.select_share(len(sample_ids))
+        start_time = time.monotonic()
         samples = [self._read_sample(position, sample_ids[position]) for position in positions]
-        batch = PendingBatch(next(self._keys), sample_ids)
+        read_seconds = time.monotonic() - start_time
+        batch = PendingBatch(next(self._keys), sample_ids, len(samples), read_seconds)
         self._all_gather.add_part(batch.key, msgspec.msgpack.encode(samples))
         return batch
 

@@ -352,6 +352,8 @@ class _Worker:
                 disk_seconds=writer.disk_seconds,
                 received_bytes=received.byte_count,
                 receive_rate=received.bytes_per_second,
+                replayed_bytes=writer.replayed_bytes,
+                replay_seconds=writer.replay_seconds,
             )
         except CancelledError:
             pass

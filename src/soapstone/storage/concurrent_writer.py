@@ -51,6 +51,16 @@ class ConcurrentWriter:
         """The longest time that each holder's disk took for a stream of the last write."""
         return _merge_seconds(writer.disk_seconds for writer in self._writers)
 
+    @property
+    def replayed_bytes(self) -> int:
+        """The bytes of the redo log that a holder replayed for the last write."""
+        return sum(writer.replayed_bytes for writer in self._writers)
+
+    @property
+    def replay_seconds(self) -> dict[str, float]:
+        """The longest time of a stream's replay for the last write, by holder."""
+        return _merge_seconds(writer.replay_seconds for writer in self._writers)
+
     def write_state(
         self,
         key: StateKey,

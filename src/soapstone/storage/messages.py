@@ -114,10 +114,15 @@ class ReplayChains(StoreMessage, frozen=True):
 
 
 class ChainsReplayed(StoreMessage, frozen=True):
-    """`broken_chunks` could not be replayed. `wrong_chunks` twice replayed to another digest."""
+    """`broken_chunks` could not be replayed. `wrong_chunks` twice replayed to another digest.
+
+    The store needed `seconds` to read and replay `byte_count` bytes.
+    """
 
     broken_chunks: tuple[int, ...]
     wrong_chunks: tuple[int, ...]
+    byte_count: int = 0
+    seconds: float = 0.0
 
 
 class ListChunks(StoreMessage, frozen=True):

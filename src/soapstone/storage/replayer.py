@@ -6,6 +6,7 @@ The replay runs in a child process, which reads the segments itself. The agent c
 import itertools
 import math
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
@@ -67,8 +68,11 @@ class Replayer:
         send_keepalive = Keepalive(writer, messages.ChainChecked()).send_if_due
         broken: list[int] = []
         wrong: list[int] = []
+        byte_count = 0
+        start_time = time.monotonic()
         replays = self._iterate_replays(request, send_keepalive)
         for index, (number, chain, digest) in enumerate(replays):
+            byte_count += sum(chunk.entry.byte_count for chunk in chain)
             if chain and digest == _get_digest(chain):
                 continue
             verify_chunk = partial(self._store.reader.verify_chunk, use_piece=send_keepalive)
@@ -80,7 +84,8 @@ class Replayer:
             elif digest != _get_digest(chain):
                 wrong.append(number)
                 break
-        writer.send(messages.ChainsReplayed(tuple(broken), tuple(wrong)))
+        seconds = time.monotonic() - start_time
+        writer.send(messages.ChainsReplayed(tuple(broken), tuple(wrong), byte_count, seconds))
 
     def remove_writer(self, writer: Connection) -> None:
         """End the child process if `writer` was the last one to use it."""

@@ -53,6 +53,8 @@ class StateWriter:
     Attributes:
         sent_bytes: The bytes that the last write sent to each store.
         disk_seconds: The time that each holder's disk took for the last write.
+        replayed_bytes: The bytes that `replaying_holder` read for the last write.
+        replay_seconds: The time of that replay by holder, if there was one.
     """
 
     def __init__(
@@ -82,6 +84,8 @@ class StateWriter:
         self.progress_count = 0
         self.sent_bytes = 0
         self.disk_seconds: dict[str, float] = {}
+        self.replayed_bytes = 0
+        self.replay_seconds: dict[str, float] = {}
         self._job_id = job_id
         self._states = dict(sorted(states.items()))
         self._base_key = base_key
@@ -112,6 +116,8 @@ class StateWriter:
         deletes separately. Raises CorruptionError if a chain replays to another state.
         """
         self.sent_bytes = 0
+        self.replayed_bytes = 0
+        self.replay_seconds = {}
         for connection in self._connections:
             connection.busy_seconds = 0.0
             self.disk_seconds[connection.holder] = 0.0
@@ -175,6 +181,9 @@ class StateWriter:
             if isinstance(reply, messages.ChainChecked):
                 continue
             self._pending_replay_count -= 1
+            self.replayed_bytes += reply.byte_count
+            earlier_seconds = self.replay_seconds.get(connection.holder, 0.0)
+            self.replay_seconds[connection.holder] = earlier_seconds + reply.seconds
             if reply.wrong_chunks:
                 raise CorruptionError(
                     f"the redo log of chunk {reply.wrong_chunks[0]} at step {key.step} replays to "
