@@ -10,8 +10,10 @@ from msgspec.structs import replace
 from soapstone.controller.backups import dispatch
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.recomputation_commands import rebuild_job
+from soapstone.controller.replication.origin_pins import get_origins
 from soapstone.controller.replication.retention import MAX_SPARE_ORIGIN_COUNT
 from soapstone.protocol import messages
+from soapstone.protocol.api import Specification, Submission
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
@@ -79,9 +81,32 @@ def test_origins_of_jobs_with_own_steps_are_limited_and_block_no_deletion(world)
     finish_job(world, parent_id)
     for index in range(MAX_SPARE_ORIGIN_COUNT + 2):
         finish_job(world, resume_from(world, parent_id, 5, str(index)))
-    assert len(world.checker.records[parent_id].pins) == MAX_SPARE_ORIGIN_COUNT
+    assert len(get_origins(world.checker.records[parent_id].pins)) == MAX_SPARE_ORIGIN_COUNT
     job_commands.delete_job(world.coordinator, parent_id).flush()
     world.run_until(lambda: not list_stored_steps(world, parent_id))
+
+
+def test_a_sweep_shares_one_pin_until_its_last_job_has_a_step_or_is_deleted():
+    world = World(seed=1, node_count=2)
+    parent_id = start_job(world, last_step=5)
+    finish_job(world, parent_id)
+    coordinator = world.coordinator
+    job = Specification(build_job(8, start_step=5, start_position=20))
+    submissions = [Submission(job, str(key), origin=Origin(parent_id, 5)) for key in range(130)]
+    machines = [job_commands.submit_job(coordinator, item) for item in submissions]
+    *other_ids, last_id = (machine.record.job_id for machine in machines)
+    assert len(coordinator.jobs[parent_id].record.pins) == 1
+    for machine in machines:
+        job_commands.cancel_job(machine)
+    for job_id in other_ids:
+        job_commands.delete_job(coordinator, job_id).flush()
+    world.queue.run_for(5)
+    world.run_until(lambda: coordinator.load_job(parent_id) and coordinator.load_job(last_id))
+    assert list(get_origins(world.checker.records[parent_id].pins)) == [last_id]
+    with pytest.raises(InputError, match=f"job {last_id} still needs step 5"):
+        job_commands.delete_job(coordinator, parent_id)
+    job_commands.delete_job(coordinator, last_id).flush()
+    world.run_until(lambda: not world.checker.records[parent_id].pins)
 
 
 def test_a_backup_that_ends_just_after_an_update_is_repeated_at_the_new_url(world):

@@ -28,13 +28,15 @@ class StoredCheckpoint(msgspec.Struct, frozen=True):
 class Pin(msgspec.Struct, frozen=True, omit_defaults=True):
     """Keeps a checkpoint stored until it is removed, or unrenewed for `lifetime_seconds`.
 
-    A pin of a user with whom the job is shared names that `reader`.
+    A pin of a user with whom the job is shared names that `reader`. Jobs that start from the same
+    checkpoint share a pin, which then has `other_names`.
     """
 
     name: str
     stored: StoredCheckpoint
     lifetime_seconds: float | None = None
     reader: str | None = None
+    other_names: tuple[str, ...] = ()
 
 
 class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -21,6 +21,7 @@ from soapstone.controller.job.sealing import SEALED_REASON
 from soapstone.controller.records import ancestry
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.replication import retention
+from soapstone.controller.replication.origin_pins import add_origin, get_origins
 from soapstone.controller.replication.retention import (
     ORIGIN_PIN_PREFIX,
     RECENT_PREFIX,
@@ -253,13 +254,10 @@ def delete_job(coordinator: Coordinator, job_id: str, is_forced: bool = False) -
         record = find_job(coordinator, job_id).record
         if record.state not in FINAL_STATES:
             raise InputError(f"job {job_id} is {record.state}; cancel it before deleting it")
-        for pin in record.pins:
-            child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
-            if child_id != pin.name and needs_origin(
-                coordinator.table, coordinator.archive.index, child_id
-            ):
+        for child_id, stored in get_origins(record.pins).items():
+            if needs_origin(coordinator.table, coordinator.archive.index, child_id):
                 raise InputError(
-                    f"job {child_id} still needs step {pin.stored.step} of {job_id}, also to be "
+                    f"job {child_id} still needs step {stored.step} of {job_id}, also to be "
                     "resumed if it has stopped; let it commit a step, or delete it first"
                 )
         if not is_forced:
@@ -379,6 +377,6 @@ def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin)
     digest = None if job.origin_digest == old.origin_digest else job.origin_digest
     if child is not None:
         digest = child.record.origin_digest
-    pins = retention.add_pin(parent.record, ORIGIN_PIN_PREFIX + job_id, origin.step, None, digest)
+    pins = add_origin(parent.record, job_id, origin.step, digest)
     parent.writer.update(pins=pins)
     return pins[-1].stored.checkpoint.row.digest

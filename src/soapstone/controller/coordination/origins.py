@@ -3,9 +3,10 @@
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.archive.index import ArchiveIndex
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, select_spare_origins
+from soapstone.controller.replication.origin_pins import get_origins, replace_origins
+from soapstone.controller.replication.retention import select_spare_origins
 from soapstone.controller.resident.table import JobTable
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, Pin
 
 
 def load_parent(archive: Archiver, child: JobMachine) -> bool:
@@ -20,17 +21,14 @@ def release_origins(table: JobTable, index: ArchiveIndex, parent: JobMachine) ->
 
     A job with a step of its own reads its origin again only to recompute its first steps.
     """
-    unneeded = {
-        child_id: pin
-        for pin in parent.record.pins
-        if (child_id := pin.name.removeprefix(ORIGIN_PIN_PREFIX)) != pin.name
-        and not needs_origin(table, index, child_id)
-    }
+    origins = get_origins(parent.record.pins)
+    unneeded = [child_id for child_id in origins if not needs_origin(table, index, child_id)]
     spare = select_spare_origins(
-        [pin for key, pin in unneeded.items() if _has_job(table, index, key)]
+        [Pin(key, origins[key]) for key in unneeded if _has_job(table, index, key)]
     )
-    if released := [pin for pin in unneeded.values() if pin not in spare]:
-        parent.writer.update(pins=tuple(p for p in parent.record.pins if p not in released))
+    if released := set(unneeded).difference(pin.name for pin in spare):
+        kept = {child_id: item for child_id, item in origins.items() if child_id not in released}
+        parent.writer.update(pins=replace_origins(parent.record.pins, kept))
 
 
 def needs_origin(table: JobTable, index: ArchiveIndex, job_id: str) -> bool:

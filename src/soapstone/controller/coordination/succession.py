@@ -18,11 +18,11 @@ from soapstone.controller.job.sealing import (
 )
 from soapstone.controller.nodes.membership import abbreviate_list
 from soapstone.controller.records.ancestry import extend_ancestors
-from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
+from soapstone.controller.replication.origin_pins import get_origins, replace_origins
 from soapstone.controller.resident.job_queue import JobQueue
 from soapstone.controller.resident.table import JobTable
 from soapstone.protocol.identity import list_later_ids, replace_timeline
-from soapstone.protocol.record import JobRecord, Origin, Pin
+from soapstone.protocol.record import JobRecord, Origin
 from soapstone.protocol.specification_blobs import compress_specification
 
 # They are about the writes, runs, stored steps and backups of one job id, or about steps that the
@@ -95,15 +95,15 @@ class Succession:
         """Pin the newest complete step, and once that pin is confirmed, start a job from it."""
         record = machine.record
         job_id = replace_timeline(record.job_id, self._table.timeline)
-        pin_name = ORIGIN_PIN_PREFIX + job_id
-        stored = next((pin.stored for pin in record.pins if pin.name == pin_name), None)
+        origins = get_origins(record.pins)
+        stored = origins.get(job_id)
         if _wait_for_nodes(machine):
             return
         survey = machine.replicas.survey
         kept = replace(record, pins=tuple(record.list_lasting_pins())).list_checkpoints()
         newest = next((item for item in kept if survey.is_available(item.checkpoint)), None)
         if newest is not None and (stored is None or stored.step < newest.step):
-            pins = (*(pin for pin in record.pins if pin.name != pin_name), Pin(pin_name, newest))
+            pins = replace_origins(record.pins, origins | {job_id: newest})
             machine.writer.update(pins=pins, reason=SEALED_REASON)
             suspect_unverified_steps(machine)
             return

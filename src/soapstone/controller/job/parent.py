@@ -6,12 +6,9 @@ from typing import Protocol
 
 from soapstone.controller.job.recovery import BlockedReason, Source
 from soapstone.controller.records.writer import RecordWriter
+from soapstone.controller.replication.origin_pins import add_origin, get_origins
 from soapstone.controller.replication.replicas import Replicas
-from soapstone.controller.replication.retention import (
-    ORIGIN_PIN_PREFIX,
-    add_pin,
-    describe_other_digest,
-)
+from soapstone.controller.replication.retention import describe_other_digest
 from soapstone.spec.errors import InputError
 
 
@@ -57,11 +54,10 @@ class ParentJob:
         """Have the parent keep the step that the job started from, if it still stores that."""
         record = self._writer.desired
         parent = self._get_job(record.origin.job_id) if record.origin else None
-        name = ORIGIN_PIN_PREFIX + record.job_id
-        if parent is not None and all(pin.name != name for pin in parent.writer.desired.pins):
+        if parent is not None and record.job_id not in get_origins(parent.writer.desired.pins):
             with suppress(InputError):  # The step is gone, or the parent has no room for a pin.
-                pins = add_pin(
-                    parent.writer.desired, name, record.start_step, None, record.origin_digest
+                pins = add_origin(
+                    parent.writer.desired, record.job_id, record.start_step, record.origin_digest
                 )
                 parent.writer.update(pins=pins)
                 parent.writer.flush()

@@ -194,7 +194,12 @@ def list_checkpoints(
     return [
         api.CheckpointStatus(
             stored.checkpoint.row,
-            tuple(pin.name for pin in record.pins if pin.stored.step == stored.step),
+            tuple(
+                name
+                for pin in record.pins
+                if pin.stored.step == stored.step
+                for name in (pin.name, *pin.other_names)
+            ),
         )
         for stored in reversed(record.list_checkpoints())
         if kept_copy_counts.get(stored.step) != 0
