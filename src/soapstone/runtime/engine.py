@@ -255,7 +255,9 @@ class Engine:
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in the owners' `state.gradients`. No chunk changes."""
         start_time = self._step_end_time or time.monotonic()
-        batch = self._wait_for_batch(Mode.TRAINING, self._get_batch(step))
+        pending = self._get_batch(step)
+        assert pending is not None
+        batch = self._wait_for_batch(Mode.TRAINING, pending)
         self._prefetch_batch(step + 1)
         ledger, batch = self.kept_work.start_ledger(step, scale, batch)
         self._parameters.start_ledger(ledger, self.expects_losses, self._hooks.before_clearing)
@@ -294,7 +296,12 @@ class Engine:
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
         work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
-        self.work = replace(work, recomputation_count=self.recomputation_check.pop_clean_count())
+        self.work = replace(
+            work,
+            recomputation_count=self.recomputation_check.pop_clean_count(),
+            read_sample_count=pending.read_sample_count,
+            read_seconds=pending.read_seconds,
+        )
         if totals.has_overflow:
             self._verify_weights(totals)
             self.overflow_count += 1
@@ -512,8 +519,7 @@ class Engine:
         if step < self._job.last_step or self._job.is_validation_step(step):
             self._parameters.fetch_resident_weights(step)
 
-    def _wait_for_batch(self, mode: Mode, pending: PendingBatch | None) -> Batch:
-        assert pending is not None
+    def _wait_for_batch(self, mode: Mode, pending: PendingBatch) -> Batch:
         return self._loaders[mode].wait_for_batch(pending, self._schedule.micro_batch_count)
 
     def _get_batch(self, step: int) -> PendingBatch | None:
