@@ -1,5 +1,6 @@
 """The nodes and files of the benchmark, which every machine derives from the same `Layout`."""
 
+import fcntl
 from pathlib import Path
 
 import msgspec
@@ -49,9 +50,11 @@ class Layout(msgspec.Struct, frozen=True):
 
     def write_data(self) -> None:
         """Write the jobs' files, unless this machine has them."""
-        if not self.data_root.exists():
-            write_job_file(self.small_job_path.parent)
-            write_corpus(self.corpus_job_path.parent, self.file_count)
+        with Path(self.directory, "data.lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if not self.data_root.exists():
+                write_job_file(self.small_job_path.parent)
+                write_corpus(self.corpus_job_path.parent, self.file_count)
 
     def write_ended_jobs(self, store: MetadataStore | None, local_nodes: list[str]) -> list[str]:
         """Write the ended jobs' records to `store`, and their copies on `local_nodes`."""
