@@ -7,5 +7,6 @@
 - **Fix:** The prediction has that term: 80 bytes for each document of the largest segment, as `tracemalloc` measures for all three formats.
 - **Rejected:** Limiting a segment's documents would use less memory, but segments are part of a stored job's fingerprint.
 - **Cost:** Such a job is planned with 320 MiB more a node for documents of 4 tokens, and with 1.3 MiB more for those of 1,000.
-- **Limit:** Without an index, a job knows only a segment's samples. Documents of one token, as in a long run of EOS, give none and are not counted.
+- **Second fix:** Without an index, a job knows only a segment's samples. Documents of one token, as in a long run of EOS, give none, so they were not counted.
+  A table now has only the documents with samples, and is built from windows of 65,536 tokens.
 - **Tests:** `tests/data/test_reader_memory.py`.

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import ChunksFound, Holding
 from soapstone.protocol.ranges import build_ranges
+from soapstone.spec.store_buffers import READ_BUFFER_COUNT
 from soapstone.storage.client import StateReader
 from soapstone.storage.copying import copy_chunks
-from soapstone.storage.disk import MAX_READ_BUFFER_COUNT
 from soapstone.storage.errors import ChunksUnavailableError, StoreError
 from soapstone.storage.messages import STORE_LABEL, ChunkStart, ReadChunks
 from soapstone.storage.read_monitor import ReadMonitor
@@ -166,7 +166,7 @@ def test_readers_that_stop_receiving_delay_no_other_reader(open_store):
     states = generate_states({0: 4 << 20})  # Its reply exceeds the socket buffers.
     write_states([served], KEY, states)
     with ExitStack() as stack:
-        for _ in range(2 * MAX_READ_BUFFER_COUNT):
+        for _ in range(2 * READ_BUFFER_COUNT):
             connection = open_connection(served.address, SECRET, STORE_LABEL, TIMEOUT_SECONDS)
             stack.enter_context(closing(connection))
             connection.send(ReadChunks(JOB_ID, KEY, (0,)))

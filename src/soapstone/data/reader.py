@@ -11,9 +11,10 @@ from numpy.typing import NDArray
 
 from soapstone.data.block_checksums import CHECKSUM_BYTES, SMALL_BLOCK_BYTES, choose_block_bytes
 from soapstone.data.documents import count_inputs, count_samples, get_sample_range
+from soapstone.data.files import BLOCK_BYTES
 from soapstone.data.indexes import Offsets
 from soapstone.data.sample_table import SampleTable
-from soapstone.data.token_source import Tokens, TokenSource
+from soapstone.data.token_source import WINDOW_TOKENS, Tokens, TokenSource
 from soapstone.spec.errors import CorruptionError, DataChangedError, InputError
 from soapstone.spec.job import Dataset, Segment, TokenFile
 
@@ -22,9 +23,12 @@ MAX_CACHE_BYTES = 1 << 24
 
 _FILE_BYTES = 1200
 _SEGMENT_BYTES = 400
-_CACHED_DOCUMENT_BYTES = 24
-# The arrays that build a segment's table, and the last table, which stays even if it is too large.
-_READ_DOCUMENT_BYTES = 56 + _CACHED_DOCUMENT_BYTES
+_CACHED_DOCUMENT_BYTES = 32
+"""A column of a segment's table. The last table stays even if it exceeds the cache."""
+
+_RANGE_BYTES = 16
+_SCAN_COPY_COUNT = 3
+"""A block of tokens is read and verified while the previous one is still referenced."""
 
 
 def estimate_reader_bytes(dataset: Dataset) -> int:
@@ -41,12 +45,24 @@ def estimate_reader_bytes(dataset: Dataset) -> int:
         + 2 * (block_bytes - SMALL_BLOCK_BYTES)  # A read can touch two blocks.
         + segment_count * _SEGMENT_BYTES
         + (cache_bytes if segment_count else 0)
-        + max(map(_count_segment_documents, dataset.files), default=0) * _READ_DOCUMENT_BYTES
+        + max(map(_count_segment_documents, dataset.files), default=0) * _CACHED_DOCUMENT_BYTES
+        + max(map(_estimate_table_bytes, dataset.files), default=0)
     )
 
 
+def _estimate_table_bytes(file: TokenFile) -> int:
+    """Return the memory that building the table of a segment of `file` takes."""
+    document_count = _count_segment_documents(file)
+    table_bytes = document_count * _CACHED_DOCUMENT_BYTES
+    scan_bytes = 0
+    if file.index is None and file.segments:
+        scan_bytes = _SCAN_COPY_COUNT * min(BLOCK_BYTES, file.file.size_bytes)
+        scan_bytes += min(WINDOW_TOKENS, file.token_count) * _CACHED_DOCUMENT_BYTES
+    return document_count * _RANGE_BYTES + max(table_bytes, scan_bytes)
+
+
 def _count_segment_documents(file: TokenFile) -> int:
-    """Return the documents of the largest segment. Without an index, each sample counts as one."""
+    """Return the documents of the largest segment. Without an index, at most one a sample."""
     if file.index is None:
         return max((segment.sample_count for segment in file.segments), default=0)
     stops = [0, *(segment.stop for segment in file.segments)]
@@ -170,14 +186,14 @@ class SampleReader:
             first_sample = self._segment_starts[self._first_segments[source]]
             if offsets := table.locate_sample(index - first_sample):
                 return source, *offsets
-        boundaries, first_samples, parities = self._get_segment_table(number)
+        starts, stops, first_samples, parities = self._get_segment_table(number)
         sample = index - self._segment_starts[number]
         document = np.searchsorted(first_samples, sample, side="right") - 1
         for column in (document, (document + 1) % len(parities)):
-            if boundaries[column] ^ first_samples[column] != parities[column]:
+            if starts[column] ^ stops[column] ^ first_samples[column] != parities[column]:
                 raise CorruptionError("a table of document boundaries changed in memory")
         rank = sample - first_samples[document]
-        start, stop = get_sample_range(boundaries[document], boundaries[document + 1], rank, length)
+        start, stop = get_sample_range(starts[document], stops[document], rank, length)
         return source, int(start), int(stop)
 
     def _check_covered(self, is_in_files: bool) -> None:
@@ -191,13 +207,24 @@ class SampleReader:
         return self._cache.get_table((id(self), number), lambda: self._read_segment_table(number))
 
     def _read_segment_table(self, number: int) -> Offsets:
-        """Return three rows: each document's first token, its first sample, and their XOR."""
+        """Return four rows for the documents with samples: start, stop, first sample and XOR."""
         source, start, segment = self._segments[number]
-        boundaries = source.read_boundaries(start, segment.stop, self._dataset.eos_token_id)
-        sample_counts = count_samples(count_inputs(boundaries), self._dataset.sequence_length)
+        windows = source.scan_boundaries(start, segment.stop, self._dataset.eos_token_id)
+        ranges = list(map(_select_documents_with_inputs, windows))
+        table = np.empty((4, sum(item.shape[1] for item in ranges)), np.int64)
+        np.concatenate(ranges, axis=1, out=table[:2])
+        del ranges
+        sample_counts = count_samples(table[1] - table[0] - 1, self._dataset.sequence_length)
         if sample_counts.sum() != segment.sample_count:
             raise DataChangedError(
                 f"the documents of {source.token_file.file.url} have changed since submission"
             )
-        first_samples = np.append(0, np.cumsum(sample_counts))
-        return np.stack([boundaries, first_samples, boundaries ^ first_samples])
+        np.subtract(np.cumsum(sample_counts), sample_counts, out=table[2])
+        np.bitwise_xor.reduce(table[:3], out=table[3])
+        return table
+
+
+def _select_documents_with_inputs(boundaries: Offsets) -> Offsets:
+    """Return the starts and the stops of the documents of more than one token, as two rows."""
+    has_inputs = count_inputs(boundaries) > 0
+    return np.stack([boundaries[:-1][has_inputs], boundaries[1:][has_inputs]])

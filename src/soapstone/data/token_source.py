@@ -20,6 +20,8 @@ from soapstone.spec.job import InputFile, TokenFile
 
 Tokens = NDArray[np.integer]
 
+WINDOW_TOKENS = 1 << 16
+
 
 class TokenSource:
     """A token file whose ids are checked against `vocabulary_size` as they are read."""
@@ -81,13 +83,25 @@ class TokenSource:
         `start` and `stop` are document numbers if the file has an index, otherwise token offsets.
         A document includes the `eos_token_id` that ends it.
         """
+        first, *windows = self.scan_boundaries(start, stop, eos_token_id)
+        return np.concatenate([first, *(window[1:] for window in windows)]) if windows else first
+
+    def scan_boundaries(self, start: int, stop: int, eos_token_id: int | None) -> Iterator[Offsets]:
+        """Yield `read_boundaries` in windows, each of which begins with the previous one's last.
+
+        Without an index, a window covers at most `WINDOW_TOKENS` tokens.
+        """
         if self.index is not None:
-            return self.index.read_boundaries(start, stop)
-        ends = [
-            offset + 1 + np.flatnonzero(tokens == eos_token_id)
-            for offset, tokens in self.scan_tokens(start, stop - 1)
-        ]
-        return np.concatenate([[start], *ends, [stop]])
+            yield self.index.read_boundaries(start, stop)
+            return
+        previous = start
+        for offset, tokens in self.scan_tokens(start, stop - 1):
+            for first in range(0, len(tokens), WINDOW_TOKENS):
+                ends = np.flatnonzero(tokens[first : first + WINDOW_TOKENS] == eos_token_id)
+                window = np.append(previous, offset + first + 1 + ends)
+                previous = int(window[-1])
+                yield window
+        yield np.array([previous, stop])
 
     def find_boundaries(self, start: int, stop: int, eos_token_id: int | None) -> Offsets:
         """Return the token offsets between `start` and `stop` at which a document starts."""

@@ -29,6 +29,7 @@ from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.worker_messages import WorkerSettings
+from soapstone.spec.commit_streams import count_max_streams
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.cluster_identity import ClusterIdentityFile
 from soapstone.storage.legacy_files import LegacyFiles
@@ -90,6 +91,7 @@ class _Agent:
             options.io_timeout_seconds,
             self._report_loss,
             may_be_foreign=self._cluster_file.is_stored,
+            stream_count=count_max_streams(get_core_count(options)),
         )
         self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
         self._legacy_files = LegacyFiles(self._store)
@@ -170,7 +172,6 @@ class _Agent:
             channel.local_host,
             host.name,
         )
-        store.disk.release_buffers()  # The profile's buffer is a third of an idle node's memory.
         while True:
             current = self._build_worker_settings(channel.local_host)
             # A controller on this machine may be reached over loopback, unlike the other nodes.

@@ -15,7 +15,14 @@ from soapstone.node.memory import read_total_bytes
 from soapstone.node.options import NodeOptions
 from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.spec.cluster import Node
-from soapstone.storage.disk import BLOCK_BYTES, Disk, open_direct, write_all
+from soapstone.storage.disk import (
+    BLOCK_BYTES,
+    BUFFER_BYTES,
+    Disk,
+    allocate_buffer,
+    open_direct,
+    write_all,
+)
 from soapstone.storage.errors import DiskError
 from soapstone.storage.store import ChunkStore
 
@@ -38,7 +45,8 @@ def get_core_count(options: NodeOptions) -> int:
 def measure_disk_write(disk: Disk) -> float:
     """Return the MB/s of the fastest of a few direct writes of a buffer, each with its fsync."""
     path = disk.directory / "profile"
-    with suppress(DiskError), disk.track_write(), disk.borrow_buffer() as buffer:
+    buffer = allocate_buffer(BUFFER_BYTES)
+    with suppress(DiskError), disk.track_write():
         buffer[:] = random.randbytes(BLOCK_BYTES) * (len(buffer) // BLOCK_BYTES)
         descriptor = open_direct(path, os.O_WRONLY | os.O_CREAT)
         try:

@@ -7,7 +7,9 @@ from functools import partial
 
 from soapstone.protocol.messages import ChunksLost, Holding
 from soapstone.protocol.ranges import build_ranges
+from soapstone.spec.store_buffers import READ_BUFFER_COUNT
 from soapstone.storage import segment
+from soapstone.storage.buffers import BufferPool
 from soapstone.storage.catalog import Catalog, StoredChunk
 from soapstone.storage.chain import PieceStream, verify_links
 from soapstone.storage.disk import Disk
@@ -36,6 +38,9 @@ class ChunkReader:
         self._disk = disk
         self._directory = directory
         self._on_loss = on_loss
+        # A small buffer reads more slowly, so users' reads never take the nodes' large ones.
+        self._node_buffers = BufferPool(READ_BUFFER_COUNT)
+        self._user_buffers = BufferPool(READ_BUFFER_COUNT)
         self._unreadable_chunks: set[StoredChunk] = set()
         self._unopened_segments: list[tuple[JobFiles, SegmentId]] = []
         for job in catalog.jobs.values():
@@ -47,6 +52,11 @@ class ChunkReader:
         for segment_id, number in job.suspect_chunks:
             entry = job.entries[segment_id][number]
             self.verify_chunk(StoredChunk(job.directory.name, segment_id, entry))
+
+    def release_buffers(self) -> None:
+        """Return the memory of the buffers that are not in use to the operating system."""
+        self._node_buffers.release_buffers()
+        self._user_buffers.release_buffers()
 
     def read_chunk(
         self, chunk: StoredChunk, use_piece: Callable[[memoryview], None], is_for_user: bool = False
@@ -60,9 +70,10 @@ class ChunkReader:
                 use_piece(piece)
                 yield piece
 
+        buffers = self._user_buffers if is_for_user else self._node_buffers
         try:
             with (
-                self._disk.borrow_read_buffer(is_for_user) as buffer,
+                buffers.borrow_buffer() as buffer,
                 closing(
                     segment.read_file_range(
                         self._disk, path, entry.offset, entry.byte_count, buffer

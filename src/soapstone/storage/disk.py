@@ -15,12 +15,11 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from soapstone.atomic_files import write_atomically
+from soapstone.spec.store_buffers import LARGE_BUFFER_BYTES
 from soapstone.storage.errors import DiskError
 
 BLOCK_BYTES = 4096
-BUFFER_BYTES = 4 << 20
-SMALL_BUFFER_BYTES = 256 << 10
-MAX_READ_BUFFER_COUNT = 4
+BUFFER_BYTES = LARGE_BUFFER_BYTES
 # A segment that did not fit withholds the disk from all jobs, so what it requires is bounded.
 MAX_REQUIRED_FRACTION = 0.5
 REQUIRED_SPACE_SECONDS = 600.0
@@ -102,9 +101,6 @@ class Disk:
         self._error: str | None = None
         self._required_bytes, self._required_until = 0, 0.0
         self._start_times: dict[object, float] = {}
-        self._free_buffers: list[memoryview] = []
-        self._node_read_slots = threading.Semaphore(MAX_READ_BUFFER_COUNT)
-        self._user_read_slots = threading.Semaphore(MAX_READ_BUFFER_COUNT)
 
     def get_error(self) -> str | None:
         """Return why the disk is full, failing or stuck, or None. This never blocks."""
@@ -182,35 +178,3 @@ class Disk:
         self._temporary_directory.mkdir(exist_ok=True)
         with tempfile.TemporaryDirectory(dir=self._temporary_directory) as name:
             yield Path(name)
-
-    @contextmanager
-    def borrow_buffer(self) -> Iterator[memoryview]:
-        """Lend `BUFFER_BYTES` of page-aligned memory. Callers limit their own concurrency."""
-        try:
-            buffer = self._free_buffers.pop()
-        except IndexError:
-            buffer = allocate_buffer(BUFFER_BYTES)
-        try:
-            yield buffer
-        finally:
-            self._free_buffers.append(buffer)
-
-    @contextmanager
-    def borrow_read_buffer(self, is_for_user: bool) -> Iterator[memoryview]:
-        """Lend a buffer without waiting: a reader that has stopped receiving may hold any other.
-
-        A small buffer reads more slowly, so users' reads never take the nodes' large ones.
-        """
-        slots = self._user_read_slots if is_for_user else self._node_read_slots
-        if not slots.acquire(blocking=False):
-            yield allocate_buffer(SMALL_BUFFER_BYTES)
-            return
-        try:
-            with self.borrow_buffer() as buffer:
-                yield buffer
-        finally:
-            slots.release()
-
-    def release_buffers(self) -> None:
-        """Return the memory of the buffers that are not borrowed to the operating system."""
-        self._free_buffers.clear()

@@ -162,6 +162,11 @@ class SegmentWriter:
             self._descriptor = open_direct(self._partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
 
     @property
+    def buffer_bytes(self) -> int:
+        """The size of the buffer."""
+        return len(self._buffer)
+
+    @property
     def offset(self) -> int:
         """The position in the file of the next byte."""
         return self._flushed_bytes + self.buffered_bytes

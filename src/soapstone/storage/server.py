@@ -20,6 +20,7 @@ from soapstone.protocol.credentials import (
     derive_credential,
 )
 from soapstone.spec.commit_streams import MAX_STREAM_COUNT
+from soapstone.spec.store_buffers import CIPHERTEXT_BYTES, LARGE_BUFFER_BYTES
 from soapstone.storage import messages
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
@@ -196,10 +197,10 @@ class StoreServer:
 
     def _receive_segment(self, connection: Connection, request: messages.WriteSegment) -> None:
         job_id, key = request.job_id, request.key
-        if connection.ciphertext_buffer is None:
-            connection.ciphertext_buffer = allocate_buffer(PIECE_BYTES)
         before_write = DeletionBarrier(self._store, job_id, key).wait_for_space
         with self._store.write_segment(job_id, key.generation, key, before_write) as writer:
+            if writer.buffer_bytes == LARGE_BUFFER_BYTES:
+                connection.ciphertext_buffer = allocate_buffer(CIPHERTEXT_BYTES)
             total_bytes = sum(link.byte_count for link in request.links)
             stream = PieceStream(writer.append_bytes(total_bytes, connection.receive_into))
             entries, offset = [], 0
@@ -207,6 +208,7 @@ class StoreServer:
                 checksum = compute_checksum(number, key.step, update, stream.take_bytes(byte_count))
                 entries.append(ChunkEntry(number, offset, (Link(byte_count, checksum, update),)))
                 offset += byte_count
+            connection.ciphertext_buffer = None
             checksum = sum_digests(entry.links[0].checksum for entry in entries)
             if connection.receive(messages.SegmentEnd).checksum != checksum:
                 raise StoreError(f"the chunks of step {key.step} do not match their checksum")

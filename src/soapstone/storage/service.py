@@ -277,7 +277,7 @@ class StoreService:
                 self._verify_chunks()
             with log_errors("replay"):
                 resting_chains.replay_chains(self._is_closed)
-            self.store.disk.release_buffers()  # Else the rare peak of concurrent use would stay.
+            self.store.release_buffers()  # Else the rare peak of concurrent use would stay.
             if self._is_closed.wait(self._scrub_interval_seconds):
                 return
 

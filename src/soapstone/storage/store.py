@@ -23,7 +23,9 @@ from soapstone.protocol.messages import (
     Retain,
 )
 from soapstone.protocol.ranges import subtract_ranges
+from soapstone.spec.store_buffers import count_write_buffers
 from soapstone.storage import segment
+from soapstone.storage.buffers import BufferPool
 from soapstone.storage.catalog import Catalog, StoredChunk
 from soapstone.storage.chunk_reader import ChunkReader
 from soapstone.storage.deletions import Deletions
@@ -51,6 +53,7 @@ class ChunkStore(Catalog):
     The `apply_` methods and `delete_job` must not overlap each other. All other methods
     may be called from any thread. Files that are not deleted within a method's `timeout_seconds`
     are left to `deletions`. `set_aside_paths` has some of the files of other histories.
+    `stream_count` is the most commit streams of the node's worker.
     """
 
     def __init__(
@@ -60,6 +63,7 @@ class ChunkStore(Catalog):
         timeout_seconds: float,
         on_loss: Callable[[ChunksLost], None],
         may_be_foreign: bool = False,
+        stream_count: int = 1,
     ) -> None:
         super().__init__(directory / JOBS_DIRECTORY_NAME)
         with ExitStack() as stack:
@@ -80,6 +84,7 @@ class ChunkStore(Catalog):
                 self.directory.submit_change(job, job.delete_partial_files)
         self.directory.submit_change(self.disk, self.disk.delete_abandoned_files)
         self.reader = ChunkReader(self, self.disk, self.directory, on_loss)
+        self._write_buffers = BufferPool(count_write_buffers(stream_count))
         self.deletions = Deletions(self.disk)
         self.set_aside_paths: tuple[str, ...] = ()
 
@@ -91,6 +96,11 @@ class ChunkStore(Catalog):
     def close(self) -> None:
         """Unlock the directory."""
         self.directory.close()
+
+    def release_buffers(self) -> None:
+        """Return the memory of the buffers that are not in use to the operating system."""
+        self._write_buffers.release_buffers()
+        self.reader.release_buffers()
 
     def check_health(self) -> None:
         """Restore a deleted directory, and check the disk. Call this periodically."""
@@ -209,7 +219,7 @@ class ChunkStore(Catalog):
         if is_deleted:
             self._write_record(job, None)
         segment_id = SegmentId(key, next(job.sequences))
-        with self.disk.borrow_buffer() as buffer:
+        with self._write_buffers.borrow_buffer() as buffer:
             writer = SegmentWriter(self.disk, job.get_path(segment_id), buffer, before_write)
             is_acknowledged = False
             try:
