@@ -26,3 +26,14 @@ Each takes turns from the large job, and none was kept. No rule for charging can
 of the time, a has 4 + 4t nodes and b has 4 - 4t. Equal shares need idle nodes, or turns for b's later job at the cost of b's earlier one.
 
 **Test.** `test_users_with_the_same_jobs_get_equal_shares_despite_backfill` in `tests/known_issues/test_queue.py`, expected to fail.
+
+## Why it stays
+
+Take the second workload, and let t and u be the fractions of time in which a's and b's jobs of 8 nodes run. Four rules of the queue then contradict each other:
+
+1. b's earlier job comes before b's later one, and both do not fit, so u = 0.
+2. No node is idle that a waiting job fits, so both jobs of 4 nodes run for the rest of the time. a has 4 + 4t nodes, and b has 4 - 4t.
+3. A user's first job does not starve, so t > 0.
+4. Shares are equal, so t = 0.
+
+Giving up 2 takes nodes from a and gives b none. Giving up 1 or 3 is worse than an unequal share, so 4 yields, and docs/queue.md says so.

@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.queue.claims import Demand, compute_quantum
-from soapstone.controller.queue.scheduler import UNSUITABLE_NODES_REASON, Scheduler
+from soapstone.controller.queue.scheduler import Scheduler
+from soapstone.controller.queue.wait_reasons import RESERVED_REASON
 from soapstone.protocol.registry import Registry, Reservation
 from soapstone.protocol.usage import Usage
 from soapstone.spec.job import Resources
@@ -399,7 +400,8 @@ def test_a_reservation_does_not_reduce_the_turns_of_a_job_that_needs_all_nodes(n
         add_large_model(model, "b")
         wide = add_job(model, "a", node_count, node_count)
         fractions.append(measure_running_fraction(model, wide))
-    assert 0.55 > fractions[1] > fractions[0] - 0.02 > 0.28
+    assert fractions == pytest.approx([0.5, 0.5], abs=0.05)
+    assert fractions[1] > fractions[0] - 0.02
 
 
 def test_a_job_beyond_its_node_quota_delays_no_priority_of_another_user():
@@ -459,7 +461,7 @@ def test_a_large_model_waits_only_while_a_shared_reservation_needs_its_node():
     reserved = add_large_model(model, "b")
     run_model(model, 2000)
     assert large.start_count == 0 < 2 < min(wide.start_count, reserved.start_count)
-    assert model.grants[large.job_id].reason == UNSUITABLE_NODES_REASON
+    assert model.grants[large.job_id].reason == RESERVED_REASON
     run_model(model, 1000)
     assert large.start_count > 2
 
@@ -498,3 +500,12 @@ def test_turns_of_a_large_model_that_exceeds_a_shared_reservation_cause_others_n
     add_jobs_beside_small_node(model)
     run_model(model, 3000)
     assert model.scheduler.usages["b"].excess == pytest.approx(0, abs=5)
+
+
+def test_a_reservation_counts_for_a_job_that_needs_one_node_more():
+    model = build_model(4, reservations=build_reservations(a=2))
+    add_job(model, "a", 3, 3)
+    run_model(model, 10)
+    for _ in range(4):
+        add_job(model, "b", 1, 1)
+    assert run_model(model, 200)["a"] == pytest.approx(3, abs=0.05)

@@ -2,7 +2,7 @@
 
 import heapq
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import groupby
 from math import inf
@@ -46,6 +46,17 @@ class Guarantee(msgspec.Struct, frozen=True):
         covered_count = reserved_nodes.count_covered_nodes(counts | self.user_counts)
         return covered_count - reserved_nodes.count_covered_nodes(counts)
 
+    def count_attainable_nodes(
+        self, user: str, rules: Rules, preceding_users: Iterable[str] = ()
+    ) -> int:
+        """Return the nodes that reservations leave `user`, who takes none of `preceding_users`."""
+        if not self.user_counts:
+            return rules.node_count
+        preceding = {other: self.user_counts[other] for other in preceding_users}
+        served = Counter(preceding | {user: rules.node_count})
+        owed_count = self.count_owed_nodes(served, rules.reserved_nodes)
+        return rules.node_count - sum(preceding.values()) - owed_count
+
     def select_withheld_nodes(self, user: str, reserved_nodes: ReservedNodes) -> frozenset[str]:
         """Return the nodes that only jobs in reservations without `user` require."""
         items = self.requiring_users.items()
@@ -88,12 +99,17 @@ class Division:
         for job_ids in filter(None, rules.urgent_job_ids):
             self._fill(partial(self._iterate_urgent, job_ids))
         self._fill(self._iterate_leased)
+        self._retained_counts = self.counts.copy()
         self._fill_fairly()
         if self._guaranteed_counts:  # Lend what is guaranteed to jobs that have been passed over.
             self._guarantee = Guarantee(Counter(), {})
             self._fill_fairly()
         if not self._is_reserved:
             self._fill(self._iterate_surplus)
+
+    def count_retained_nodes(self, job_id: str) -> int:
+        """Return the nodes that `job_id` has by urgency or by a lease, not by fair share."""
+        return min(self._retained_counts[job_id], self.counts[job_id])
 
     def _count_unreserved_nodes(self, user: str) -> int:
         """Return the nodes of `user` beyond the guarantee, or minus those that it still lacks."""

@@ -18,14 +18,12 @@ from soapstone.controller.queue.claims import (
 from soapstone.controller.queue.contention import Contention
 from soapstone.controller.queue.division import Division, Rules, compute_guarantee
 from soapstone.controller.queue.reserved_nodes import ReservedNodes
+from soapstone.controller.queue.wait_reasons import explain_waits
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.usage import Usage, charge_usage
 
 # A light user has at most this fraction of the mean usage of the users with jobs.
 LIGHT_USAGE_FRACTION = 0.5
-UNSUITABLE_NODES_REASON = (
-    "other jobs are using the nodes that it needs; the rest are too small, or it avoids them"
-)
 
 
 class Scheduler:
@@ -59,7 +57,8 @@ class Scheduler:
         groups = group_claims(claims)
         rules = self._build_rules(candidates, groups, len(names), registry)
         guarantee = compute_guarantee(groups, rules)
-        self._record_contention(Contention(groups, rules, guarantee))
+        contention = Contention(groups, rules, guarantee)
+        self._record_contention(contention)
         max_counts: dict[str, int] = {}
         while True:
             division = Division(groups, rules, guarantee)
@@ -72,7 +71,7 @@ class Scheduler:
             groups = group_claims(_limit_claims(claims, max_counts))
         self.leases = _record_leases(claims, division)
         grants = build_grants(candidates, selected, rules.user_limits)
-        return _explain_waits(demands, grants, division, max_counts, registry)
+        return explain_waits(demands, grants, division, contention, max_counts)
 
     def shift_clock(self, seconds: float) -> None:
         """Move `charged_at` by `seconds`, by which the system clock has been changed."""
@@ -175,48 +174,3 @@ def _find_light_jobs(
     small = [d for d in small if d.resources.priority == groups[d.user][0].priority]
     small.sort(key=lambda demand: not demand.is_running)
     return set({demand.user: demand.job_id for demand in reversed(small)}.values())
-
-
-def _explain_waits(
-    demands: Sequence[Demand],
-    grants: dict[str, Grant],
-    division: Division,
-    max_counts: Mapping[str, int],
-    registry: Registry,
-) -> dict[str, Grant]:
-    """Return `grants`, and an empty one with its reason for every other job of `demands`."""
-    max_priorities: dict[str, int] = {}
-    for user, claims in division.groups.items():
-        max_priorities[user] = next((c.priority for c in claims if c.job_id in grants), 0)
-    empty_grants: dict[tuple[str, int, bool], Grant] = {}
-    for demand in demands:
-        if demand.job_id in grants:
-            continue
-        is_taken = not demand.required_nodes.isdisjoint(division.required_holders)
-        if is_taken or demand.job_id in max_counts:
-            grants[demand.job_id] = Grant(reason=UNSUITABLE_NODES_REASON)
-            continue
-        is_outranked = demand.resources.priority < max_priorities.get(demand.user, 0)
-        key = (demand.user, demand.min_nodes, is_outranked)
-        if key not in empty_grants:
-            quota = registry.get_limits(demand.user).node_quota
-            empty_grants[key] = Grant(reason=_explain_wait(demand, is_outranked, division, quota))
-        grants[demand.job_id] = empty_grants[key]
-    return {demand.job_id: grants[demand.job_id] for demand in demands}
-
-
-def _explain_wait(demand: Demand, is_outranked: bool, division: Division, quota: int | None) -> str:
-    user = demand.user
-    counts = division.user_counts
-    reserved_nodes = division.rules.reserved_nodes
-    blocking_jobs = "higher-priority jobs" if is_outranked and counts[user] else "earlier jobs"
-    if quota is not None and counts[user] + demand.min_nodes > quota:
-        return f"it would exceed the node quota of user {user}, which is {quota}"
-    if counts[user] == counts.total():
-        return f"{blocking_jobs} are using the nodes"
-    if counts[user]:
-        return f"{blocking_jobs} of user {user} are using that user's fair share"
-    is_reserved = reserved_nodes.count_covered_nodes(counts) == counts.total()
-    if is_reserved and not reserved_nodes.is_member(user):
-        return "the nodes are reserved for other users"
-    return "other users' jobs have their turn under fair share"
