@@ -37,6 +37,23 @@ The simulator found two mistakes. A job that was starting took its stored plan's
 running, so a node's joined worker now decides who holds it. And the first step's time was measured from the adoption, which can be 0 s, and the planner divides by it.
 It is now the workers' own figure.
 
+## Workers that cannot be adopted
+
+A host with the active controller and a worker took every other worker's step with it. An adoption needs all workers, and its failure killed the rest.
+So did a failover during a recovery, because an agent kept only a training worker beyond its session.
+
+| Option | Result |
+|---|---|
+| Adopt the run without the missing node, and then report its loss | It covers one order of the faults. A run needs every worker's holders, and a recovering job has no run. |
+| Wait for all nodes, and then decide once | A late node would still be killed, and an early report of a lost peer would wait 5 s for nothing. |
+| Keep each worker when its node joins (chosen) | One rule for training, loading and waiting workers, in any order. |
+
+An agent now keeps every worker that has not failed by itself, and repeats such a failure after its `Join`. `KeptWorkers` takes those of the record's generation
+until the next run starts. A failed check of that generation raises the generation again, whose fences kill them all, as after any corruption.
+
+The message that keeps a worker is a lease of 30 s, which the job renews while it is starting. A longer fixed time would only have moved the limit,
+and no limit would leave memory with a job that has paused.
+
 ## SIGTERM
 
 [Later rules](handovers.md) replace the exits without copies and without a controller that this section describes.

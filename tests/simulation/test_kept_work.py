@@ -3,7 +3,9 @@
 import pytest
 
 from soapstone.controller.job.faults import REPORTED_FAULT_COUNT
+from soapstone.protocol.messages import STANDBY_SECONDS
 from soapstone.runtime import kept_work
+from soapstone.spec.job import Resources
 from tests.support.simulation import training
 from tests.support.simulation.agent import Worker
 from tests.support.simulation.events import ViolationError
@@ -49,6 +51,69 @@ def test_the_other_workers_survive_the_loss_of_one(fault, kept_names):
     run_until_next_generation(world, job_id)
     assert set(kept_names) == {"node0", "node1", "node3"}
     finish_job(world, job_id)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize("moment", ["with the node", "unrecorded", "planning", "loading"])
+def test_the_other_workers_survive_a_failover_with_the_loss_of_one(moment, is_silent, kept_names):
+    for seed in range(4):
+        world = World(seed)
+        job_id = start_job(world)
+        machine = world.coordinator.jobs[job_id]
+        world.plan_seconds = 2.0 * (moment == "planning")
+        world.agents["node2"].kill(is_silent)
+        has_reached = {
+            "with the node": lambda: True,
+            "unrecorded": lambda machine=machine: machine.run is None,
+            "planning": lambda machine=machine: machine.writer.confirmed.state == "starting",
+            "loading": lambda: len(kept_names) == 3,
+        }
+        world.run_until(has_reached[moment], interval_seconds=0.001)
+        world.controllers[-1].kill(is_silent)
+        kept_names.clear()
+        world.run_until(lambda world=world: world.find_current_controller())
+        run_until_next_generation(world, job_id)
+        assert set(kept_names) == {"node0", "node1", "node3"}
+        kept_names.clear()
+        finish_job(world, job_id)
+        world.close()
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_no_work_is_kept_after_a_check_that_failed_during_a_failover(is_late, kept_names):
+    world = World(seed=1, node_count=5)
+    job_id = start_job(world)
+    world.plan_seconds = 3.0
+    world.controllers[-1].kill()
+    world.agents["node2"].kill()
+    world.queue.run_for(1.0)
+    agent = world.agents["node0"]
+    agent.worker.fail("corruption")
+    if is_late:
+        agent.join_controller = lambda: None
+        world.run_until(lambda: world.agents["node1"].standby)
+        del agent.join_controller
+    world.run_until(world.find_current_controller)
+    run_until_next_generation(world, job_id)
+    assert not kept_names
+
+
+def test_workers_are_kept_for_as_long_as_the_job_is_planned(kept_names):
+    world = World(seed=1)
+    job_id = start_job(world)
+    world.plan_seconds = 1.5 * STANDBY_SECONDS
+    world.agents["node2"].kill()
+    run_until_next_generation(world, job_id)
+    assert set(kept_names) == {"node0", "node1", "node3"}
+
+
+def test_the_workers_of_a_job_that_cannot_start_are_not_kept_for_ever():
+    world = World(seed=1)
+    job_id = start_job(world, resources=Resources(min_nodes=4))
+    world.agents["node2"].kill()
+    world.wait_for_status(job_id, "paused")
+    world.queue.run_for(STANDBY_SECONDS + 2)
+    assert not any(agent.standby for agent in world.agents.values())
 
 
 @pytest.mark.parametrize("kind", ["corruption", "miscomputation", "internal", "memory"])

@@ -27,9 +27,6 @@ from soapstone.transport.frames import ChecksumError
 
 logger = logging.getLogger(__name__)
 
-STANDBY_SECONDS = 30.0
-"""A standby worker that has not been started by then is killed: its job has probably paused."""
-
 _FromWorker = messages.FromWorker | ProgressReport
 _Report = Callable[[messages.FromWorker | messages.ReadSpecification], None]
 
@@ -49,6 +46,8 @@ class _Worker:
         self.complete_start: messages.StartWorker | None = None  # It has the whole job.
         self.process_id: int | None = None
         self.channel: Channel | None = None
+        self.history: WorkerHistory | None = None
+        self.expiry: asyncio.TimerHandle | None = None
 
     def assign_start(
         self,
@@ -67,6 +66,14 @@ class _Worker:
         if self.complete_start is not None and self.channel is not None:
             self.channel.send(self.complete_start)
 
+    def record_message(self, message: messages.ToWorker | messages.FromWorker) -> None:
+        if self.history is not None:
+            self.history.record_message(message, time.monotonic())
+
+    def cancel_expiry(self) -> None:
+        if self.expiry is not None:
+            self.expiry.cancel()
+
     def kill_process(self) -> None:
         if self.process_id is not None:
             with suppress(ProcessLookupError):  # It is reaped early only if the zygote has ended.
@@ -84,6 +91,7 @@ class Supervisor:
         self._meter = meter
         self._task_group = task_group
         self._worker: _Worker | None = None
+        self._last_history: WorkerHistory | None = None  # It outlasts its worker.
         self._zygote_lock = asyncio.Lock()
         self._download = SpecificationDownload()
 
@@ -114,6 +122,7 @@ class Supervisor:
         if worker.start is None:
             self._meter.reset_peak()  # Heartbeats name the new worker before it is forked.
             worker.assign_start(start, settings, report)
+            self._last_history = worker.history
             worker.complete_start = self._download.complete_start(start, report)
             worker.send_start()
 
@@ -131,34 +140,49 @@ class Supervisor:
             worker.send_start()
 
     def start_standby(self, stop: messages.StopWorker, settings: WorkerSettings) -> None:
-        """Keep the worker of `stop` for the next generation, or start one with as much memory."""
+        """Keep the worker of `stop` for the next generation, or start one with as much memory.
+
+        A repetition renews the standby. Without one, its job has probably paused.
+        """
         worker = self._get_worker(stop)
         if worker is None:
             self.stop_job_worker(stop.job_id, stop.generation)
-            return
-        if stop.keeps_process:
+            next_stop = msgspec.structs.replace(stop, generation=stop.generation + 1)
+            if (worker := self._get_worker(next_stop)) is None:
+                return
+        elif stop.keeps_process:
             worker.start = worker.complete_start = None
             worker.generation += 1
         else:
             settings = msgspec.structs.replace(settings, reserved_bytes=worker.arena_bytes)
             worker = self._replace_worker(stop.job_id, stop.generation + 1, settings)
-        loop = asyncio.get_running_loop()
-        loop.call_later(STANDBY_SECONDS, self._expire_standby, worker, worker.generation)
+        worker.cancel_expiry()
+        worker.expiry = asyncio.get_running_loop().call_later(
+            messages.STANDBY_SECONDS, self._expire_standby, worker, worker.generation
+        )
 
     def keep_running_worker(self) -> messages.RunningWorker | None:
-        """Describe the current worker if a controller can adopt it, and otherwise kill it."""
-        worker = self._worker
-        running = worker.history.describe_worker() if worker and worker.start else None
+        """Describe the current worker if it may have work to keep, and otherwise kill it.
+
+        It then waits for the next controller's decision, however long that takes.
+        """
+        running = None
+        if (worker := self._worker) is not None and worker.history is not None:
+            worker.cancel_expiry()
+            running = worker.history.describe_worker(time.monotonic(), worker.generation)
         if running is None:
             self.stop_worker()
         return running
 
     def redirect_reports(self, report: _Report) -> None:
-        """Pass the last stored step of the running worker, and its further reports, to `report`."""
+        """Pass the worker's last stored step or failure, and its further reports, to `report`."""
+        history = self._last_history
         if (worker := self._worker) is not None:
             worker.report = report
-            if worker.history.last_report is not None:
-                report(worker.history.last_report)
+            if worker.start and history and history.last_report:
+                report(history.last_report)
+        if history and history.own_failure:
+            report(history.own_failure)
 
     def stop_worker(self) -> None:
         """Kill the current worker, if any. It reports nothing more."""
@@ -177,7 +201,7 @@ class Supervisor:
     def forward_message(self, message: messages.ToWorker) -> None:
         """Pass `message` to the worker of its job and generation, or drop it."""
         if (worker := self._get_worker(message)) and worker.start and worker.channel:
-            worker.history.record_message(message, time.monotonic())
+            worker.record_message(message)
             worker.channel.send(message)
 
     def get_progress(self) -> messages.WorkerProgress | None:
@@ -218,11 +242,11 @@ class Supervisor:
         logger.warning("job %s, generation %d: %s", worker.job_id, worker.generation, reason)
         self.stop_worker()
         if worker.start is not None:
-            worker.report(
-                messages.WorkerFailed(
-                    job_id=worker.job_id, generation=worker.generation, kind=kind, reason=reason
-                )
+            failure = messages.WorkerFailed(
+                job_id=worker.job_id, generation=worker.generation, kind=kind, reason=reason
             )
+            worker.record_message(failure)
+            worker.report(failure)
 
     async def _run_worker(self, worker: _Worker, settings: WorkerSettings) -> None:
         assert self._zygote is not None
@@ -274,5 +298,5 @@ class Supervisor:
                 worker.arena_bytes = message.arena_bytes
             elif worker is self._worker:
                 if message.generation == worker.generation:
-                    worker.history.record_message(message, time.monotonic())
+                    worker.record_message(message)
                 worker.report(message)

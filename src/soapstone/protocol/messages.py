@@ -56,6 +56,7 @@ from soapstone.spec.plan import Task
 from soapstone.spec.waits import WaitReason
 
 CHANNEL_LABEL = "controller"
+STANDBY_SECONDS = 30.0
 DEFAULT_GRACE_SECONDS = 600.0  # The longest wait of an agent for `MayLeave`.
 
 
@@ -71,8 +72,10 @@ class JobMessage(Message, frozen=True, kw_only=True):
 
 
 class RunningWorker(msgspec.Struct, frozen=True, kw_only=True):
-    """A worker that has got `RunSteps`, `load_seconds` after its `StartWorker`, and has not failed.
+    """A worker that has not failed by itself. A standby has the `generation` that it is kept for.
 
+    One that `is_training` has got `RunSteps`, `load_seconds` after its `StartWorker`, and has lost
+    no peer or store. It began its step `step_seconds` ago.
     `committed_step` is the last one that it may build on. It reads files only within `data_roots`.
     """
 
@@ -85,6 +88,9 @@ class RunningWorker(msgspec.Struct, frozen=True, kw_only=True):
     committed_step: int
     load_seconds: float
     data_roots: tuple[str, ...]
+    is_training: bool = True
+    is_standby: bool = False
+    step_seconds: float = 0.0
 
 
 class Join(Message, frozen=True, kw_only=True):
@@ -680,6 +686,7 @@ class StopWorker(JobMessage, frozen=True, kw_only=True):
 
     If the job `is_restarting`, the node prepares a process for the next generation. If it also
     `keeps_process`, that is the present one, which computes on until the job's next `StartWorker`.
+    The node kills either after `STANDBY_SECONDS`, unless the message is repeated.
     """
 
     is_restarting: bool = False
@@ -702,6 +709,8 @@ FailureKind = Literal[
     "crash",  # the process ended without a report, and not because the agent killed it
     "internal",  # any other exception
 ]
+# The failures of other nodes, after which the worker can compute again.
+REMOTE_FAILURE_KINDS = ("peer", "store", "load")
 
 
 class WorkerFailed(JobMessage, frozen=True, kw_only=True):

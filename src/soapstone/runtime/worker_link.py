@@ -21,9 +21,6 @@ logger = logging.getLogger(__name__)
 
 _T = TypeVar("_T")
 
-_REMOTE_KINDS = ("peer", "store", "load")
-"""The failures that say nothing against this process, which can therefore run again."""
-
 
 @contextmanager
 def exit_on_disconnection() -> Iterator[None]:
@@ -117,7 +114,7 @@ class GenerationLink:
         `mesh_peer` is the node whose connection failed, if any.
         """
         kind = classify_failure(error)
-        is_own = kind not in _REMOTE_KINDS
+        is_own = kind not in messages.REMOTE_FAILURE_KINDS
         if self._has_own_failure or (self._has_failed and not is_own):
             return
         self._has_failed = True

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from soapstone.node.handover import CONTROLLER_TIMEOUT_SECONDS
 from soapstone.node.specification_download import SpecificationDownload
-from soapstone.node.supervisor import STANDBY_SECONDS
 from soapstone.node.worker_history import WorkerHistory
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
@@ -39,7 +38,8 @@ class Agent(Process):
         self.store = Store(world, self, disk)
         self.witness = WitnessService(self)
         self.session = self.worker = None
-        self.standby = None
+        self.standby = self._last_history = None
+        self._standby_generation = self._standby_expires_at = None
         self.is_leaving = self.has_handed_over = self._has_joined = False
         self.fence_seconds = self.discard_seconds = 0.0
         self._busy_until = defaultdict(float)
@@ -84,8 +84,28 @@ class Agent(Process):
 
     def _stop_standby(self, job_id, max_generation):
         standby = self.standby
-        if standby and standby.job_id == job_id and standby.generation < max_generation:
+        if standby and standby.job_id == job_id and self._standby_generation <= max_generation:
             self._kill_standby(standby)
+
+    def _is_kept_for(self, job_id, generation):
+        standby = self.standby
+        return standby and (standby.job_id, self._standby_generation) == (job_id, generation)
+
+    def _keep_worker(self, stop):
+        worker = self.worker
+        if worker and (worker.job_id, worker.generation) == (stop.job_id, stop.generation):
+            self.standby, self.worker = worker, None
+        elif not any(self._is_kept_for(stop.job_id, stop.generation + n) for n in (0, 1)):
+            self._stop_worker(stop)
+            return
+        self._standby_generation = stop.generation + 1
+        self._standby_expires_at = self.queue.now + messages.STANDBY_SECONDS
+
+    def _stop_worker(self, stop):
+        worker = self.worker
+        if worker and worker.job_id == stop.job_id and worker.generation <= stop.generation:
+            self.kill_worker()
+        self._stop_standby(stop.job_id, stop.generation)
 
     def _read_job(self, start):
         complete = self._download.complete_start(start, self.send)
@@ -94,13 +114,16 @@ class Agent(Process):
             self._start_worker(complete)
 
     def _start_worker(self, start):
-        kept = self.standby
+        kept = self.standby if self._is_kept_for(start.job_id, start.generation) else None
         self.kill_worker()
-        is_next = kept and (kept.job_id, kept.generation + 1) == (start.job_id, start.generation)
-        self.worker = Worker(self, start, kept if is_next else None)
+        self.worker = Worker(self, start, kept)
+        self._last_history = self.worker.history
 
     def _keep_running_worker(self):
-        running = self.worker and self.worker.history.describe_worker()
+        worker = self.worker or self.standby
+        generation = self.worker.generation if self.worker else self._standby_generation
+        running = worker and worker.history.describe_worker(self.queue.now, generation)
+        self._standby_expires_at = None
         if running is None:
             self.kill_worker()
         return running
@@ -162,14 +185,10 @@ class Agent(Process):
                 )
                 if is_awaited and self._download.add_piece(message):
                     self._read_job(start)
-            case messages.StopWorker(keeps_process=True) if (
-                is_same_job and worker.generation == message.generation
-            ):
-                self.standby = worker
-                self.worker = None
-                self.schedule(STANDBY_SECONDS, self._kill_standby, worker)
-            case messages.StopWorker() if is_same_job and worker.generation <= message.generation:
-                self.kill_worker()
+            case messages.StopWorker(keeps_process=True):
+                self._keep_worker(message)
+            case messages.StopWorker():
+                self._stop_worker(message)
             case messages.ConnectMesh() | messages.RunSteps() | messages.StepCommitted():
                 if is_same_job and worker.generation == message.generation:
                     worker.history.record_message(message, self.queue.now)
@@ -291,6 +310,8 @@ class Agent(Process):
     def _run_timer(self):
         timeouts = self.world.timeouts
         self.witness.connect_controllers()
+        if self._standby_expires_at is not None and self.queue.now > self._standby_expires_at:
+            self._kill_standby(self.standby)
         if self.queue.now - self._heard_at > (self._timeout_seconds or timeouts.silence_seconds):
             self.close_session()
         is_outage = self.queue.now - self._heard_at > CONTROLLER_TIMEOUT_SECONDS
@@ -315,6 +336,8 @@ class Agent(Process):
             self.send(self.build_join())
             if self.worker is not None and self.worker.history.last_report is not None:
                 self.send(self.worker.history.last_report)
+            if self._last_history is not None and self._last_history.own_failure is not None:
+                self.send(self._last_history.own_failure)
 
 
 class Worker(Process):
@@ -366,7 +389,7 @@ class Worker(Process):
         self._frozen_at, self.frozen_until = self.queue.now, self.queue.now + seconds
 
     def fail(self, kind, reason="simulated", peer=None):
-        if kind not in ("peer", "store", "load"):
+        if kind not in messages.REMOTE_FAILURE_KINDS:
             self._own_failure = kind
         self._report(messages.WorkerFailed, kind=kind, reason=reason, peer=peer)
 

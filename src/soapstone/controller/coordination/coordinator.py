@@ -171,7 +171,7 @@ class Coordinator:
                 self.queue.update_registry(drained_nodes=tuple(sorted(drained)))
         if join.miscomputation is not None:
             self._joined_reports[name] = join.miscomputation
-        stale_worker = None if self._is_adoptable(name, join.worker) else join.worker
+        stale_worker = None if self._may_inherit(join.worker) else join.worker
         if stale_worker is not None:
             join = replace(join, worker=None)
         self.membership.add_member(join)
@@ -192,6 +192,11 @@ class Coordinator:
                 job_id=stale_worker.job_id, generation=stale_worker.generation
             )
             self.environment.send([name], stop)
+        elif join.worker is not None:
+            job = self.jobs[join.worker.job_id]
+            with job.isolate_errors():
+                job.inherit_worker(name, join.worker)
+            job.writer.flush()
         self.archive.audit.add_member(self.membership.members[name])
         return join
 
@@ -353,11 +358,10 @@ class Coordinator:
             released = release_leaving_nodes(self.membership, self.table, self.archive, requests)
             self.environment.send(released, messages.MayLeave())
 
-    def _is_adoptable(self, name: str, worker: messages.RunningWorker | None) -> bool:
-        job = self.jobs.get(worker.job_id) if worker else None
-        if worker is None or job is None or job.adoption is None:
+    def _may_inherit(self, worker: messages.RunningWorker | None) -> bool:
+        if worker is None or (job := self.jobs.get(worker.job_id)) is None:
             return False
-        return worker.data_roots == self._data_roots and job.adoption.is_expected(name, worker)
+        return worker.data_roots == self._data_roots and job.may_inherit_worker(worker)
 
 
 def _is_progress(previous: JobRecord | None, record: JobRecord | None) -> bool:

@@ -4,6 +4,8 @@ The term, not the generation, keeps the predecessor from committing. The workers
 released steps, so they are at most one stored step ahead of the record. See journal/adoption.md.
 """
 
+from collections.abc import Set
+
 from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
@@ -17,11 +19,16 @@ from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.ranges import subtract_ranges
 
 
+def may_inherit_workers(context: JobContext) -> bool:
+    """Return whether the stored record of a job describes workers that may have trained."""
+    record = context.writer.desired
+    has_workers = record.state in ("starting", "running") and record.plan_id is not None
+    return has_workers and not (record.is_recomputing or record.is_held or context.is_sealed)
+
+
 def may_adopt_run(context: JobContext) -> bool:
     """Return whether the stored record of a job describes workers that were training."""
-    record = context.writer.desired
-    is_training = record.state == "running" and not (record.is_recomputing or record.is_held)
-    return is_training and record.plan_id is not None and not context.is_sealed
+    return context.writer.desired.state == "running" and may_inherit_workers(context)
 
 
 class Adoption:
@@ -45,6 +52,7 @@ class Adoption:
         record = self._context.writer.desired
         return (
             worker is not None
+            and worker.is_training
             and (worker.job_id, worker.generation) == (record.job_id, self._generation)
             and (worker.plan_hash, worker.node_index) == (self._plan_hash, self._indices.get(name))
             and worker.committed_step <= record.step  # Otherwise the metadata was rolled back.
@@ -125,9 +133,9 @@ class Adoption:
             survey.repeat_fences(names)
         return None
 
-    def stop_workers(self, is_restarting: bool) -> None:
-        """Kill the workers that have joined. The coordinator kills those that join later."""
+    def stop_workers(self, is_restarting: bool, kept_nodes: Set[str]) -> None:
+        """Kill the joined workers, except on `kept_nodes`. The coordinator stops later ones."""
         stop = messages.StopWorker(
             job_id=self._context.job_id, generation=self._generation, is_restarting=is_restarting
         )
-        self._context.environment.send(self.outline.nodes, stop)
+        self._context.environment.send([n for n in self.outline.nodes if n not in kept_nodes], stop)

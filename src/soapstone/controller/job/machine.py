@@ -1,16 +1,17 @@
 """The state machine of one job: its phases, and one step function for each."""
 
 import logging
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Collection, Iterator, Set
 from contextlib import contextmanager
 from typing import assert_never
 
 from soapstone.controller.backups.dispatch import Backups
-from soapstone.controller.job.adoption import Adoption, may_adopt_run
+from soapstone.controller.job.adoption import Adoption, may_adopt_run, may_inherit_workers
 from soapstone.controller.job.commit import Committer, find_end
 from soapstone.controller.job.execution import Execution
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
+from soapstone.controller.job.kept_workers import KeptWorkers
 from soapstone.controller.job.parent import ParentJob, StoredJob
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
@@ -134,6 +135,7 @@ class JobMachine:
         self._stored_step: StoredStep | None = None
         self._lost_copy: Fault | None = None  # Of the run's uncommitted step.
         self._logged_error: str | None = None
+        self._kept_workers = KeptWorkers(context, is_inherited=may_inherit_workers(context))
         if may_adopt_run(context):
             self._execution.phase = JobPhase.ADOPTING
         elif self.record.state == "running":
@@ -191,6 +193,7 @@ class JobMachine:
 
     def advance(self) -> None:
         """Apply timeouts, and start whatever can start."""
+        self._kept_workers.advance()
         if self.specifications.unread_segments and self._needs_file_list():
             self.specifications.load_file_list()
             return
@@ -226,10 +229,24 @@ class JobMachine:
                 self.run.send_piece(name, message)
             case messages.ChunksLost():
                 self._handle_loss(name, message)
+            case messages.WorkerFailed() if self._kept_workers.are_doubted_by(message):
+                self._discard_inherited_work()
             case _ if self.run is not None and isinstance(message, messages.FromWorker):
                 self._handle_worker_message(self.run, name, message)
             case _ if self.adoption is not None and isinstance(message, messages.FromWorker):
                 self.adoption.add_report(name, message)
+
+    def may_inherit_worker(self, worker: messages.RunningWorker) -> bool:
+        """Return whether the job has a use for a `worker` that has outlived its session."""
+        return self._kept_workers.may_inherit(worker)
+
+    def inherit_worker(self, name: str, worker: messages.RunningWorker) -> None:
+        """Adopt the `worker` of the new member `name`, or keep its work for the next generation."""
+        self._kept_workers.add_worker(name, worker)
+        if self.adoption is None:
+            self._keep_inherited_work([name])
+        elif not self.adoption.is_expected(name, worker):
+            self._abandon_previous_run()
 
     def handle_disconnect(self, name: str) -> None:
         """Recover if the job was using node `name`."""
@@ -277,11 +294,12 @@ class JobMachine:
         self._lost_copy = None
         self.plans.has_kept_workers = bool(kept_nodes)
         self._startup.kept_seconds = None
+        self._kept_workers = KeptWorkers(self.context, kept_nodes)
         if self.run is not None:
             self.run.stop(state == "starting", kept_nodes)
             self._execution.run = None
         elif self.adoption is not None:
-            self.adoption.stop_workers(is_restarting=state == "starting")
+            self.adoption.stop_workers(state == "starting", kept_nodes)
         self._begin_generation(floor)
         self.writer.update(state=state, reason=reason)
         self.policy.pause_reason = None
@@ -372,7 +390,24 @@ class JobMachine:
     def _abandon_previous_run(self) -> None:
         self.context.record_event("fault", "the controller changed")
         self._count_recovery("the controller changed")
-        self.restart("starting", self.record.reason)
+        kept_workers = self._kept_workers
+        self.restart("starting", self.record.reason, kept_nodes=kept_workers.names)
+        self._kept_workers = kept_workers  # Further nodes may join.
+        self._keep_inherited_work(kept_workers.names)
+
+    def _keep_inherited_work(self, names: Collection[str]) -> None:
+        if names and (plan := self.plans.current) is not None:
+            self._kept_workers.renew_workers(names)
+            self.plans.has_kept_workers = True
+            seconds = self.context.environment.get_time() - self._kept_workers.step_started_at
+            self._startup.inherit_work(min(seconds, plan.outline.step_seconds))
+
+    def _discard_inherited_work(self) -> None:
+        self._kept_workers = KeptWorkers(self.context)
+        if self.adoption is not None:
+            self._abandon_previous_run()
+        else:
+            self.restart(self.record.state, self.record.reason)
 
     def _step_phase(self) -> None:
         match self.phase:
@@ -401,6 +436,7 @@ class JobMachine:
             self._abandon_previous_run()
         elif (run := self.adoption.try_adopt()) is not None:
             self._execution.run = run
+            self._kept_workers = KeptWorkers(self.context)
             self._execution.phase = JobPhase.RUNNING
             self._startup.continue_run(run)
             for name, report in self.adoption.reports:
@@ -436,6 +472,7 @@ class JobMachine:
             self._record_blocked_state(outcome)
         elif outcome is not None:
             self._execution.run = outcome
+            self._kept_workers = KeptWorkers(self.context)
             self._execution.phase = JobPhase.LOADING
             suffix = f"; {self.policy.warning}" if self.policy.warning else ""
             self.show_state("starting", f"loading step {outcome.start_step}{suffix}")

@@ -81,6 +81,11 @@ class Startup:
         self.continue_run(run)
         return run
 
+    def inherit_work(self, seconds: float) -> None:
+        """Start the next run as after a fault, with workers that have spent `seconds` on a step."""
+        self.kept_seconds = seconds
+        self._is_urgent = True
+
     def continue_run(self, run: Run) -> None:
         """Remember `run`, which has been started or adopted, for the next one."""
         self._is_urgent = True
