@@ -11,7 +11,8 @@ with a new disk failed before it had joined, and the cluster continued with one 
 read of jobs or accounts until then either. A set keeps two hosts unless an operator has drained an absent member, or has accepted a loss.
 A log without a witness also yields to a node of any other log, so a clock that was set back no longer decides.
 
-**Cost.** `user add` and `submit` on a new cluster wait for its first node.
+**Cost.** `user add` and `submit` on a new cluster wait for its first node. So do reads through the API and `status --json`: an empty list would tell a program that
+acknowledged jobs are gone, and the controller cannot know better. The plain `status` says at once that the jobs are not known yet, and lists nothing.
 
 **What remains (K8).** If only new nodes connect, the state equals a new cluster's in every byte, and a new cluster must accept commands. When the old nodes
 then connect, two histories have acknowledged commands, and they cannot be merged. Before the first job, the old one wins and the new accounts are lost.

@@ -18,6 +18,7 @@ from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Ancestor
 from tests.support.commands import wait_until
 from tests.support.controllers import TOKEN
+from tests.support.local_clusters import UserSession
 from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster
 
 
@@ -177,6 +178,8 @@ def test_an_empty_store_answers_nothing_until_a_node_has_connected(cluster):
         status, response = cluster.controller.send_request(*request)
         assert (status, b"start the nodes" in response) == (503, True)
     assert cluster.client.list_nodes() == []
+    output = UserSession(cluster.controller.address, TOKEN).run("status")
+    assert output == "no node has joined yet, so the jobs are not known; start the nodes\n"
     cluster.connect_nodes(cluster.nodes)
     assert [item.job_id for item in cluster.client.list_jobs()] == [job_id]
 

@@ -8,6 +8,7 @@ from soapstone.protocol import messages
 from soapstone.spec.job import Resources
 from tests.support.simulation.actions import drop_messages, kill_nodes, restart_nodes
 from tests.support.simulation.jobs import start_job
+from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World
 
 
@@ -40,6 +41,17 @@ def test_totals_and_events_show_the_pause_of_a_blocked_log(blocked_cluster):
     assert world.controllers[-1].listing.build_summary().job_counts == {"paused": 1}
     events = world.coordinator.membership.events.pending
     assert [event.job_id for event in events if event.kind == "paused"] == [job_id]
+
+
+def test_a_waiting_job_names_the_blocked_log_and_not_the_paused_job():
+    world = World(seed=1, node_count=3)
+    start_job(world, last_step=1000, resources=Resources(min_nodes=3))
+    job_id = world.submit_job(build_job(resources=Resources(min_nodes=3)), "waiting")
+    world.queue.run_for(5)
+    kill_nodes(world, ["node0", "node1"])
+    world.queue.run_for(20)
+    status = world.get_status(job_id)
+    assert (status.state, status.reason) == ("queued", world.coordinator.membership.log_problem)
 
 
 def test_a_step_is_missing_only_after_every_store_has_answered():

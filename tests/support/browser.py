@@ -5,7 +5,9 @@ import os
 import shutil
 import subprocess
 
+import requests
 from playwright.sync_api import sync_playwright
+from prometheus_client.parser import text_string_to_metric_families
 
 from soapstone.transport.certificates import create_authority, extend_authority, issue_certificate
 
@@ -31,6 +33,16 @@ def issue_trusted_certificate(home_directory, own_name, name):
         "certificate_file": home_directory / "host.crt",
         "key_file": home_directory / "host.key",
     }
+
+
+def send_get(url, token):
+    return requests.get(url, headers={"Authorization": f"Bearer {token}"}, timeout=60)
+
+
+def read_metrics(address, token):
+    families = text_string_to_metric_families(send_get(f"{address}/metrics", token).text)
+    samples = [sample for family in families for sample in family.samples]
+    return {(sample.name, *sorted(sample.labels.values())): sample.value for sample in samples}
 
 
 def sign_in(page, token):

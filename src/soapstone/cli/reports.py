@@ -1,5 +1,6 @@
 """Commands that report on a cluster: `status`, `checkpoints`, `nodes` and `profile`."""
 
+import contextlib
 import sys
 import time
 from collections.abc import Iterable, Sequence
@@ -21,7 +22,7 @@ from soapstone.protocol.storage_notes import (
     describe_quarantines,
 )
 from soapstone.spec.cluster_file import format_cluster
-from soapstone.spec.errors import SoapstoneError, warn_user
+from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.terminal_text import escape_cell
 from soapstone.spec.units import format_bytes, format_seconds
 
@@ -43,7 +44,11 @@ def run_status(
 ) -> None:
     """Show the state and the committed step of one job, or of unfinished and recent jobs."""
     if reference is None:
-        statuses = _list_jobs(create_client(address, ca_file), None if lists_all else limit)
+        client = create_client(address, ca_file)
+        if not as_json and _awaits_first_node(client):
+            print("no node has joined yet, so the jobs are not known; start the nodes")
+            return
+        statuses = _list_jobs(client, None if lists_all else limit)
     else:
         with open_job(reference, address, ca_file) as (client, job_id):
             statuses = [client.get_status(job_id)]
@@ -143,6 +148,13 @@ def run_profile(
         options.write_output("--output", output, format_cluster(cluster))
 
 
+def _awaits_first_node(client: Client) -> bool:
+    """Return whether the metadata is empty, and only a node can tell if the cluster is new."""
+    with contextlib.suppress(InputError):  # Such metadata has no accounts yet.
+        return not client.list_nodes() and client.get_metadata_health().log.lacks_witness
+    return False
+
+
 def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
     statuses = client.list_jobs(limit, order="end")
     if sum(status.is_final for status in statuses) == limit:
@@ -196,6 +208,7 @@ def _format_job(status: JobStatus) -> Sequence[str]:
                     _describe_backup(status),
                     describe_missing_backups(status),
                     describe_lost_steps(status),
+                    f"only one copy of step {status.step}" if status.copy_count == 1 else None,
                     describe_quarantines(status),
                 ],
             )

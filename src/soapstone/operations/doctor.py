@@ -37,7 +37,7 @@ def examine_cluster(
             raise ClusterUnavailableError("the active controller has another version")
         reporting = [name for name, probe in probes.items() if probe.status.corrupt_member_count]
         health, metadata_findings = check_metadata(client.get_metadata_health, reporting)
-        lacks_first_node = is_active and bool(health.log.problem) and not health.log.witnesses
+        lacks_first_node = is_active and health.log.lacks_witness
         findings += metadata_findings + ([] if lacks_first_node else assess_witnesses(health.log))
         if not is_active:
             raise ClusterUnavailableError("no controller is active")

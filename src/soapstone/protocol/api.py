@@ -444,6 +444,11 @@ class LogStatus(msgspec.Struct, frozen=True, kw_only=True):
     diverged_nodes: tuple[str, ...] = ()  # Their replicas have changes that a restore has lost.
     timeline: int = 0  # It is 0 until the first `recover --accept-loss`.
 
+    @property
+    def lacks_witness(self) -> bool:
+        """Whether the metadata waits for its first node."""
+        return self.problem is not None and not (self.witnesses or self.is_restoring)
+
 
 class Recovery(msgspec.Struct, frozen=True, kw_only=True):
     """What `recover --accept-loss` would do, or has done."""

@@ -6,10 +6,8 @@
 import contextlib
 
 import pytest
-import requests
 from msgspec.structs import replace
 from playwright.sync_api import expect
-from prometheus_client.parser import text_string_to_metric_families
 
 from soapstone.controller.environment import RecordWrite
 from soapstone.controller.metadata.history import pack_block
@@ -22,7 +20,7 @@ from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import Heartbeat
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
-from tests.support.browser import sign_in
+from tests.support.browser import read_metrics, send_get, sign_in
 from tests.support.commands import wait_until, write_job_file
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.history import generate_row, store_rows
@@ -34,16 +32,6 @@ from tests.support.stub_nodes import run_stub_nodes
 pytestmark = pytest.mark.exclusive
 
 MARKUP_NAME = '<img src=x onerror="document.title=1"> & <b>naïve</b>'
-
-
-def send_get(url, token):
-    return requests.get(url, headers={"Authorization": f"Bearer {token}"}, timeout=60)
-
-
-def read_metrics(address, token):
-    families = text_string_to_metric_families(send_get(f"{address}/metrics", token).text)
-    samples = [sample for family in families for sample in family.samples]
-    return {(sample.name, *sorted(sample.labels.values())): sample.value for sample in samples}
 
 
 def test_a_running_job(page, tmp_path):

@@ -204,7 +204,7 @@ def test_slow_dead_and_quarantined_nodes_are_problems(page, site, tmp_path):
     site.open_view()
     table = page.locator("#nodes-problems")
     expect(table.locator(".name")).to_have_text(["defective", "dead", "slow-cpu", "slow-disk"])
-    expected_states = ["quarantined", "disconnected", "straggler", "straggler"]
+    expected_states = ["quarantined", "disconnected", "slow", "slow"]
     expect(table.locator(".label")).to_have_text(expected_states)
     expected_reasons = ["a core miscomputes", "drained", "CPU at 0.22", "disk at 0.22"]
     expect(table.locator(".reason")).to_contain_text(expected_reasons)
@@ -276,7 +276,7 @@ def test_skipped_steps_are_marked(page, site):
     site.refresh_view("No step has a value yet")
 
 
-def test_recoveries_and_loss_spikes_are_marked(page, site, tmp_path):
+def test_faults_and_loss_spikes_are_marked(page, site, tmp_path):
     kinds_by_step = {50: "node_lost", 51: "fault", 90: "preempted", 120: "loss_spike", 900: "fault"}
     site.events = [
         Event(
@@ -295,9 +295,9 @@ def test_recoveries_and_loss_spikes_are_marked(page, site, tmp_path):
     site.open_view("jobs/job0")
     chart = page.locator(".chart").first
     expect(chart.locator(".mark")).to_have_count(2)
-    expect(page.locator(".legend").first).to_contain_text("recoveryloss spike")
-    expect(chart.locator(".recovery title")).to_contain_text(f"step 50: node7: {MARKUP}")
-    for kind, step in [("recovery", 51), ("spike", 120)]:
+    expect(page.locator(".legend").first).to_contain_text("faultloss spike")
+    expect(chart.locator(".fault title")).to_contain_text(f"step 50: node7: {MARKUP}")
+    for kind, step in [("fault", 51), ("spike", 120)]:
         flag = chart.locator(f".{kind} .flag").bounding_box()
         column = chart.locator(".column").nth(step - 1).bounding_box()
         assert flag["x"] < column["x"] + column["width"] / 2 < flag["x"] + flag["width"]
@@ -453,3 +453,59 @@ def test_quarantines_and_doubtful_steps_are_named(page, site):
     site.open_view("jobs/wrong")
     expect(page.locator("h1")).to_have_text("name of wrong")
     assert page.locator(".problem").all_inner_texts() == ["Step 170 was computed incorrectly"]
+
+
+def test_a_job_that_never_recovered_shows_no_recovery(page, site):
+    site.jobs = [build_status("job0", "failed", recovery_count=3)]
+    site.open_view("jobs/job0")
+    expect(page.locator(".tiles")).to_contain_text("restarts after faults: 3")
+    assert "recover" not in page.inner_text("main")
+
+
+def test_the_states_of_nodes_follow_the_legend(page, site):
+    site.nodes = [
+        build_node_status("dead", is_connected=False),
+        build_node_status("late", job_id="job0", relative_compute_time=1.3),
+        build_node_status("relieved", job_id="job0", relative_compute_time=0.92, speed=Speed(0.5)),
+        build_node_status("idle", speed=Speed(0.5)),
+    ]
+    site.open_view("nodes")
+    assert page.locator("td .label").all_inner_texts() == [
+        "disconnected",
+        "straggler",
+        *["slow"] * 2,
+    ]
+    assert page.locator("[data-title=Problem]").first.inner_text().startswith("not connected")
+    assert "A slow node has a part at 0.80" in page.inner_text("main")
+
+
+def test_the_banner_gives_the_age_of_the_values(page, site):
+    page.clock.set_fixed_time(1.7e9)
+    site.open_view()
+    page.route("**/api/**", lambda route: route.abort())
+    page.clock.set_fixed_time(1.7e9 + 112)
+    expected = "the controller does not answer. The values are 1 min 52 s old."
+    expect(page.locator("#error")).to_contain_text(expected)
+
+
+def test_variants_of_links_and_singular_counts(page, site):
+    site.jobs = [build_status("job0", latest=replace(generate_row(200), node_count=1))]
+    site.open_view("jobs/job0/")
+    assert page.inner_text("h1") == "name of job0"
+    assert "on 1 node\n" in page.inner_text(".tiles")
+    for value, title in [("false", "Events"), ("true", "Warnings and errors")]:
+        site.open_view(f"events?only_problems={value}")
+        expect(page.locator("main h2")).to_have_text([title])
+
+
+def test_durations_have_whole_units(page, site):
+    site.open_view()
+    script = "async all => all.map((await import('./static/formats.js')).formatSeconds)"
+    expected = {
+        0.0123: "12.3 ms",
+        59.96: "1 min",
+        112.2: "1 min 52 s",
+        3599.7: "1 h",
+        9e4: "1 d 1 h",
+    }
+    assert page.evaluate(script, list(expected)) == list(expected.values())

@@ -28,7 +28,7 @@ JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
         lambda job: job.latest.committed_at if job.latest else None,
     ),
     "nodes": ("Nodes with a worker of the job.", lambda job: len(job.nodes)),
-    "recoveries": ("Recoveries since the submission.", lambda job: job.recovery_count),
+    "recoveries": ("Restarts after a fault, successful or not.", lambda job: job.recovery_count),
 }
 NODE_GAUGES: dict[str, tuple[str, Callable[[NodeStatus], float | None]]] = {
     "healthy": ("0 if the node has a problem.", lambda node: node.problem is None),

@@ -54,9 +54,12 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     state = record.visible_state
     reason = record.reason
     log_problem = machine.context.membership.log_problem
-    if get_shown_state(record, log_problem) != state:
-        state = "paused"
+    copy_count = _count_copies(machine, latest) if latest else None
+    if log_problem is not None and state in ("queued", "starting", "running"):
+        state = get_shown_state(record, log_problem)
         reason = log_problem
+        if copy_count == 0:
+            reason += ". Absent nodes have the job's only copies; without them it needs `rebuild`"
     if machine.is_active and machine.policy.avoidance.unlinked_names:
         link_problem = machine.context.membership.describe_failed_links()
         reason = "; ".join(filter(None, (reason, link_problem))) or None
@@ -124,7 +127,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
-        copy_count=_count_copies(machine, latest) if latest else None,
+        copy_count=copy_count,
         are_copies_counted=latest is None or machine.replicas.survey.has_all_answers,
     )
 

@@ -66,7 +66,8 @@ class ListingCache:
             record = job.writer.confirmed
             assert record is not None
             start_at = starts.get(record.job_id) if starts else None
-            return self._encode_cached(record.job_id, record.sequence, starts is not None, start_at)
+            version = (record.sequence, self._coordinator.membership.log_problem)
+            return self._encode_cached(record.job_id, version, starts is not None, start_at)
 
         parts: list[bytes | ListedJob] = []
         for is_static, group in groupby(jobs, _is_static):

@@ -43,11 +43,12 @@ export async function buildEventsView(fetchJson, parameters) {
   const fetched = await fetchEvents(fetchJson, { ...filters, ...cursor }, VIEW_EVENT_LIMIT + 1);
   const events = fetched.slice(0, VIEW_EVENT_LIMIT);
   const { only_problems, ...subject } = filters;
-  const title = [only_problems ? "Warnings and errors" : "Events",
+  const hasOnlyProblems = ["true", "1"].includes(only_problems?.toLowerCase()); // As the API reads it.
+  const title = [hasOnlyProblems ? "Warnings and errors" : "Events",
     filters.job_id && `of job ${filters.job_id}`, filters.node && `of node ${filters.node}`].filter(Boolean).join(" ");
   return {
     elements: [createCard(title,
-      only_problems ? createLink("Show all events", "events", subject)
+      hasOnlyProblems ? createLink("Show all events", "events", subject)
         : createLink("Show only warnings and errors", "events", { ...subject, only_problems: true }),
       events.length ? createEventTable(events, filters) : createNote("There are no such events."),
       fetched.length > events.length ? createLink("Older events", "events", { ...filters, before: events.at(-1).number }) : null)],

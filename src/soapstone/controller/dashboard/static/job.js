@@ -3,14 +3,14 @@
 import { computeChartWidth, createChart } from "./chart.js";
 import { createCard, createElement, createLabel, createNote, createTiles } from "./elements.js";
 import { createEventCard, fetchEvents } from "./events.js";
-import { formatBytes, formatCompact, formatInteger, formatJobName, formatLoss, formatRatio, formatSeconds, formatTime, formatTimeUntil } from "./formats.js";
+import { formatBytes, formatCompact, formatInteger, formatJobName, formatLoss, formatNodeCount, formatRatio, formatSeconds, formatTime, formatTimeUntil } from "./formats.js";
 import { createNodeTable } from "./nodes.js";
 import { createProblemCard } from "./problems.js";
 
 const LISTED_EVENT_LIMIT = 10;
 const MARKED_EVENT_LIMIT = 1000;
 const MARKS = [
-  { kind: "recovery", label: "recovery", eventKinds: ["node_lost", "fault"] },
+  { kind: "fault", label: "fault", eventKinds: ["node_lost", "node_missing", "fault"] },
   { kind: "spike", label: "loss spike", eventKinds: ["loss_spike"] },
 ];
 
@@ -59,11 +59,12 @@ function createFigures(job, predicted) {
     ["Step", formatInteger(job.step), `of ${formatInteger(job.last_step)}${remaining}`],
     ["Loss", formatLoss(job.loss), job.latest && describeGradient(job.latest.metrics)],
     ["Tokens per second", formatCompact(isRunning ? job.tokens_per_second : null),
-      isRunning ? job.latest && `on ${formatInteger(job.latest.node_count)} nodes${peak}` : "not training"],
+      isRunning ? job.latest && `on ${formatNodeCount(job.latest.node_count)}${peak}` : "not training"],
     ["Last step", formatSeconds(seconds),
       predicted && `${formatRatio(seconds / predicted.step_seconds)} the predicted ${formatSeconds(predicted.step_seconds)}`],
     ["Peak memory", formatBytes(job.peak_memory_bytes || null), predicted && `predicted ${formatBytes(predicted.peak_memory_bytes)}`],
-    ["Copies", formatInteger(job.copy_count), `recoveries: ${job.recovery_count}`],
+    ["Copies", formatInteger(job.copy_count),
+      `${job.are_copies_counted || job.copy_count !== null ? "" : "not counted yet; "}restarts after faults: ${job.recovery_count}`],
   ]);
 }
 

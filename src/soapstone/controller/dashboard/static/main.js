@@ -1,7 +1,7 @@
 // Signs in, selects the view from the URL's fragment, and refreshes it.
 
 import { buildEventsView } from "./events.js";
-import { setControllerTime } from "./formats.js";
+import { formatSeconds, setControllerTime } from "./formats.js";
 import { buildJobView } from "./job.js";
 import { buildNodesView } from "./nodes.js";
 import { patchChildren } from "./patch.js";
@@ -20,6 +20,7 @@ const [main, errorBanner, signInForm, signOutButton, tokenInput] =
 const [searchForm, queryInput] = ["#search", "#query"].map((selector) => document.querySelector(selector));
 let refreshCount = 0;
 let refreshTimer = null;
+let shownAt = null; // The Unix time in milliseconds at which the shown values were fetched.
 
 async function fetchJson(path) {
   const response = await fetch(`api/v1/${path}`, {
@@ -34,7 +35,7 @@ async function fetchJson(path) {
 }
 
 function buildView() {
-  const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
+  const jobId = location.hash.match(/^#\/jobs\/([\w-]+)\/?$/)?.[1];
   if (jobId) return buildJobView(fetchJson, jobId);
   const { name, parameters } = parseFragment();
   if (name === "search" && parameters.get("query")) return buildSearchView(fetchJson, parameters.get("query"));
@@ -42,7 +43,7 @@ function buildView() {
 }
 
 function parseFragment() {
-  const [, name, query] = location.hash.match(/^#\/(\w+)(?:\?(.*))?$/) ?? [];
+  const [, name, query] = location.hash.match(/^#\/(\w+)\/?(?:\?(.*))?$/) ?? [];
   return { name, parameters: new URLSearchParams(query) };
 }
 
@@ -50,6 +51,7 @@ function openView() {
   loadPosition();
   queryInput.value = parseFragment().parameters.get("query") ?? "";
   main.replaceChildren();
+  shownAt = null;
   refreshView();
 }
 
@@ -69,7 +71,10 @@ function showSignIn(message) {
 
 function describeError(error) {
   if (error.status < 500) return error.message;
-  return `Not up to date: ${error.message}. Retrying; if another controller is active, open its address.`;
+  const cause = error.status ? error.message : "the controller does not answer";
+  const seconds = Math.max(1, Math.round((Date.now() - shownAt) / 1000));
+  const age = shownAt === null || !main.hasChildNodes() ? "" : ` The values are ${formatSeconds(seconds)} old.`;
+  return `Not up to date: ${cause}.${age} Retrying; if another controller is active, open its address.`;
 }
 
 /** Shows the current view. The result of an earlier call that is still running is discarded. */
@@ -89,6 +94,7 @@ async function refreshView() {
   if (view.error?.status === 404) main.replaceChildren();
   if (!view.error && !isPressed) {
     patchChildren(main, view.elements.filter(Boolean));
+    shownAt = Date.now();
     await Promise.allSettled([...main.querySelectorAll("img")].map((image) => image.decode()));
     if (refreshIndex !== refreshCount) return;
     restoreScroll();

@@ -6,7 +6,7 @@ import { formatBytes, formatRatio } from "./formats.js";
 const STRAGGLER_RATIO = 1.25;
 const MAX_LARGE_CELL_COUNT = 64;
 const RESOURCE_NAMES = { cpu: "CPU", link: "link", disk: "disk" };
-const STATES = ["quarantined", "faulty", "disconnected", "straggler", "draining", "busy", "idle"];
+const STATES = ["quarantined", "faulty", "disconnected", "straggler", "slow", "draining", "busy", "idle"];
 
 const COLUMNS = {
   Node: ({ node }) => createNodeLink(node.name),
@@ -22,7 +22,7 @@ const COLUMNS = {
   Problem: (status) => describeProblem(status) && createElement("span", { class: "reason" }, describeProblem(status)),
 };
 
-/** Describes each resource whose measured `speed` makes the node a straggler. */
+/** Describes each resource whose measured `speed` makes the node slow. */
 function listSlowResources({ speed, job_id }) {
   const time = job_id === null ? " when it last computed" : "";
   return Object.entries(RESOURCE_NAMES).filter(([field]) => speed && speed[field] * STRAGGLER_RATIO <= 1)
@@ -31,14 +31,16 @@ function listSlowResources({ speed, job_id }) {
 
 function describeProblem(status) {
   const isDrainHidden = status.is_draining && getNodeState(status) !== "draining";
-  return [status.problem, ...listSlowResources(status), isDrainHidden && "drained"].filter(Boolean).join("; ") || null;
+  const absence = !status.is_connected && "not connected: down, cut off or of another version";
+  return [absence, status.problem, ...listSlowResources(status), isDrainHidden && "drained"].filter(Boolean).join("; ") || null;
 }
 
 export function getNodeState(status) {
   if (!status.is_connected) return "disconnected";
   if (status.quarantine) return "quarantined";
   if (status.problem !== null) return "faulty";
-  if (status.relative_compute_time >= STRAGGLER_RATIO || listSlowResources(status).length) return "straggler";
+  if (status.relative_compute_time >= STRAGGLER_RATIO) return "straggler";
+  if (listSlowResources(status).length) return "slow";
   if (status.is_draining) return "draining";
   return status.job_id === null ? "idle" : "busy";
 }
@@ -72,7 +74,8 @@ export function createNodeTable(title, nodes) {
     getRank(first) - getRank(second) || second.relative_compute_time - first.relative_compute_time);
   return createCard(title, createTable(`nodes-${title.split(" ")[0].toLowerCase()}`, COLUMNS, sorted, ({ node }) => node.name),
     createElement("div", { class: "legend" },
-      `Compute time is relative to the median of the job's nodes. A straggler takes ${STRAGGLER_RATIO}× or more.`));
+      `Compute time is relative to the median of the job's nodes. A straggler takes ${STRAGGLER_RATIO}× or more. ` +
+      `A slow node has a part at ${formatRatio(1 / STRAGGLER_RATIO)} of its own usual speed or less.`));
 }
 
 export async function buildNodesView(fetchJson) {
