@@ -30,6 +30,7 @@ from soapstone.program.ownership import encode_runs
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
+from soapstone.spec.node_orders import SIZE_CLASS_RATIO, list_node_orders
 from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
 from soapstone.spec.step_sizes import estimate_tokens
 
@@ -170,8 +171,8 @@ def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = Tru
 def assemble_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Assembly]:
     """Return the programs of `plan` on `cluster`. Raise InputError unless it fits as written.
 
-    Nodes that the cluster has keep their roles by name; the other roles go to its other nodes in
-    order.
+    Nodes that the cluster has keep their roles by name. The other roles go to its other nodes in
+    order if those are alike and fit, and else by memory, so that no order decides whether it fits.
     """
     problem = Problem(job, _select_plan_nodes(cluster, plan), plan.snapshot_interval)
     check_strategy(job, problem.graph, plan.strategy, len(plan.nodes))
@@ -185,8 +186,7 @@ def assemble_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Asse
             f"one of {len(plan.nodes)} nodes"
         )
     try:
-        assembler = Assembler(problem, plan.strategy, plan.schedule)
-        assembly = assembler.restore(plan.schedule, plan.list_owners())
+        problem, assembly = _fit_roles(job, cluster, plan, problem)
     except DoesNotFitError as error:
         raise DoesNotFitError(
             f"the given plan does not fit: {error}. Change its owners, lane_count or "
@@ -206,6 +206,29 @@ def predict_running_step(job: Job, cluster: Cluster, plan: Plan) -> float:
         plan.schedule, plan.list_owners()
     )
     return simulate_step(problem, assembly).step_seconds
+
+
+def _fit_roles(
+    job: Job, cluster: Cluster, plan: Plan, problem: Problem
+) -> tuple[Problem, Assembly]:
+    """Restore `plan` on the nodes of `problem`, or else on others of `cluster` by their memory."""
+    owners = plan.list_owners()
+    assembler = Assembler(problem, plan.strategy, plan.schedule)
+    nodes = list(problem.hardware.cluster.nodes)
+    roles = [index for index, node in enumerate(nodes) if node.name != plan.nodes[index]]
+    if not roles:
+        return problem, assembler.restore(plan.schedule, owners)
+    planned = set(plan.nodes)
+    largest = list_node_orders([node for node in cluster.nodes if node.name not in planned])[0]
+    if largest[-1].memory_bytes >= SIZE_CLASS_RATIO * largest[0].memory_bytes:
+        with suppress(DoesNotFitError):
+            return problem, assembler.restore(plan.schedule, owners)
+    needed_bytes = assembler.measure(plan.schedule, owners).memory_bytes
+    roles.sort(key=lambda index: problem.hardware.get_fixed_bytes(index) - needed_bytes[index])
+    for index, node in zip(roles, largest, strict=False):
+        nodes[index] = node
+    problem = Problem(job, replace(cluster, nodes=tuple(nodes)), plan.snapshot_interval)
+    return problem, Assembler(problem, plan.strategy, plan.schedule).restore(plan.schedule, owners)
 
 
 def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
