@@ -52,8 +52,8 @@ The check counts the queries whose softmax has a large logarithmic denominator, 
 
 Random query and key weights that are merely scaled up make a model of four layers chaotic. With a deviation of the scores of 5, 11 and 20, the median error was 5.5%, 35% and
 88% in `bf16`, and still 2.7%, 24% and 53% with float32 attention: the rounding of any earlier operator changes which key wins. So a new job with such an `initializer_range` is refused.
-A checkpoint cannot be judged in that way, because the same estimate is about 67 for Pythia's last layer, which trains well. Telling them apart needs a second gradient in float32.
-That is open (`tests/known_issues/test_chaotic_checkpoint.py`).
+A checkpoint cannot be judged in that way, because the same estimate is about 67 for Pythia's last layer, which trains well. Telling them apart needs a second gradient,
+which the [rounding probe](rounding-probe.md) computes.
 
 ## Cost
 

@@ -7,6 +7,6 @@
 **Cause.** Queries, keys and the head were rounded to bfloat16, although their products have a large constant part.
 
 **Fix.** Submission selects the layers and the head that run in float32, and each step checks the other layers ([design and cost](../large-attention-scores.md)). A checkpoint whose
-attention is chaotic remains open.
+attention is chaotic is [a bug of its own](checkpoint-trains-on-rounding-errors.md).
 
 **Test.** `tests/models/test_attention_scores.py` and `tests/test_gradient_errors.py`.

@@ -1,12 +1,12 @@
 """Measures how much of a gradient is rounding error, and stops a job that would train on it.
 
-A probe computes a step again with slightly larger embeddings, so that every later value rounds
+A probe computes a step again with slightly different embeddings, so that every later value rounds
 differently. It changes no state, and only exact totals decide (journal/rounding-probe.md).
 """
 
 import functools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 from operator import add
 from statistics import median
@@ -15,37 +15,36 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Graph
+from soapstone.graph.operators.linear import Linear
+from soapstone.graph.operators.routing import ExpertRouter
 from soapstone.graph.tensor import Parameter
 from soapstone.graph.totals import Total
 from soapstone.kernels.array_tables import run_groups
 from soapstone.kernels.rowwise.adamw import sum_squares
 from soapstone.optimizer import adamw
 from soapstone.optimizer.resolution import estimate_rounding_error
+from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.totals import StepTotals
 from soapstone.spec.errors import GradientOverflowError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import OptimizerScalars
 from soapstone.spec.precision import Precision
 
-PROBE_INTERVAL = 1000
-"""Besides the first update from given weights, one in this many updates has a probe."""
+MAX_CHANGE = 0.8
+MAX_MEDIAN_CHANGE = 0.4
+"""The limits of `compute_changes`. Two gradients that are half rounding error reach 1."""
 
-MAX_MEDIAN_CHANGE = 0.6
-MAX_CHANGE = 1.0
-"""Limits on the probe's difference over a matrix's norm. At 1, half of its square is error."""
-
+_EMBEDDING_FACTORS = (1 + 2.0**-7, 1 - 2.0**-7)
 _FIXED_POINT_MARGIN = 4
 _SUM_COUNT = 3
 
 
 def needs_probe(job: Job, step: int, scalars: OptimizerScalars) -> bool:
-    """Return whether `step`, which is not skipped and follows `scalars`, has a probe."""
+    """Return whether `step`, which follows `scalars`, is a first update from given weights."""
     if job.precision == Precision.FLOAT32 or job.gradient_version < 3:
         return False
-    update = step - scalars.skipped_step_count
-    first_update = job.start_step + 1 - job.start_optimizer_scalars.skipped_step_count
-    has_given_weights = bool(job.model.weights or job.start_step)
-    return update % PROBE_INTERVAL == 0 or (has_given_weights and update == first_update)
+    skipped_count = scalars.skipped_step_count - job.start_optimizer_scalars.skipped_step_count
+    return bool(job.model.weights or job.start_step) and step - skipped_count == job.start_step + 1
 
 
 def measure_change(gradient: NDArray[np.float32], probe: NDArray[np.float32]) -> tuple[int, ...]:
@@ -74,7 +73,8 @@ def compute_changes(
     """Return the relative change of each matrix's gradient, given the `totals` of a probe.
 
     A gradient counts as at least `epsilon`, below which AdamW hardly moves a weight, and as
-    several fixed-point errors, which the refinement removes.
+    several fixed-point errors, which the refinement removes. Routers and experts are left out,
+    because either side of a near-tie gives a valid gradient.
     """
     sums = totals.sums[_get_total(len(graph.parameters))]
     norm = adamw.get_norm(sum(sums[::_SUM_COUNT]))
@@ -82,9 +82,11 @@ def compute_changes(
         job.optimizer.epsilon / adamw.compute_clipping_factor(job, norm),
         _FIXED_POINT_MARGIN * estimate_rounding_error(job, totals.tokens, exponent),
     )
+    linears = (op for op in graph.operators if isinstance(op, Linear))
+    matrices = {op.parameters[0] for op in linears if not isinstance(op, ExpertRouter)}
     changes = {}
     for index, parameter in enumerate(graph.parameters):
-        if parameter.columns is not None:
+        if parameter in matrices:
             *norms, change = map(adamw.get_norm, sums[_SUM_COUNT * index :][:_SUM_COUNT])
             changes[parameter] = change / max(
                 *norms, floor * math.sqrt(parameter.region.element_count)
@@ -92,17 +94,28 @@ def compute_changes(
     return changes
 
 
-def check_probe(job: Job, graph: Graph, step: int, exponent: int, totals: StepTotals) -> None:
-    """Raise GradientOverflowError if the `totals` of a probe show gradients that are noise."""
-    if totals.has_overflow:
-        return
-    changes = compute_changes(job, graph, exponent, totals)
-    worst = max(changes, key=changes.__getitem__)
-    typical = median(changes.values())
-    if changes[worst] > MAX_CHANGE or typical > MAX_MEDIAN_CHANGE:
-        raise GradientOverflowError(
-            f"step {step}: in training.precision = {job.precision}, a different rounding changes "
-            f"the gradient of {worst.name} by {changes[worst]:.0%}, and that of the median matrix "
-            f"by {typical:.0%} (limits: {MAX_CHANGE:.0%} and {MAX_MEDIAN_CHANGE:.0%}), so these "
-            "weights would train on rounding errors. Use a higher training.precision"
-        )
+def check_rounding_noise(
+    job: Job,
+    graph: Graph,
+    step: int,
+    scale: StepScale,
+    compute_gradients: Callable[[int, StepScale], StepTotals],
+) -> None:
+    """Raise GradientOverflowError if two probes show that a gradient from `scale` is noise."""
+    changes: dict[Parameter, float] = {}
+    for factor in _EMBEDDING_FACTORS:
+        totals = compute_gradients(step, scale._replace(embedding_factor=factor))
+        if totals.has_overflow:
+            return
+        measured = compute_changes(job, graph, scale.exponent, totals)
+        changes = {p: min(change, changes.get(p, change)) for p, change in measured.items()}
+        worst = max(changes, key=changes.__getitem__)
+        median_change = median(changes.values())
+        if changes[worst] <= MAX_CHANGE and median_change <= MAX_MEDIAN_CHANGE:
+            return
+    raise GradientOverflowError(
+        f"step {step}: in training.precision = {job.precision}, a different rounding changes the "
+        f"gradient of {worst.name} by {changes[worst]:.0%}, and that of the median matrix by "
+        f"{median_change:.0%} (limits: {MAX_CHANGE:.0%} and {MAX_MEDIAN_CHANGE:.0%}), so these "
+        "weights would train on rounding errors. Use a higher training.precision"
+    )

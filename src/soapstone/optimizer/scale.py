@@ -32,7 +32,7 @@ class StepScale(NamedTuple):
     earlier computation, except in elements that change by at most `tolerance`.
     The grids of quantized parameters do not depend on `exponent`, but are 2 ** `grid_bits` times
     coarser than their multipliers say, except those that have `shifts`.
-    With `is_probe`, every gradient is kept, and only compared with the new one (`noise_check`).
+    `embedding_factor` multiplies the first half of each embedding in a probe (`noise_check.py`).
     """
 
     exponent: int = 0
@@ -42,12 +42,12 @@ class StepScale(NamedTuple):
     tolerance: float = 0.0
     grid_bits: int = 0
     shifts: Mapping[Parameter, GridShift] = {}
-    is_probe: bool = False
+    embedding_factor: float = 1.0
 
     @property
-    def embedding_factor(self) -> float:
-        """The factor of the embeddings. A probe's moves each by one or two bfloat16 units."""
-        return 1 + 2.0**-7 if self.is_probe else 1.0
+    def is_probe(self) -> bool:
+        """Whether every gradient is kept, and only compared with the new one."""
+        return self.embedding_factor != 1
 
     @property
     def factor(self) -> float:

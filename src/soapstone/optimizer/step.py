@@ -13,6 +13,7 @@ from soapstone.graph.tensor import Parameter
 from soapstone.optimizer import adamw
 from soapstone.optimizer.grid import StepSize, choose_grid_bits, compute_size_bits
 from soapstone.optimizer.grid_check import choose_next_bits, correct_shifts, has_checked_grid
+from soapstone.optimizer.noise_check import check_rounding_noise, needs_probe
 from soapstone.optimizer.resolution import (
     changes_updates,
     compute_refinement_tolerance,
@@ -103,6 +104,8 @@ def _compute_metrics(
         return replace(skipped, masked_tokens=totals.masked_tokens)
     check_attention_scores(job, backend.graph, step, totals)
     exponent = scale.exponent
+    if needs_probe(job, step, scalars):
+        check_rounding_noise(job, backend.graph, step, scale, backend.compute_gradients)
     refined = _refine_gradients(job, backend, step, scale, totals)
     resolution = _get_resolution(job, exponent, totals)
     return replace(

@@ -6,6 +6,7 @@ import numpy as np
 
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import Indices, PassContext
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.operator import (
     Accumulator,
     Cost,
@@ -67,10 +68,16 @@ class Embedding(Operator):
         def run_forward(context: PassContext, table: Matrix, output: Matrix) -> None:
             from soapstone.kernels.rowwise.elementwise import scale_matrix
             from soapstone.kernels.rowwise.embedding import gather_rows
+            from soapstone.kernels.rowwise.narrowing import round_matrix
 
             gather_rows(output, table, get_indices(context), rows.start)
-            if context.embedding_factor != 1:
-                scale_matrix(output, output, context.embedding_factor)
+            # A norm would cancel a factor of all columns.
+            stop = self.dimensions[1].size // 2 - columns.start
+            if context.embedding_factor != 1 and stop > 0:
+                values = output[:, :stop]
+                if values.dtype == np.float32 and self.output.encoding is BFLOAT16:
+                    round_matrix(values)  # Other plans have rounded the table or the output.
+                scale_matrix(values, values, context.embedding_factor)
             reach_failpoint("embedding.output", context=context, values=output)
 
         def run_backward(context: PassContext, gradient: Matrix, sums: Accumulator) -> None:
