@@ -469,14 +469,18 @@ def test_a_training_worker_outlives_its_session_and_repeats_its_last_report(cont
     assert generation.collect_step() == expected[2]
 
 
-def test_lost_session_kills_a_loading_worker_and_joins_again(controller, job):
+def test_a_loading_worker_outlives_its_session_until_a_controller_stops_it(controller, job):
     processes, sessions = start_pair(controller)
     Generation(sessions, job, 1).start_workers()
     (worker,) = processes[0].children()[0].children()
     sessions[0].connection.close()
     silent = controller.accept_session(messages.Welcome(heartbeat_seconds=1, timeout_seconds=0.1))
     assert silent.join.job_ids == (JOB_ID,) and silent.join.disk_id == sessions[0].join.disk_id
+    session = controller.accept_session()
+    assert not (session.join.worker.is_training or has_ended(worker))
+    session.connection.send(messages.StopWorker(job_id=JOB_ID, generation=1))
     wait_until(lambda: has_ended(worker))
+    session.connection.close()
     controller.accept_session(messages.Refusal(reason="try again", is_permanent=False))
     controller.accept_session(messages.Refusal(reason="other version", is_permanent=True))
     assert processes[0].wait(TIMEOUT_SECONDS) == 1

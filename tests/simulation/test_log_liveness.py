@@ -3,9 +3,11 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.simulation.history import History, list_cases
 from tests.support.simulation.liveness_schedule import BURST_COUNT, run_schedule
+from tests.support.simulation.world import World
 
 SCHEDULE_COUNT = 60
 BATCH_SIZE = 20
@@ -59,6 +61,28 @@ def test_two_working_witnesses_release_a_command(text, monkeypatch):
 def test_random_faults_leave_the_log_live(first_seed):
     counts = sum(map(run_schedule, range(first_seed, first_seed + BATCH_SIZE)), Counter())
     assert counts["releases"] >= BATCH_SIZE * BURST_COUNT // 2
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0), (0,), (1,)])
+@pytest.mark.parametrize("delay_seconds", [0, 2, 8])
+def test_a_host_that_reboots_under_a_new_name_stays_one_witness(order, delay_seconds):
+    world = World(seed=1, node_count=4, nodes_per_host=2)
+    world.queue.run_for(5)
+    for index in (0, 1):
+        world.agents[f"node{index}"].kill()
+    world.queue.run_for(3)
+    for index in order:
+        agent = world.agents[f"node{index}"]
+        world.add_node(replace(agent.node, host="host0-rebooted"), agent.store.disk)
+        for _ in range(10):
+            world.queue.run_for(delay_seconds / 10)
+            for members in world.controllers[-1].log.state.witness_sets:
+                assert len({item.replica_id for item in members}) == len(members)
+                assert len({item.host for item in members}) == 2
+    world.queue.run_for(15)
+    (members,) = world.checker.log.last_released.state.witness_sets
+    assert [item.host for item in members] == ["host0-rebooted"] * 2 + ["host1"] * 2
+    world.close()
 
 
 def test_a_wait_for_witnesses_is_no_training_time(monkeypatch):

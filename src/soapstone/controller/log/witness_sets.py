@@ -1,10 +1,10 @@
 """Moves the witnesses as hosts come, go and are drained.
 
 A set is proposed only if the present witnesses can release it, and is withdrawn if they fail first.
-Only a `drain` leaves a set that has had two hosts with one.
+Only a `drain` leaves a set that has had two hosts with one. A witness is identified by its replica.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -55,7 +55,7 @@ class WitnessSelector:
         self._peers = peers
         self._grace_seconds = grace_seconds
         self._started_at = started_at
-        self._failed_at: dict[Witness, float] = {}
+        self._failed_at: dict[str, float] = {}  # By replica id.
         self._present_ids: set[str] = set()
         self._applied_roles: NodeRoles | None = None
         self._roles_position = Position()  # The log's position when it got `_applied_roles`.
@@ -92,7 +92,7 @@ class WitnessSelector:
         if self.roles is None and quorum.count_hosts(kept) >= needed_host_count:
             self.desired = current
             return
-        members = quorum.select_witnesses(self._list_candidates(current, kept, present, now))
+        members = quorum.select_witnesses(self._list_candidates(state, kept, present, now))
         is_large_enough = quorum.count_hosts(members) >= self._count_min_hosts(state, current)
         has_quorum = quorum.has_write_quorum(members, self._present_ids, ())
         self.desired = members if members and is_large_enough and has_quorum else current
@@ -106,8 +106,7 @@ class WitnessSelector:
         if state.released == state.position or not quorum.may_release(state, self._present_ids):
             sets = self.pinned_sets
             current = sets[-1] if sets else ()
-            added = [item for item in self.desired if item not in current]
-            if self.desired != current and all(item.replica_id in copied_ids for item in added):
+            if self.desired != current and _get_ids(self.desired) - _get_ids(current) <= copied_ids:
                 proposed = (*(members for members in sets if members != self.desired), self.desired)
                 if quorum.may_release(replace(state, witness_sets=proposed), self._present_ids):
                     sets = proposed
@@ -144,10 +143,9 @@ class WitnessSelector:
     def _find_present(self, state: LogState, now: float) -> set[Witness]:
         """Return the nodes that may be witnesses and can write, including the slow members."""
         usable = self._find_usable(state)
+        members = (*quorum.list_witnesses(state), *self.desired)
         self._failed_at = {
-            item: self._failed_at.get(item, now)
-            for item in (*quorum.list_witnesses(state), *self.desired)
-            if item not in usable
+            key: self._failed_at.get(key, now) for key in _get_ids(members) - _get_ids(usable)
         }
         late_ids = {
             peer.status.replica_id
@@ -156,15 +154,42 @@ class WitnessSelector:
         }
         return usable.union(
             item
-            for item in self._failed_at
+            for item in members
             if item.replica_id in late_ids and not self._has_failed(item, now)
         )
 
+    def _build_locator(self, state: LogState) -> Callable[[Witness], Witness]:
+        """Return the function that gives a witness its present host, whose name a reboot changes.
+
+        One that has not joined is where a member of its recorded host has joined.
+        """
+        roles = self.roles
+        joined = {
+            peer.status.replica_id: self._describe_peer(peer)
+            for name, peer in self._peers.items()
+            if roles is None or name in roles.accepted
+        }
+        hosts: dict[str, str] = {}
+        for item in (*quorum.list_witnesses(state), *self.desired):
+            if item.replica_id in joined and hosts.get(item.host) != item.host:
+                hosts[item.host] = joined[item.replica_id].host
+        located = joined | {
+            item.replica_id: replace(item, host=hosts.get(item.host, item.host))
+            for item in quorum.list_witnesses(state)
+            if item.replica_id not in joined
+        }
+        return lambda item: located.get(item.replica_id, item)
+
     def _list_candidates(
-        self, current: tuple[Witness, ...], kept: list[Witness], present: set[Witness], now: float
+        self, state: LogState, kept: list[Witness], present: set[Witness], now: float
     ) -> Iterable[WitnessCandidate]:
         roles = self.roles or NodeRoles(frozenset())
-        selected = {*kept, *(w for w in self.desired if w.name in self._peers and w not in current)}
+        current_ids = _get_ids(self.pinned_sets[-1] if self.pinned_sets else ())
+        desired_ids = _get_ids(self.desired)
+        locate = self._build_locator(state)
+        kept, present = list(map(locate, kept)), set(map(locate, present))
+        added = (item for item in self.desired if item.replica_id not in current_ids)
+        selected = {*kept, *(locate(item) for item in added if item.name in self._peers)}
         departing_names = roles.avoided | roles.leaving
         usable_hosts = {item.host for item in present if item.name not in departing_names}
         failed = selected - present
@@ -173,7 +198,7 @@ class WitnessSelector:
             present = present.union(item for item in failed if not self._has_failed(item, now))
         for item in present.union(kept):
             is_avoided = item.name in roles.avoided
-            rank = (item not in self.desired) + 2 * (item not in current)
+            rank = (item.replica_id not in desired_ids) + 2 * (item.replica_id not in current_ids)
             if item in present:
                 preference = Preference(is_avoided + 2 * (item.name in roles.leaving))
                 yield WitnessCandidate(item, preference, rank)
@@ -197,10 +222,18 @@ class WitnessSelector:
             return {peer.witness for peer in working if not peer.is_foreign(state)}
         member_ids = {item.replica_id for item in quorum.list_witnesses(state)}
         return {
-            replace(peer.witness, host=roles.hosts.get(peer.hello.name, peer.hello.host))
+            self._describe_peer(peer)
             for peer in working
             if peer.hello.name in roles.accepted or peer.status.replica_id in member_ids
         }
 
+    def _describe_peer(self, peer: Peer) -> Witness:
+        hosts = self.roles.hosts if self.roles else {}
+        return replace(peer.witness, host=hosts.get(peer.hello.name, peer.hello.host))
+
     def _has_failed(self, witness: Witness, now: float) -> bool:
-        return now - self._failed_at.get(witness, now) >= self._grace_seconds
+        return now - self._failed_at.get(witness.replica_id, now) >= self._grace_seconds
+
+
+def _get_ids(members: Iterable[Witness]) -> set[str]:
+    return {item.replica_id for item in members}
